@@ -1,0 +1,1 @@
+"""Polaris Relay: the data path of a sky survey."""

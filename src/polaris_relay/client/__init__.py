@@ -1,0 +1,1 @@
+"""Ingest, subscriber and operator client libraries."""

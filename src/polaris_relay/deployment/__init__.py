@@ -1,0 +1,1 @@
+"""Provisioning and diagnosis of real hosts: certificates, configuration and service units."""

@@ -1,0 +1,1 @@
+"""The subscriber-facing HTTP service."""

@@ -1,0 +1,1 @@
+"""Data types and formats that every other package shares."""

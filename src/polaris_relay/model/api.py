@@ -1,0 +1,187 @@
+"""JSON bodies of the ingest and operator HTTP API. docs/http-api.md lists the routes."""
+
+import enum
+from typing import Annotated
+
+import msgspec
+
+from polaris_relay.model.config import NodeRole
+from polaris_relay.model.identifiers import FileKey, ObjectKey, validate_file_name
+from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure, Label, Manifest
+
+TICKET_HEADER = "Polaris-Ticket"
+DIGEST_HEADER = "Polaris-Digest"
+
+
+class ErrorBody(msgspec.Struct):
+    error: str
+
+
+class SummitIdentity(msgspec.Struct):
+    incarnation: bytes
+
+
+class DeclaredFile(msgspec.Struct, frozen=True):
+    name: str
+    is_image: bool = True
+    """False for a file that is archived but not processed."""
+    detector: Label | None = None
+    """From the FITS header, if it names one."""
+
+    def __post_init__(self) -> None:
+        validate_file_name(self.name)
+
+
+class Declaration(msgspec.Struct, frozen=True):
+    """Announces the files of an image or reference. If repeated, the first `exposure` stands."""
+
+    object_key: ObjectKey
+    exposure: Exposure
+    files: Annotated[list[DeclaredFile], msgspec.Meta(min_length=1, max_length=MAX_FILES_PER_OBJECT)]
+    reference_id: str | None = None
+    token: bytes | None = None
+    """The summit incarnation that the client journaled before it first submitted this image."""
+
+
+class Upload(msgspec.Struct):
+    name: str
+    ticket: str
+    """Opaque value for TICKET_HEADER."""
+    relays: list[str]
+    """Summit relays to try, in order."""
+    stored: FileKey | None = None
+    """Set when the name already has bytes. A client with another digest must report a conflict."""
+    is_needed: bool = True
+    """False when the summit already holds the bytes."""
+
+
+class UploadPlan(msgspec.Struct):
+    uploads: list[Upload]
+
+
+class Milestone(enum.StrEnum):
+    """States that a status request can wait for."""
+
+    HELD = "held"
+    SAVED = "saved"
+    DISTRIBUTED = "distributed"
+    """Both processing sites hold the object."""
+
+
+class CopyState(enum.StrEnum):
+    HELD = "held"
+    MISSING = "missing"
+    EVICTED = "evicted"
+    UNKNOWN = "unknown"
+    """The site, or a relay with part of the object, is not answering."""
+
+
+class BatchSummary(msgspec.Struct, frozen=True):
+    digest: str
+    alert_count: int
+    processing_site: str
+    publication_time: float
+
+
+class ObjectSummary(msgspec.Struct):
+    object_key: ObjectKey
+    exposure: Exposure
+    total_bytes: int
+    copies: dict[str, CopyState]
+    """By site."""
+    saved: bool
+    batch: BatchSummary | None
+
+
+class StageEvent(msgspec.Struct, frozen=True):
+    stage: str
+    """declared, first_file, last_file, manifest, receipt, saved, processed, proposed or committed."""
+    age_s: float
+    """Seconds after readout."""
+
+
+class ObjectStatus(msgspec.Struct):
+    """One ledger's view of an image or reference."""
+
+    site: str
+    summary: ObjectSummary
+    milestones: list[Milestone]
+    manifests: list[Manifest]
+    """Empty until the object is sealed."""
+    events: list[StageEvent]
+    """At this site. Kept in memory, for recent objects."""
+    waiting_reason: str | None
+
+
+class LinkStatus(msgspec.Struct):
+    """One end of a link: a relay's figures, or the sum over a site's relays."""
+
+    name: str
+    is_up: bool
+    rtt_s: float | None
+    capacity_bytes_per_s: float | None
+    sent_bytes: dict[str, int]
+    """Cumulative payload by priority class name."""
+    congestion_control: str
+
+
+class NodeStatus(msgspec.Struct):
+    name: str
+    role: NodeRole
+    is_up: bool
+    free_bytes: int | None = None
+    capacity_bytes: int | None = None
+    object_count: int | None = None
+    """Objects of which this relay holds a file that the site relies on. 0 when it is fully drained."""
+    counters: dict[str, int] = {}
+    """Cumulative since the node started, such as stored_bytes, duplicate_bytes and quarantined_files."""
+
+
+class SiteStatus(msgspec.Struct):
+    site: str
+    wall_time: float
+    is_recovered: bool
+    """Whether this voter has merged the state of the other two since it started."""
+    unreachable_sites: list[str]
+    nodes: list[NodeStatus]
+    links: list[LinkStatus]
+    image_count: int
+    held_count: int
+    evicted_count: int
+    misplaced_count: int
+    backlog_count: int
+    """Images and references that this site knows of and lacks."""
+    backlog_bytes: int
+    batch_count: int
+    unprocessed_count: int
+    publishing_site: str | None
+    """Processing site of the newest batch."""
+    pipeline_ids: list[str]
+    active_pipeline_id: str | None
+    """Reported by the summit only."""
+
+
+class VerifyRequest(msgspec.Struct):
+    since: float | None = None
+    image_id: str | None = None
+
+
+class VerifyProblem(msgspec.Struct, frozen=True):
+    subject: str
+    """One of image/ID, reference/ID, batch/ID and site/NAME."""
+    problem: str
+    """missing, corrupt or unreachable."""
+    file_names: list[str] = []
+
+
+class VerifyReport(msgspec.Struct):
+    site: str
+    object_count: int = 0
+    batch_count: int = 0
+    verified_bytes: int = 0
+    evicted_count: int = 0
+    problems: list[VerifyProblem] = []
+
+
+class PipelineActivation(msgspec.Struct):
+    pipeline_id: str

@@ -1,0 +1,111 @@
+"""The cluster configuration. model.config_file reads and validates its TOML form."""
+
+import enum
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+PositiveFloat = Annotated[float, msgspec.Meta(gt=0, le=1e9)]
+PositiveInt = Annotated[int, msgspec.Meta(gt=0)]
+Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+
+
+class SiteRole(enum.StrEnum):
+    SOURCE = "source"
+    STANDBY = "standby"
+    PRIMARY = "primary"
+    ARCHIVE = "archive"
+
+
+class NodeRole(enum.StrEnum):
+    RELAY = "relay"
+    LEDGER = "ledger"
+    GATEWAY = "gateway"
+
+
+class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    pass
+
+
+class Settings(_Table, frozen=True):
+    deadline_s: PositiveFloat = 60.0
+    failover_threshold_s: PositiveFloat = 3.0
+    seal_timeout_s: PositiveFloat = 30.0
+    """Time without a new file after which an incomplete image is sealed as partial."""
+    link_timeout_s: PositiveFloat = 2.0
+    """Silence after which a link or a node counts as down."""
+    relay_replacement_timeout_s: PositiveFloat = 600.0
+    """Time after which a site fetches again everything that a dead relay held."""
+    scrub_mb_per_s: PositiveFloat = 20.0
+    standby_mode: Literal["hot", "on_demand"] = "hot"
+    pipeline_id: str = "builtin-1"
+    """The pipeline version that images are pinned to until an operator activates another."""
+    credentials_directory: str = "credentials"
+
+
+class SiteConfig(_Table, frozen=True):
+    role: SiteRole
+
+
+class NodeConfig(_Table, frozen=True):
+    site: str
+    role: NodeRole
+    host: str
+    """Address for the nodes of the same site."""
+    port: Port
+    """Port for other nodes."""
+    http_port: Port
+    """HTTPS port for clients, health checks and metrics."""
+    data_directory: str
+    listen_host: str = "0.0.0.0"
+    public_host: str | None = None
+    """Address for clients. Defaults to `host`."""
+    link_addresses: dict[str, str] = {}
+    """This node's "host" or "host:port" on each link. Defaults to `host` and `port`."""
+    worker_count: PositiveInt | None = None
+    """Pipeline workers of a relay, or stream workers of a gateway. Defaults to the core count."""
+    capacity_gb: PositiveFloat | None = None
+    """Limit on a relay's stored files. Defaults to the size of the file system."""
+    draining: bool = False
+    """A draining relay takes no new files, and its files move to the site's other relays."""
+
+    @property
+    def url(self) -> str:
+        host = self.public_host or self.host
+        return f"https://[{host}]:{self.http_port}" if ":" in host else f"https://{host}:{self.http_port}"
+
+
+class LinkConfig(_Table, frozen=True):
+    sites: tuple[str, str]
+    """Nodes of the first site dial. "forward" is the direction from the first site to the second."""
+    cost: PositiveInt = 1
+    """Routing preference: files follow the cheapest live links. Ties go to the link listed first."""
+    role: Literal["relay", "gateway"] = "relay"
+    """Which nodes the link joins. A gateway link carries only committed batches, and no routed traffic."""
+
+
+class ClusterConfig(_Table, frozen=True):
+    """After loading, every path is absolute."""
+
+    sites: dict[str, SiteConfig]
+    nodes: dict[str, NodeConfig]
+    links: dict[str, LinkConfig]
+    cluster: Settings = Settings()
+    pipelines: dict[str, dict[str, bool | int | float | str]] = {}
+    """Parameters by pipeline ID."""
+    format_version: Literal[1] = 1
+
+    def get_site(self, role: SiteRole) -> str:
+        """Return the one site whose role is source, standby or primary."""
+        return next(name for name, site in self.sites.items() if site.role is role)
+
+    def list_nodes(self, site: str, role: NodeRole) -> list[str]:
+        return [name for name, node in self.nodes.items() if node.site == site and node.role is role]
+
+    def get_ledger(self, site: str) -> str:
+        return self.list_nodes(site, NodeRole.LEDGER)[0]
+
+    @property
+    def processing_sites(self) -> tuple[str, str]:
+        return self.get_site(SiteRole.PRIMARY), self.get_site(SiteRole.STANDBY)

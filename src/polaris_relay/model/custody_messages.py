@@ -1,0 +1,229 @@
+"""Messages of custody transfer (relay to relay) and reconciliation (relays and ledgers)."""
+
+import enum
+from typing import Annotated
+
+import msgspec
+
+from polaris_relay.model.batch import DetectorResult
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey
+from polaris_relay.model.manifest import DetectorTask, Manifest, Stamp
+from polaris_relay.model.network import Message, Priority
+from polaris_relay.model.ranges import RangeSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+
+
+class Urgency(enum.IntEnum):
+    """Order of file transfers, disk writes and pipeline runs. Ties go to the oldest readout."""
+
+    FRESH = 0
+    UNPROCESSED = 1
+    """An image past its deadline that is unsaved or has no batch."""
+    REFERENCE = 2
+    BACKLOG = 3
+    REFILL = 4
+
+    @property
+    def priority(self) -> Priority:
+        return Priority.FRESH if self is Urgency.FRESH else Priority.BULK
+
+
+class Forwarding(msgspec.Struct, frozen=True, array_like=True):
+    """Tells the receiver of a newly ingested file to pass it on and to process it, without a ledger."""
+
+    placement_index: Annotated[int, msgspec.Meta(ge=0)]
+    task: DetectorTask | None
+
+
+class Chunk(msgspec.Struct, frozen=True, array_like=True):
+    """Header of a run of blocks of one file."""
+
+    file: FileKey
+    start_block: int
+    stop_block: int
+    urgency: Urgency
+    age_s: float
+    forwarding: Forwarding | None = None
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.start_block < self.stop_block <= self.file.block_count:
+            raise InvalidInputError(
+                f"chunk is outside file {self.file}: start_block={self.start_block} stop_block={self.stop_block}"
+            )
+
+    @property
+    def blocks(self) -> RangeSet:
+        return RangeSet.from_range(self.start_block, self.stop_block)
+
+    @property
+    def offset(self) -> int:
+        return self.start_block * BLOCK_BYTES
+
+    @property
+    def size(self) -> int:
+        return min(self.stop_block * BLOCK_BYTES, self.file.size) - self.offset
+
+
+class ChunkData(msgspec.Struct, frozen=True):
+    block_digests: bytes
+    """Concatenated digests of the blocks, computed once at ingest and carried end to end."""
+    payload: bytes | bytearray | memoryview
+
+
+class Refusal(enum.StrEnum):
+    DEPLETED_STORAGE = "depleted_storage"
+    CHECKSUM_MISMATCH = "checksum_mismatch"
+    STORAGE_FAILURE = "storage_failure"
+
+
+class FileCustody(msgspec.Struct, frozen=True, array_like=True):
+    """Which blocks of a file a relay holds, verified. All blocks means that the file digest matched too."""
+
+    file: FileKey
+    blocks: RangeSet
+    is_durable: bool = True
+    """False for a file in the transit cache: it is forwarded and processed, and never counts as a copy."""
+    refusal: Refusal | None = None
+
+    @property
+    def is_complete(self) -> bool:
+        return self.blocks.boundaries == (0, self.file.block_count)
+
+
+class CustodyQuery(Message, frozen=True):
+    """Relay to relay: asks for a CustodySignal on `files`, so that only missing blocks are sent."""
+
+    query_id: int
+    files: list[FileKey]
+    accepts_transit: bool
+    """Whether a copy in the transit cache satisfies the sender."""
+
+
+class CustodySignal(Message, frozen=True):
+    """Relay to relay: sent after the blocks and their record are synced."""
+
+    files: list[FileCustody]
+    query_id: int | None = None
+
+
+class FileRequest(Message, frozen=True):
+    """To a relay: send each listed file that you hold to the relay that it is listed under."""
+
+    files_by_target: dict[str, list[FileKey]]
+    urgency: Urgency
+    age_s: float
+
+
+class RelayReport(Message, frozen=True):
+    """Relay to its ledger, periodically and on change."""
+
+    incarnation: bytes
+    version: int
+    manifests: SequenceSet
+    intact: SequenceSet
+    """Manifests whose share this relay confirmed, and of which it has lost no file since."""
+    free_bytes: int
+    capacity_bytes: int
+    pipeline_ids: list[str]
+
+
+class FilesStored(Message, frozen=True):
+    """Relay to its ledger: these files have just become complete and durable."""
+
+    files: list[FileKey]
+
+
+class ShareQuery(Message, frozen=True):
+    """Ledger to relay: store `manifest`, and confirm which of its files you hold (your share)."""
+
+    query_id: int
+    manifest: Manifest
+    verify: bool = False
+    """Read the files from disk again, and quarantine those that fail their digest."""
+
+
+class ShareReply(Message, frozen=True):
+    query_id: int
+    held: list[int]
+    """Indexes into the manifest's entries."""
+    corrupt: list[int]
+    report: RelayReport
+    """The relay's state just after it confirmed the share."""
+
+
+class ReleaseFiles(Message, frozen=True):
+    """Ledger to relay: delete `files`, of which verified copies exist elsewhere."""
+
+    files: list[FileKey]
+    query_id: int
+    """The relay obeys only if this is still its latest ShareQuery for the object."""
+
+
+class ImageResolved(Message, frozen=True):
+    """Ledger to its relays: the image has a batch, so its files are no longer urgent."""
+
+    object_key: ObjectKey
+
+
+class ProcessRequest(Message, frozen=True):
+    """Ledger to its relays: run, or repeat the result of, each task whose science file you hold."""
+
+    tasks: list[DetectorTask]
+    age_s: float
+
+
+class ProcessResults(Message, frozen=True):
+    """Relay to its ledger. Results can arrive before the manifest does."""
+
+    results: list[tuple[DetectorTask, DetectorResult]]
+
+
+class Inventory(msgspec.Struct, frozen=True):
+    """Everything that one site holds. A newer inventory replaces the older one whole."""
+
+    manifests: SequenceSet = EMPTY_SEQUENCES
+    receipts: SequenceSet = EMPTY_SEQUENCES
+    """The site durably holds the manifest and every file, on relays that are answering."""
+    unavailable: SequenceSet = EMPTY_SEQUENCES
+    """Held when last seen, partly on a relay that is not answering."""
+    evicted: SequenceSet = EMPTY_SEQUENCES
+    distributed: SequenceSet = EMPTY_SEQUENCES
+    """References that both processing sites have reported at some time."""
+    pipeline_ids: tuple[str, ...] = ()
+
+
+class InventoryUpdate(Message, frozen=True):
+    """Ledger to ledger, periodically and on change."""
+
+    incarnation: bytes
+    version: int
+    inventory: Inventory | None
+    """Omitted when the receiver has acknowledged `version`."""
+    acknowledged: tuple[bytes, int] | None
+    """Incarnation and version of the receiver's inventory that the sender holds."""
+
+
+class ManifestRequest(Message, frozen=True):
+    """Ledger to a ledger, or to one of its own relays."""
+
+    sequences: SequenceSet
+
+
+class ManifestDelivery(Message, frozen=True):
+    manifest: Manifest
+    age_s: float | None = None
+    """None when the sender has no monotonic age, as after a restart."""
+    stamp: Stamp | None = None
+
+
+class VerificationRequest(Message, frozen=True):
+    """Ledger to ledger, before an eviction: read your copies from disk again."""
+
+    request_id: int
+    sequences: SequenceSet
+
+
+class VerificationReply(Message, frozen=True):
+    request_id: int
+    verified: SequenceSet

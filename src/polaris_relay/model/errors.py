@@ -1,0 +1,41 @@
+"""Exception types. The CLI prints any PolarisError as one line, without a traceback."""
+
+
+class PolarisError(Exception):
+    """Base class of every expected failure."""
+
+
+class ConfigError(PolarisError):
+    """The configuration is invalid. The message names the key."""
+
+
+class InvalidInputError(PolarisError, ValueError):
+    """A caller supplied an invalid value. Retrying cannot succeed (HTTP 400)."""
+
+
+class NotFoundError(PolarisError):
+    """The named image, reference, batch or file is unknown (HTTP 404)."""
+
+
+class ConflictError(PolarisError):
+    """The request contradicts stored data, which stays unchanged (HTTP 409)."""
+
+
+class RetryableError(PolarisError):
+    """The request may succeed later without a change (HTTP 503)."""
+
+
+class StorageFullError(RetryableError):
+    """A write was refused for lack of disk space."""
+
+
+class CorruptDataError(PolarisError):
+    """Stored or received bytes do not match their digest, or cannot be decoded."""
+
+
+class ProtocolError(PolarisError):
+    """A peer violated the wire protocol. The connection that carried the bytes is closed."""
+
+
+class InvariantError(Exception):
+    """A safety invariant is violated. Nothing catches this: the node stops."""

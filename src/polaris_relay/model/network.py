@@ -1,0 +1,66 @@
+"""The contract between the sans-I/O state machines and whatever carries their messages.
+
+Delivery is best effort: a message may be lost, duplicated, delayed or reordered. State machines retry.
+Every `now` and `sent_time` is a reading of the local monotonic clock, in seconds.
+"""
+
+import enum
+
+import msgspec
+
+
+class Priority(enum.IntEnum):
+    """Traffic classes. A lower value strictly precedes a higher one."""
+
+    CONTROL = 0
+    ALERT = 1
+    FRESH = 2
+    BULK = 3
+
+
+class Message(msgspec.Struct, frozen=True, tag=True):
+    """Base class of the messages between nodes. The class name is the wire tag."""
+
+
+class Envelope(msgspec.Struct, frozen=True):
+    """A received message."""
+
+    source: str
+    message: Message
+    sent_time: float
+    """When the source sent it, on the receiver's clock: `sent_time - age_s` is the time of readout."""
+
+
+class Outgoing(msgspec.Struct, frozen=True):
+    destination: str
+    message: Message
+    priority: Priority
+
+
+class Outbox:
+    """Messages to send. The driver makes the machine's pending writes durable before it sends them."""
+
+    def __init__(self) -> None:
+        self._messages: list[Outgoing] = []
+
+    def send(self, destination: str, message: Message, priority: Priority = Priority.CONTROL) -> None:
+        self._messages.append(Outgoing(destination, message, priority))
+
+    def take_messages(self) -> list[Outgoing]:
+        messages, self._messages = self._messages, []
+        return messages
+
+
+class LinkEstimate(msgspec.Struct, frozen=True):
+    rate_bytes_per_s: float | None
+    """Measured capacity of the whole link, summed over relays. None until traffic has measured it."""
+    rtt_s: float
+
+
+class NetworkView(msgspec.Struct, frozen=True):
+    """What one node currently believes about the network. Safety never depends on it."""
+
+    live_peers: frozenset[str] = frozenset()
+    """Nodes that answer on a direct connection: this site's other nodes, and peers across a link."""
+    live_links: dict[str, LinkEstimate] = {}
+    """Every relay link of the cluster that works in both directions, as far as this node can learn."""

@@ -1,0 +1,35 @@
+"""The checksummed disk form of any model value: version byte, BLAKE3 digest, compressed MessagePack."""
+
+from typing import TypeVar
+
+import msgspec
+import zstandard
+from blake3 import blake3
+
+from polaris_relay.model.errors import CorruptDataError
+
+_VERSION_PREFIX = b"\x01"
+_CHECKSUM_BYTES = 16
+_HEADER_BYTES = len(_VERSION_PREFIX) + _CHECKSUM_BYTES
+
+T = TypeVar("T")
+
+
+def _create_header(body: bytes) -> bytes:
+    return _VERSION_PREFIX + blake3(body).digest(_CHECKSUM_BYTES)
+
+
+def encode_record(value: object) -> bytes:
+    body = zstandard.compress(msgspec.msgpack.encode(value), 1)
+    return _create_header(body) + body
+
+
+def decode_record(data: bytes, record_type: type[T]) -> T:
+    """Decode the output of `encode_record`. Raises CorruptDataError if any bit of `data` has changed."""
+    header, body = data[:_HEADER_BYTES], data[_HEADER_BYTES:]
+    if header != _create_header(body):
+        raise CorruptDataError(f"record checksum mismatch: type={record_type.__name__} size={len(data)}")
+    try:
+        return msgspec.msgpack.decode(zstandard.decompress(body), type=record_type)
+    except (zstandard.ZstdError, msgspec.DecodeError) as error:
+        raise CorruptDataError(f"undecodable record: type={record_type.__name__}: {error}") from error

@@ -1,0 +1,95 @@
+"""Sequence numbers, and the compact sets of them behind cursors, receipts and reconciliation."""
+
+import random
+from collections.abc import Iterable, Iterator
+from typing import Annotated
+
+import msgspec
+
+from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
+
+_EPOCH_ORIGIN_TIME = 1_700_000_000
+_EPOCH_TIME_UNIT_S = 2
+_EPOCH_RANDOM_BITS = 32
+
+
+def create_epoch(wall_time: float, rng: random.Random) -> int:
+    """Return a 63-bit epoch. The random bits make it unique; the time bits only order epochs by age."""
+    time_bits = int(max(wall_time - _EPOCH_ORIGIN_TIME, 0) / _EPOCH_TIME_UNIT_S) % 2**31
+    return time_bits << _EPOCH_RANDOM_BITS | rng.getrandbits(_EPOCH_RANDOM_BITS)
+
+
+class SequenceNumber(msgspec.Struct, frozen=True, order=True, array_like=True):
+    """Names one sealed manifest.
+
+    Each incarnation of the summit ledger draws one epoch for images and another for every other
+    manifest, so the numbers of consecutive batches are contiguous.
+    """
+
+    epoch: Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+    counter: Annotated[int, msgspec.Meta(ge=0, lt=2**40)]
+
+    def __str__(self) -> str:
+        return f"{self.epoch:016x}-{self.counter}"
+
+
+class SequenceSet(msgspec.Struct, frozen=True, array_like=True):
+    """An immutable set of sequence numbers. Iteration is lazy, oldest first."""
+
+    epochs: dict[int, RangeSet] = {}
+    """Counters by epoch. No value is empty."""
+
+    @classmethod
+    def from_numbers(cls, numbers: Iterable[SequenceNumber]) -> "SequenceSet":
+        epochs: dict[int, list[int]] = {}
+        for number in sorted(set(numbers)):
+            boundaries = epochs.setdefault(number.epoch, [])
+            if boundaries and boundaries[-1] == number.counter:
+                boundaries[-1] += 1
+            else:
+                boundaries += (number.counter, number.counter + 1)
+        return cls({epoch: RangeSet(tuple(boundaries)) for epoch, boundaries in epochs.items()})
+
+    def with_number(self, number: SequenceNumber) -> "SequenceSet":
+        return self | SequenceSet.from_numbers([number])
+
+    def without_number(self, number: SequenceNumber) -> "SequenceSet":
+        return self - SequenceSet.from_numbers([number])
+
+    def __bool__(self) -> bool:
+        return bool(self.epochs)
+
+    def __len__(self) -> int:
+        return sum(map(len, self.epochs.values()))
+
+    def __contains__(self, number: SequenceNumber) -> bool:
+        return number.counter in self.epochs.get(number.epoch, EMPTY_RANGES)
+
+    def __iter__(self) -> Iterator[SequenceNumber]:
+        for epoch in sorted(self.epochs):
+            for counter in self.epochs[epoch]:
+                yield SequenceNumber(epoch, counter)
+
+    def __reversed__(self) -> Iterator[SequenceNumber]:
+        for epoch in sorted(self.epochs, reverse=True):
+            for counter in reversed(self.epochs[epoch]):
+                yield SequenceNumber(epoch, counter)
+
+    def __or__(self, other: "SequenceSet") -> "SequenceSet":
+        shared = self.epochs.keys() & other.epochs.keys()
+        merged = {epoch: self.epochs[epoch] | other.epochs[epoch] for epoch in shared}
+        return SequenceSet(self.epochs | other.epochs | merged)
+
+    def __and__(self, other: "SequenceSet") -> "SequenceSet":
+        return self - (self - other)
+
+    def __sub__(self, other: "SequenceSet") -> "SequenceSet":
+        epochs = dict(self.epochs)
+        for epoch in self.epochs.keys() & other.epochs.keys():
+            epochs[epoch] -= other.epochs[epoch]
+            if not epochs[epoch].boundaries:
+                del epochs[epoch]
+        return SequenceSet(epochs)
+
+
+EMPTY_SEQUENCES = SequenceSet()

@@ -1,0 +1,1 @@
+"""Difference imaging: plug-in interface, FITS input, subtraction, cutouts and workers."""

@@ -1,0 +1,1 @@
+"""Durable state: image files, catalogs, batches and commit registers."""

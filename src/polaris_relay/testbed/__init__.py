@@ -1,0 +1,1 @@
+"""Local cluster, link emulators, synthetic sky, scenarios, simulator and promise checker."""

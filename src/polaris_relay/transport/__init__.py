@@ -1,0 +1,1 @@
+"""Mutually authenticated TLS streams, link monitoring, routing and priority scheduling."""
