@@ -1,0 +1,31 @@
+"""The interface between the transport and custody."""
+
+from typing import Protocol
+
+from polaris_relay.model.custody_messages import Chunk, ChunkData
+from polaris_relay.model.network import Priority
+
+
+class ChunkHandler(Protocol):
+    """Source and sink of a relay's chunks. `peer` is a relay across a link, or a relay of the same site.
+
+    The transport takes a chunk only when it can send it at once, so the handler owns the queue and its order.
+    """
+
+    def get_pending_priority(self, peer: str) -> Priority | None:
+        """Return the most urgent class that has a chunk for `peer`. Called for every scheduling decision."""
+
+    def take_chunk(self, peer: str, max_bytes: int, priority: Priority) -> Chunk | None:
+        """Dequeue a chunk of exactly class `priority`: one block or more, of one file, up to `max_bytes`."""
+
+    async def read_chunk(self, chunk: Chunk) -> ChunkData | None:
+        """Return the bytes of a taken chunk. After None, the transport drops the chunk without a callback."""
+
+    def handle_chunk_lost(self, peer: str, chunk: Chunk) -> None:
+        """The stream or link failed before `peer` acknowledged `chunk`. The transport does not resend it."""
+
+    async def receive_chunk(self, peer: str, chunk: Chunk, data: ChunkData, sent_time: float) -> None:
+        """Store a chunk, and return when it is durable. Calls are concurrent.
+
+        `sent_time` is when `peer` took the chunk, on the local monotonic clock.
+        """
