@@ -1,0 +1,24 @@
+"""Conversion between Unix time and the ISO 8601 text that users type and read."""
+
+from datetime import UTC, datetime
+
+from polaris_relay.model.errors import InvalidInputError
+
+
+def parse_time(text: str, parameter: str) -> float:
+    """Return the Unix time of the ISO 8601 date or time `text`. Without an offset it is UTC."""
+    try:
+        parsed = datetime.fromisoformat(text.strip().upper())
+    except ValueError:
+        parsed = None
+    if parsed is None or not 1970 <= parsed.year <= 4999:
+        raise InvalidInputError(
+            f"invalid {parameter} {text[:80]!r}: expected an ISO 8601 time in the years 1970 to 4999, "
+            "such as 2027-01-08T03:15:00Z"
+        )
+    return parsed.replace(tzinfo=parsed.tzinfo or UTC).timestamp()
+
+
+def format_time(unix_time: float) -> str:
+    """Return `unix_time` as ISO 8601 text in UTC, with milliseconds."""
+    return datetime.fromtimestamp(unix_time, UTC).isoformat(timespec="milliseconds").replace("+00:00", "Z")
