@@ -1,0 +1,172 @@
+"""Creates and rotates the files of the credentials directory. model.credentials describes its layout.
+
+ca.pem lists every trusted authority. ca.key is the key of the one that signs new certificates.
+"""
+
+import os
+import tempfile
+from collections.abc import Iterable
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec, ed25519
+
+from polaris_relay.deployment.authority import (
+    CertifiedKey,
+    create_authority,
+    create_certificate,
+    is_certificate_for,
+)
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.config_file import get_link_address
+from polaris_relay.model.credentials import (
+    CA_NAME,
+    CLIENT_NAMES,
+    TOKEN_PRIVATE_KEY_FILE,
+    TOKEN_PUBLIC_KEY_FILE,
+    CredentialRole,
+    Identity,
+    get_ca_path,
+    get_certificate_path,
+    get_credential_path,
+    get_key_path,
+)
+from polaris_relay.model.errors import ConfigError, ConflictError, InvalidInputError
+from polaris_relay.model.toml_tables import suggest_choice
+
+_PEM = serialization.Encoding.PEM
+_LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
+
+
+def create_credentials(config: ClusterConfig) -> None:
+    """Create the authority, token-signing key and certificates that `config` lacks. Idempotent."""
+    Path(config.cluster.credentials_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
+    if not get_ca_path(config).exists():
+        _write_authority(config, create_authority(), [])
+    if not get_credential_path(config, TOKEN_PUBLIC_KEY_FILE).exists():
+        _create_token_keys(config)
+    issue_certificates(config, list_outdated_names(config))
+
+
+def list_holder_names(config: ClusterConfig) -> list[str]:
+    return [*config.nodes, *CLIENT_NAMES]
+
+
+def list_outdated_names(config: ClusterConfig) -> list[str]:
+    """Return the holders whose certificate is absent, or lacks their configured role or an address."""
+    return [
+        name
+        for name in list_holder_names(config)
+        if not get_certificate_path(config, name).exists() or not is_certificate_current(config, name)
+    ]
+
+
+def is_certificate_current(config: ClusterConfig, name: str) -> bool:
+    certificate = read_certificates(config, name)[0]
+    return is_certificate_for(certificate, _get_identity(config, name), _list_hosts(config, name))
+
+
+def issue_certificates(config: ClusterConfig, names: Iterable[str]) -> None:
+    """Give each holder in `names` a new key and a certificate from the signing authority."""
+    for identity in [_get_identity(config, name) for name in names]:
+        issued = create_certificate(_read_authority(config), identity, _list_hosts(config, identity.name))
+        _write_private_key(get_key_path(config, identity.name), issued.private_key)
+        _write_certificates(get_certificate_path(config, identity.name), [issued.certificate])
+
+
+def add_authority(config: ClusterConfig) -> None:
+    """Create a new signing authority. Earlier authorities stay trusted until `retire_authorities`."""
+    _read_authority(config)
+    _write_authority(config, create_authority(), read_certificates(config, CA_NAME))
+
+
+def retire_authorities(config: ClusterConfig) -> None:
+    """Trust only the signing authority. Raises ConflictError while a certificate depends on another."""
+    authority = _read_authority(config).certificate
+    names = [
+        name
+        for name in list_holder_names(config)
+        if read_certificates(config, name)[0].issuer != authority.subject
+    ]
+    if names:
+        raise ConflictError(
+            f"an earlier authority signed the certificates of {', '.join(names)}; "
+            "run `polaris certificates renew` and install the result first"
+        )
+    _write_certificates(get_ca_path(config), [authority])
+
+
+def read_certificates(config: ClusterConfig, name: str) -> list[x509.Certificate]:
+    path = get_certificate_path(config, name)
+    try:
+        return x509.load_pem_x509_certificates(path.read_bytes())
+    except OSError as error:
+        raise ConfigError(f"cannot read the certificate {path}: {error.strerror}") from error
+    except ValueError as error:
+        raise ConfigError(f"{path} is not a PEM certificate") from error
+
+
+def _get_identity(config: ClusterConfig, name: str) -> Identity:
+    if name not in list_holder_names(config):
+        suggestion = suggest_choice(name, list_holder_names(config))
+        raise InvalidInputError(f"unknown certificate holder {name!r}; {suggestion}")
+    return Identity(name, CredentialRole(config.nodes[name].role if name in config.nodes else name))
+
+
+def _list_hosts(config: ClusterConfig, name: str) -> list[str]:
+    if name not in config.nodes:
+        return []
+    node = config.nodes[name]
+    link_hosts = [get_link_address(config, name, link_name)[0] for link_name in node.link_addresses]
+    return list(
+        dict.fromkeys([name, node.host, node.public_host or node.host, *link_hosts, *_LOOPBACK_HOSTS])
+    )
+
+
+def _read_authority(config: ClusterConfig) -> CertifiedKey:
+    path = get_key_path(config, CA_NAME)
+    try:
+        private_key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+    except (OSError, ValueError) as error:
+        raise ConfigError(
+            f"cannot load the authority's key {path}; use the polaris.toml at the top of the directory "
+            "that `polaris init` wrote, not a host's copy"
+        ) from error
+    for certificate in read_certificates(config, CA_NAME):
+        is_match = certificate.public_key() == private_key.public_key()
+        if is_match and isinstance(private_key, ec.EllipticCurvePrivateKey):
+            return CertifiedKey(certificate, private_key)
+    raise ConfigError(f"{path} matches no certificate in {get_ca_path(config)}")
+
+
+def _write_authority(config: ClusterConfig, authority: CertifiedKey, trusted: list[x509.Certificate]) -> None:
+    # ca.pem is written first, so ca.key matches one of its certificates at every instant of a rotation.
+    _write_certificates(get_ca_path(config), [authority.certificate, *trusted])
+    _write_private_key(get_key_path(config, CA_NAME), authority.private_key)
+
+
+def _create_token_keys(config: ClusterConfig) -> None:
+    private_key = ed25519.Ed25519PrivateKey.generate()
+    _write_private_key(get_credential_path(config, TOKEN_PRIVATE_KEY_FILE), private_key)
+    public_pem = private_key.public_key().public_bytes(_PEM, serialization.PublicFormat.SubjectPublicKeyInfo)
+    write_private_file(get_credential_path(config, TOKEN_PUBLIC_KEY_FILE), public_pem)
+
+
+def _write_certificates(path: Path, certificates: list[x509.Certificate]) -> None:
+    write_private_file(path, b"".join(certificate.public_bytes(_PEM) for certificate in certificates))
+    path.chmod(0o644)
+
+
+def _write_private_key(path: Path, key: ec.EllipticCurvePrivateKey | ed25519.Ed25519PrivateKey) -> None:
+    pem = key.private_bytes(_PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    write_private_file(path, pem)
+
+
+def write_private_file(path: Path, data: bytes) -> None:
+    """Atomically replace `path` with a file of mode 0600."""
+    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+    os.replace(file.name, path)

@@ -1,0 +1,185 @@
+"""Reads, validates and writes the TOML form of the cluster configuration."""
+
+import ipaddress
+import os
+import re
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import msgspec
+import tomli_w
+from msgspec.structs import replace
+
+from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
+from polaris_relay.model.credentials import CA_NAME, CLIENT_NAMES
+from polaris_relay.model.errors import ConfigError
+from polaris_relay.model.toml_tables import load_toml, suggest_choice
+
+_LABEL = r"[A-Za-z0-9]([A-Za-z0-9-]{0,61}[A-Za-z0-9])?"
+_NAME_PATTERN = re.compile(_LABEL)
+"""A name is a DNS label, because a node's certificate lists the node's name as a host name."""
+_HOST_PATTERN = re.compile(rf"(?![0-9.]+$){_LABEL}(\.{_LABEL})*")
+_RESERVED_NODE_NAMES = (CA_NAME, "token-signing", *CLIENT_NAMES)
+
+
+def load_config(path: Path | str) -> ClusterConfig:
+    """Read and validate the file at `path`. Relative paths in it are relative to its directory."""
+    path = Path(path)
+    config = _resolve_paths(load_toml(path, ClusterConfig), path.absolute().parent)
+    try:
+        validate_config(config)
+    except ConfigError as error:
+        raise ConfigError(f"{path}: {error}") from error
+    return config
+
+
+def format_config(config: ClusterConfig) -> str:
+    """Return the TOML text of `config`, without the keys that have their default value."""
+    return tomli_w.dumps(msgspec.to_builtins(config))
+
+
+def write_config(config: ClusterConfig, path: Path | str) -> None:
+    Path(path).write_text(format_config(config), encoding="utf-8")
+
+
+def parse_address(address: str, default_port: int) -> tuple[str, int]:
+    """Split "host", "host:port" or "[IPv6]:port" into host and port. Raises ValueError."""
+    if is_valid_host(address):
+        return address, default_port
+    parts = urlsplit(f"//{address}")
+    host = parts.hostname or ""
+    if parts.netloc != address or "@" in address or parts.port == 0 or not is_valid_host(host):
+        raise ValueError(f"invalid address {address!r}")
+    return host, parts.port or default_port
+
+
+def get_link_address(config: ClusterConfig, node_name: str, link_name: str) -> tuple[str, int]:
+    """Return the host and port at which peers across `link_name` reach `node_name`."""
+    node = config.nodes[node_name]
+    return parse_address(node.link_addresses.get(link_name, node.host), node.port)
+
+
+def is_ip_address(host: str) -> bool:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True
+
+
+def is_valid_host(host: str) -> bool:
+    return bool(_HOST_PATTERN.fullmatch(host)) or is_ip_address(host)
+
+
+def validate_config(config: ClusterConfig) -> None:
+    """Check the rules that span several keys. Raises ConfigError for the first violation."""
+    for table, names in (("sites", config.sites), ("links", config.links), ("nodes", config.nodes)):
+        for name in names:
+            if not _NAME_PATTERN.fullmatch(name):
+                raise ConfigError(
+                    f"{table}.{name}: invalid name; expected 1 to 63 letters, digits and inner hyphens"
+                )
+    for link_name in config.links:
+        _validate_link(config, link_name)
+    for node_name in config.nodes:
+        _validate_node(config, node_name)
+        _validate_link_addresses(config, node_name)
+    _validate_sites(config)
+    _validate_exclusive_resources(config)
+    _validate_connectivity(config)
+
+
+def _resolve_paths(config: ClusterConfig, base_directory: Path) -> ClusterConfig:
+    def resolve_path(path: str) -> str:
+        return path and os.path.normpath(base_directory / os.path.expanduser(path))
+
+    nodes = {
+        name: replace(node, data_directory=resolve_path(node.data_directory))
+        for name, node in config.nodes.items()
+    }
+    cluster = replace(
+        config.cluster, credentials_directory=resolve_path(config.cluster.credentials_directory)
+    )
+    return replace(config, nodes=nodes, cluster=cluster)
+
+
+def _validate_site_name(config: ClusterConfig, site: str, key: str) -> None:
+    if site not in config.sites:
+        raise ConfigError(f"{key}: unknown site {site!r}; {suggest_choice(site, config.sites)}")
+
+
+def _validate_link(config: ClusterConfig, name: str) -> None:
+    sites = config.links[name].sites
+    for site in sites:
+        _validate_site_name(config, site, f"links.{name}.sites")
+    if sites[0] == sites[1]:
+        raise ConfigError(f"links.{name}.sites: expected two different sites, got {sites[0]!r} twice")
+
+
+def _validate_node(config: ClusterConfig, name: str) -> None:
+    node = config.nodes[name]
+    if name.lower() in _RESERVED_NODE_NAMES:
+        raise ConfigError(f"nodes.{name}: the name is reserved for a credential; rename the node")
+    _validate_site_name(config, node.site, f"nodes.{name}.site")
+    if not node.data_directory:
+        raise ConfigError(f"nodes.{name}.data_directory: expected a path, got an empty string")
+    for key in ("host", "listen_host", "public_host"):
+        host = getattr(node, key)
+        if host is not None and not is_valid_host(host):
+            raise ConfigError(
+                f"nodes.{name}.{key}: invalid value {host!r}; "
+                "expected a host name or an IP address, without a scheme or a port"
+            )
+    if node.draining and node.role is not NodeRole.RELAY:
+        raise ConfigError(f"nodes.{name}.draining: only a relay can drain, and this node is a {node.role}")
+
+
+def _validate_link_addresses(config: ClusterConfig, name: str) -> None:
+    node = config.nodes[name]
+    site_links = [link_name for link_name, link in config.links.items() if node.site in link.sites]
+    for link_name, address in node.link_addresses.items():
+        key = f"nodes.{name}.link_addresses.{link_name}"
+        if link_name not in site_links:
+            suggestion = suggest_choice(link_name, site_links)
+            raise ConfigError(f"{key}: site {node.site!r} has no such link; {suggestion}")
+        try:
+            parse_address(address, node.port)
+        except ValueError as error:
+            raise ConfigError(
+                f"{key}: invalid value {address!r}; expected HOST, HOST:PORT or [IPV6]:PORT"
+            ) from error
+
+
+def _validate_sites(config: ClusterConfig) -> None:
+    for role in (SiteRole.SOURCE, SiteRole.STANDBY, SiteRole.PRIMARY):
+        sites = [name for name, site in config.sites.items() if site.role is role]
+        if len(sites) != 1:
+            raise ConfigError(f'sites: expected exactly one site with role = "{role}", found {sites}')
+    for site in config.sites:
+        ledgers = config.list_nodes(site, NodeRole.LEDGER)
+        if len(ledgers) != 1:
+            raise ConfigError(f'nodes: expected exactly one ledger with site = "{site}", found {ledgers}')
+        if all(config.nodes[relay].draining for relay in config.list_nodes(site, NodeRole.RELAY)):
+            raise ConfigError(f'nodes: expected a relay with site = "{site}" that is not draining; add one')
+
+
+def _validate_exclusive_resources(config: ClusterConfig) -> None:
+    owners: dict[tuple[str, int | str], str] = {}
+    for name, node in config.nodes.items():
+        for field in ("port", "http_port", "data_directory"):
+            key, value = f"nodes.{name}.{field}", getattr(node, field)
+            owner = owners.setdefault((node.host, value), key)
+            if owner != key:
+                raise ConfigError(f"{key}: {value} on host {node.host} is also {owner}; change one of them")
+
+
+def _validate_connectivity(config: ClusterConfig) -> None:
+    source_site = config.get_site(SiteRole.SOURCE)
+    reachable_sites = {source_site}
+    for _ in config.sites:
+        for link in config.links.values():
+            if link.role == "relay" and reachable_sites.intersection(link.sites):
+                reachable_sites.update(link.sites)
+    for site in config.sites:
+        if site not in reachable_sites:
+            raise ConfigError(f"links: no relay links lead from {source_site!r} to {site!r}; add a link")

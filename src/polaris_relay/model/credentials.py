@@ -1,0 +1,104 @@
+"""TLS contexts and peer identities.
+
+The credentials directory holds ca.pem (every trusted authority), NAME.pem and NAME.key for each node and
+each of CLIENT_NAMES, and the Ed25519 pair that signs subscriber tokens. A certificate's common name is the
+holder's name, and its organizational unit is the holder's role.
+"""
+
+import enum
+import ssl
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.errors import ConfigError, ProtocolError
+
+CA_NAME = "ca"
+TOKEN_PRIVATE_KEY_FILE = "token-signing.key"
+TOKEN_PUBLIC_KEY_FILE = "token-signing.pub"
+SUBSCRIBER_TOKEN_FILE = "subscriber.token"
+
+
+class CredentialRole(enum.StrEnum):
+    """The first three values compare equal (==) to those of NodeRole."""
+
+    RELAY = "relay"
+    LEDGER = "ledger"
+    GATEWAY = "gateway"
+    ADMIN = "admin"
+    INGEST = "ingest"
+    MONITOR = "monitor"
+
+
+CLIENT_NAMES = ("admin", "ingest", "monitor")
+"""Certificate holders that are not nodes. Each name is also the holder's role."""
+
+
+class Identity(NamedTuple):
+    name: str
+    role: CredentialRole
+
+
+def get_credential_path(config: ClusterConfig, file_name: str) -> Path:
+    return Path(config.cluster.credentials_directory) / file_name
+
+
+def get_certificate_path(config: ClusterConfig, name: str) -> Path:
+    return get_credential_path(config, f"{name}.pem")
+
+
+def get_key_path(config: ClusterConfig, name: str) -> Path:
+    return get_credential_path(config, f"{name}.key")
+
+
+def get_ca_path(config: ClusterConfig) -> Path:
+    return get_certificate_path(config, CA_NAME)
+
+
+def create_server_context(
+    config: ClusterConfig, name: str, *, require_client_certificate: bool = True
+) -> ssl.SSLContext:
+    """Return a TLS 1.3 server context. A client certificate is verified even when it is not required."""
+    context = _create_context(ssl.PROTOCOL_TLS_SERVER, config, name)
+    context.verify_mode = ssl.CERT_REQUIRED if require_client_certificate else ssl.CERT_OPTIONAL
+    return context
+
+
+def create_client_context(config: ClusterConfig, name: str) -> ssl.SSLContext:
+    """Return a TLS 1.3 client context that trusts only the cluster's authorities.
+
+    A node's certificate is valid for its name as well as its addresses, so `server_hostname=NODE_NAME`
+    authenticates one particular node.
+    """
+    return _create_context(ssl.PROTOCOL_TLS_CLIENT, config, name)
+
+
+def _create_context(protocol: int, config: ClusterConfig, name: str) -> ssl.SSLContext:
+    context = ssl.SSLContext(protocol)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    try:
+        context.load_verify_locations(get_ca_path(config))
+        context.load_cert_chain(get_certificate_path(config, name), get_key_path(config, name))
+    except OSError as error:
+        raise ConfigError(
+            f"cluster.credentials_directory: cannot load ca.pem, {name}.pem and {name}.key from "
+            f"{config.cluster.credentials_directory}: {error.strerror}"
+        ) from error
+    return context
+
+
+def get_peer_identity(peer: ssl.SSLObject | ssl.SSLSocket | Mapping[str, Any] | None) -> Identity:
+    """Return the verified identity of `peer`: a TLS connection, or the result of its `getpeercert()`.
+
+    Raises ProtocolError if the peer presented no certificate, or one without a name and a known role.
+    """
+    certificate: Any = peer.getpeercert() if isinstance(peer, ssl.SSLObject | ssl.SSLSocket) else peer
+    if not certificate:
+        raise ProtocolError("the peer presented no certificate")
+    subject = dict(attribute for attributes in certificate["subject"] for attribute in attributes)
+    try:
+        return Identity(subject["commonName"], CredentialRole(subject["organizationalUnitName"]))
+    except (KeyError, ValueError) as error:
+        raise ProtocolError(f"the peer's certificate lacks a name or a role: subject={subject}") from error
