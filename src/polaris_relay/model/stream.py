@@ -1,0 +1,119 @@
+"""The subscriber protocol: routes, events and JSON bodies. docs/gateway-api.md describes it in full.
+
+Invariants:
+- A stream opens with a Heartbeat that carries its cursor, so `start=latest` is resumable at once.
+- A cursor follows the batch that it includes: a stream that is cut anywhere resumes without a gap.
+- A failure is an HTTP status with an ErrorBody, or a final StreamFailure. It is never part of a batch.
+
+model.stream_codec encodes and decodes the binary form.
+"""
+
+import enum
+
+import msgspec
+
+from polaris_relay.model.batch import DetectorStatus
+
+STREAM_PATH = "/v1/batches/stream"
+"""Query: start=earliest|latest|ISO_TIME, filter=EXPR, format=sse|avro, codec=deflate|zstandard."""
+PACKET_STREAM_PATH = "/v1/packets/stream"
+"""The Avro form of STREAM_PATH, with the Packet of each alert ahead of its batch. For broker tokens."""
+BATCH_PATH = "/v1/images/{image_id}/batch"
+"""Query: filter, codec, format=json|avro|record. `avro` is a stream of one batch, with an empty cursor."""
+IMAGES_PATH = "/v1/images"
+"""Query: since=ISO_TIME, until=ISO_TIME, limit=N. Returns a list of ImageListing, newest readout first."""
+CUTOUT_PATH = "/v1/alerts/{alert_id}/cutouts/{kind}"
+"""`kind` is science, reference or difference. Query: format=fits|png."""
+STATUS_PATH = "/v1/status"
+"""Returns the Heartbeat of a stream that starts at `latest`."""
+SCHEMA_PATH = "/v1/schemas/{name}"
+"""`name` is alert, packet or stream."""
+OPENAPI_PATH = "/v1/openapi.json"
+REVOCATIONS_PATH = "/v1/revocations"
+
+CURSOR_HEADER = "Last-Event-ID"
+"""Resumes either form of the stream, and overrides `start`. A cursor is opaque ASCII."""
+BINARY_QUERY = {"format": "avro", "codec": "zstandard"}
+"""Selects the form that model.stream_codec.StreamDecoder reads."""
+HEARTBEAT_INTERVAL_S = 1.0
+"""An idle stream carries a Heartbeat this often, and at once when `is_current` changes."""
+SILENCE_TIMEOUT_S = 3.0
+"""Time without a byte after which a client tries another gateway."""
+
+
+class DetectorProblem(msgspec.Struct, frozen=True):
+    detector: str
+    status: DetectorStatus
+    reason: str | None
+
+
+class BatchEnvelope(msgspec.Struct, frozen=True):
+    image_id: str
+    batch_digest: str
+    """BLAKE3 of the committed batch (BATCH_PATH with format=record), whatever the filter."""
+    readout_time: str
+    """ISO 8601, UTC."""
+    publication_time: str
+    late: bool
+    processing_site: str
+    alert_count: int
+    """Alerts that passed the filter."""
+    total_alert_count: int
+    alerts_digest: str
+    """BLAKE3 of the concatenated Avro records of the alerts that passed the filter."""
+    detector_problems: list[DetectorProblem]
+    """Every detector that is failed, truncated, missing or without a reference."""
+    empty_reason: str | None
+
+
+class Checkpoint(msgspec.Struct, frozen=True):
+    """Follows each batch in the binary form."""
+
+    cursor: str
+    pending_count: int
+    """Batches that the gateway holds and has yet to send on this stream."""
+
+
+class Heartbeat(msgspec.Struct, frozen=True):
+    cursor: str
+    """Includes every batch sent so far on this stream."""
+    pending_count: int
+    gateway: str
+    is_current: bool
+    """False while the gateway cannot learn of new batches. The client should try the others."""
+    gateway_urls: list[str]
+    """The other gateways of every site."""
+
+
+class StreamFailure(msgspec.Struct, frozen=True):
+    """The last event of a stream that the gateway ends."""
+
+    status: int
+    """The equivalent HTTP status. 429 and 5xx are retryable."""
+    error: str
+
+
+class BatchDelivery(msgspec.Struct, frozen=True):
+    """A batch and its Checkpoint, after the check of `alerts_digest`."""
+
+    envelope: BatchEnvelope
+    records: bytes
+    """Input of `model.alerts.decode_alerts`, with `envelope.alert_count`."""
+    cursor: str
+    pending_count: int
+
+
+class BatchState(enum.StrEnum):
+    PUBLISHED = "published"
+    PENDING = "pending"
+    """The image is sealed, and this gateway has no batch for it yet."""
+
+
+class ImageListing(msgspec.Struct, frozen=True):
+    image_id: str
+    readout_time: str
+    state: BatchState
+    batch_digest: str | None = None
+    alert_count: int | None = None
+    processing_site: str | None = None
+    publication_time: str | None = None

@@ -1,0 +1,117 @@
+"""Subscriber tokens and their revocations: JWTs signed with the cluster's Ed25519 key.
+
+A gateway needs only the public key to verify either, so both work during a partition. The audience claim
+separates the two and carries the format version. The issuing host records each in `tokens/` of the
+credentials directory; a token itself is never stored.
+"""
+
+import secrets
+import time
+from pathlib import Path
+from typing import Annotated
+
+import jwt
+import msgspec
+
+from polaris_relay.model.config import ClusterConfig, PositiveInt
+from polaris_relay.model.errors import ConfigError, InvalidInputError, NotFoundError, PolarisError
+
+DEFAULT_LIFETIME_S = 365 * 86_400
+DEFAULT_MAX_STREAMS = 20
+DEFAULT_REQUESTS_PER_S = 50
+TOKEN_AUDIENCE = "polaris-subscriber-v1"
+REVOCATION_AUDIENCE = "polaris-revocation-v1"
+_ALGORITHM = "EdDSA"
+
+
+class AuthenticationError(PolarisError):
+    """A token is absent, invalid, expired or revoked (HTTP 401)."""
+
+
+class TokenClaims(
+    msgspec.Struct, frozen=True, rename={"token_id": "jti", "subject": "sub", "expiry_time": "exp"}
+):
+    token_id: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{16}$")]
+    subject: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
+    expiry_time: int
+    max_streams: PositiveInt
+    """Open streams at one gateway."""
+    requests_per_s: PositiveInt
+    """Sustained request rate at one gateway."""
+    is_broker: bool
+    """Whether the token may open the full-packet stream."""
+
+
+def _read_key(config: ClusterConfig, name: str) -> bytes:
+    path = Path(config.cluster.credentials_directory, name)
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise ConfigError(f"cannot read the token key {path}: {error.strerror}") from error
+
+
+def read_public_key(config: ClusterConfig) -> bytes:
+    return _read_key(config, "token-signing.pub")
+
+
+def _get_registry_directory(config: ClusterConfig) -> Path:
+    return Path(config.cluster.credentials_directory, "tokens")
+
+
+def _sign_claims(config: ClusterConfig, claims: TokenClaims, audience: str) -> str:
+    payload = msgspec.to_builtins(claims) | {"aud": audience}
+    return jwt.encode(payload, _read_key(config, "token-signing.key"), _ALGORITHM)
+
+
+def verify_claims(signed_claims: str, public_key: bytes, audience: str) -> TokenClaims:
+    """Check the signature and `audience`. The caller checks `expiry_time`, also on open streams."""
+    try:
+        payload = jwt.decode(
+            signed_claims, public_key, [_ALGORITHM], {"verify_exp": False}, audience=audience
+        )
+        return msgspec.convert(payload, TokenClaims)
+    except (jwt.InvalidTokenError, msgspec.ValidationError, UnicodeError) as error:
+        raise AuthenticationError(f"invalid token: {error}") from error
+
+
+def issue_token(
+    config: ClusterConfig,
+    subject: str,
+    *,
+    lifetime_s: float = DEFAULT_LIFETIME_S,
+    max_streams: int = DEFAULT_MAX_STREAMS,
+    requests_per_s: int = DEFAULT_REQUESTS_PER_S,
+    is_broker: bool = False,
+) -> str:
+    """Record a new token's claims and return the token."""
+    expiry_time = int(time.time() + lifetime_s)
+    claims = TokenClaims(secrets.token_hex(8), subject, expiry_time, max_streams, requests_per_s, is_broker)
+    record = msgspec.json.encode(claims)
+    try:
+        token = _sign_claims(config, msgspec.json.decode(record, type=TokenClaims), TOKEN_AUDIENCE)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid token claims: {error}") from error
+    directory = _get_registry_directory(config)
+    directory.mkdir(mode=0o700, exist_ok=True)
+    (directory / f"{claims.token_id}.json").write_bytes(record)
+    return token
+
+
+def list_tokens(config: ClusterConfig) -> list[TokenClaims]:
+    paths = sorted(_get_registry_directory(config).glob("*.json"))
+    return [msgspec.json.decode(path.read_bytes(), type=TokenClaims) for path in paths]
+
+
+def revoke_token(config: ClusterConfig, token_id: str) -> str:
+    """Record and return the signed revocation of `token_id`. The caller sends it to the gateways."""
+    directory = _get_registry_directory(config)
+    claims = next((claims for claims in list_tokens(config) if claims.token_id == token_id), None)
+    if claims is None:
+        raise NotFoundError(f"unknown token ID {token_id[:40]!r}: {directory} has no record of it")
+    revocation = _sign_claims(config, claims, REVOCATION_AUDIENCE)
+    (directory / f"{token_id}.revoked").write_text(revocation)
+    return revocation
+
+
+def list_revocations(config: ClusterConfig) -> list[str]:
+    return [path.read_text() for path in sorted(_get_registry_directory(config).glob("*.revoked"))]
