@@ -1,0 +1,173 @@
+"""A ledger's catalog: one row per manifest, and a small key-value table."""
+
+import logging
+from pathlib import Path
+from typing import Protocol
+
+import msgspec
+
+from polaris_relay.model.errors import CorruptDataError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Exposure, Manifest
+from polaris_relay.model.records import decode_record, encode_record
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.storage.database import Database
+
+logger = logging.getLogger(__name__)
+
+_SCHEMA_VERSION = 1
+_SCHEMA = """
+CREATE TABLE manifests (
+    epoch INTEGER NOT NULL, counter INTEGER NOT NULL, kind TEXT NOT NULL, object_id TEXT NOT NULL,
+    readout_time REAL NOT NULL, field TEXT, band TEXT, is_calibration INTEGER NOT NULL,
+    total_bytes INTEGER NOT NULL, is_supplement INTEGER NOT NULL, record BLOB NOT NULL,
+    PRIMARY KEY (epoch, counter)
+);
+CREATE INDEX manifests_by_object ON manifests (object_id, kind);
+CREATE INDEX manifests_by_time ON manifests (kind, readout_time);
+CREATE INDEX manifest_sizes ON manifests (epoch, counter, total_bytes);
+CREATE TABLE state (key TEXT PRIMARY KEY, record BLOB NOT NULL)
+"""
+_MAX_CHARACTER = "\U0010ffff"
+
+
+class CatalogRow(msgspec.Struct, frozen=True):
+    sequence: SequenceNumber
+    object_key: ObjectKey
+    exposure: Exposure
+    total_bytes: int
+    is_supplement: bool
+
+
+class Catalog(Protocol):
+    """Writes are visible to reads at once, and durable after `commit`."""
+
+    def put_manifest(self, manifest: Manifest) -> None: ...
+
+    def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
+        """Return None if the row is absent or corrupt."""
+
+    def list_sequences(self, object_key: ObjectKey) -> list[SequenceNumber]:
+        """Return the sequence numbers of the object's manifests, oldest first."""
+
+    def list_objects(
+        self, kind: ObjectKind, since: float | None, until: float | None, limit: int | None
+    ) -> list[CatalogRow]:
+        """Return rows with `since <= readout_time <= until`, newest readout first."""
+
+    def find_references(self, field: str | None, band: str | None) -> list[CatalogRow]:
+        """Return matching references, newest sequence first. None on either side matches any value."""
+
+    def sum_bytes(self, sequences: SequenceSet) -> int: ...
+
+    def put_state(self, key: str, value: bytes) -> None: ...
+
+    def delete_state(self, key: str) -> None: ...
+
+    def list_state(self, prefix: str) -> dict[str, bytes]:
+        """Return the values whose key starts with `prefix`, by whole key."""
+
+    def commit(self) -> None:
+        """On RetryableError (full disk, I/O error) the writes stay pending for the next call."""
+
+    def close(self) -> None: ...
+
+
+class SqliteCatalog:
+    """The Catalog on disk. After DatabaseLostError the ledger must restart, and finds an empty catalog."""
+
+    def __init__(self, directory: Path) -> None:
+        self._database = Database(directory / "catalog.sqlite", _SCHEMA, _SCHEMA_VERSION)
+
+    def put_manifest(self, manifest: Manifest) -> None:
+        sequence, exposure = manifest.sequence, manifest.exposure
+        self._database.write(
+            "INSERT OR REPLACE INTO manifests VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+            (
+                *(sequence.epoch, sequence.counter, manifest.object_key.kind.value, manifest.object_id),
+                *(exposure.readout_time, exposure.field, exposure.band, exposure.is_calibration),
+                *(manifest.total_bytes, manifest.is_supplement, encode_record(manifest)),
+            ),
+        )
+
+    def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
+        rows = self._database.query(
+            "SELECT CAST(record AS BLOB) FROM manifests WHERE epoch = ? AND counter = ?",
+            (sequence.epoch, sequence.counter),
+        )
+        try:
+            manifest = decode_record(rows[0][0], Manifest) if rows else None
+        except CorruptDataError as error:
+            logger.error("corrupt catalog row: sequence=%s: %s", sequence, error)
+            return None
+        return manifest if manifest and manifest.sequence == sequence else None
+
+    def list_sequences(self, object_key: ObjectKey) -> list[SequenceNumber]:
+        rows = self._select_rows("object_id = ? AND kind = ?", object_key.object_id, object_key.kind.value)
+        return sorted(row.sequence for row in rows)
+
+    def list_objects(
+        self, kind: ObjectKind, since: float | None, until: float | None, limit: int | None
+    ) -> list[CatalogRow]:
+        return self._select_rows(
+            "kind = ? AND readout_time BETWEEN ? AND ? ORDER BY readout_time DESC LIMIT ?",
+            kind.value,
+            float("-inf") if since is None else since,
+            float("inf") if until is None else until,
+            -1 if limit is None else limit,
+        )
+
+    def find_references(self, field: str | None, band: str | None) -> list[CatalogRow]:
+        condition = "kind = ? AND coalesce(field = ?, TRUE) AND coalesce(band = ?, TRUE)"
+        rows = self._select_rows(condition, ObjectKind.REFERENCE.value, field, band)
+        return sorted(rows, key=lambda row: row.sequence, reverse=True)
+
+    def sum_bytes(self, sequences: SequenceSet) -> int:
+        statement = "SELECT sum(total_bytes) FROM manifests WHERE epoch = ? AND counter >= ? AND counter < ?"
+        return sum(
+            self._database.query(statement, (epoch, start, stop))[0][0] or 0
+            for epoch, counters in sequences.epochs.items()
+            for start, stop in counters.ranges
+        )
+
+    def put_state(self, key: str, value: bytes) -> None:
+        self._database.write("INSERT OR REPLACE INTO state VALUES (?, ?)", (key, encode_record(value)))
+
+    def delete_state(self, key: str) -> None:
+        self._database.write("DELETE FROM state WHERE key = ?", (key,))
+
+    def list_state(self, prefix: str) -> dict[str, bytes]:
+        rows = self._database.query(
+            "SELECT key, CAST(record AS BLOB) FROM state WHERE key BETWEEN ? AND ? ORDER BY key",
+            (prefix, prefix + _MAX_CHARACTER),
+        )
+        try:
+            return {key: decode_record(record, bytes) for key, record in rows}
+        except CorruptDataError as error:
+            raise self._database.discard(str(error)) from error
+
+    def commit(self) -> None:
+        self._database.commit()
+
+    def close(self) -> None:
+        self._database.close()
+
+    def _select_rows(self, condition: str, *parameters: object) -> list[CatalogRow]:
+        rows = self._database.query(
+            "SELECT epoch, counter, kind, object_id, readout_time, field, band, is_calibration, total_bytes,"
+            f" is_supplement FROM manifests WHERE {condition}",
+            parameters,
+        )
+        try:
+            return [
+                CatalogRow(
+                    SequenceNumber(epoch, counter),
+                    ObjectKey(ObjectKind(kind), object_id),
+                    Exposure(time, field, band, bool(calibration)),
+                    size,
+                    bool(supplement),
+                )
+                for epoch, counter, kind, object_id, time, field, band, calibration, size, supplement in rows
+            ]
+        except (TypeError, ValueError) as error:
+            raise self._database.discard(str(error)) from error

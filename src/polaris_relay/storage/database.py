@@ -1,0 +1,136 @@
+"""SQLite databases whose content can be rebuilt: a corrupt file is moved aside and an empty one opened."""
+
+import logging
+import sqlite3
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from polaris_relay.model.errors import ConfigError, InvariantError, RetryableError, StorageFullError
+from polaris_relay.storage.durable import create_directory, sync_directory
+
+logger = logging.getLogger(__name__)
+
+_TRANSIENT_CODES = (
+    sqlite3.SQLITE_BUSY,
+    sqlite3.SQLITE_CANTOPEN,
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_READONLY,
+)
+
+
+class DatabaseLostError(InvariantError):
+    """The open database was corrupted or deleted. The next open finds an empty one."""
+
+
+def _get_primary_code(error: Exception) -> int:
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF
+
+
+def _move_aside(path: Path) -> None:
+    for suffix in ("-wal", "-shm"):
+        Path(f"{path}{suffix}").unlink(missing_ok=True)
+    if path.exists():
+        path.replace(f"{path}.corrupt")
+
+
+def _connect(path: Path, schema: str, version: int, locking_mode: str) -> sqlite3.Connection:
+    connection = sqlite3.connect(path, check_same_thread=False)
+    try:
+        connection.executescript(
+            f"PRAGMA locking_mode={locking_mode}; PRAGMA journal_mode=WAL;"
+            "PRAGMA synchronous=FULL; PRAGMA cache_spill=OFF; SELECT count(*) FROM sqlite_master;"
+        )
+        (stored_version,) = connection.execute("PRAGMA user_version").fetchone()
+        if stored_version == 0:
+            connection.executescript(f"BEGIN; {schema}; PRAGMA user_version={version}; COMMIT;")
+            sync_directory(path.parent)
+        elif stored_version != version:
+            raise ConfigError(f"unsupported schema: path={path} version={stored_version} expected={version}")
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+def open_database(path: Path, schema: str, version: int) -> sqlite3.Connection:
+    """Open `path` with synced commits. A new database gets the SQL script `schema` and `version` (from 1)."""
+    create_directory(path.parent)
+    try:
+        return _connect(path, schema, version, "NORMAL")
+    except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+        if _get_primary_code(error) in _TRANSIENT_CODES:
+            # Exclusive locking keeps the WAL index in memory, so it works on a full disk.
+            return _connect(path, schema, version, "EXCLUSIVE")
+        logger.error("moving corrupt database aside: path=%s: %s", path, error)
+    _move_aside(path)
+    return _connect(path, schema, version, "NORMAL")
+
+
+class Database:
+    """A connection whose writes are visible at once, durable after `commit`, and kept if a commit fails.
+
+    Any method raises DatabaseLostError on corruption, and RetryableError on an I/O error.
+    Not thread-safe.
+    """
+
+    def __init__(self, path: Path, schema: str, version: int) -> None:
+        self._path = path
+        self._connection = open_database(path, schema, version)
+        self._inode = path.stat().st_ino
+        self._pending_writes: list[tuple[str, Sequence[object]]] = []
+        self._applied_count = 0
+
+    def write(self, statement: str, parameters: Sequence[object] = ()) -> None:
+        self._pending_writes.append((statement, parameters))
+
+    def query(self, statement: str, parameters: Sequence[object] = ()) -> list[Any]:
+        try:
+            self._apply_writes()
+            return self._connection.execute(statement, parameters).fetchall()
+        except sqlite3.DatabaseError as error:
+            raise self._handle_error(error) from error
+
+    def commit(self) -> None:
+        if not self._pending_writes:
+            return
+        self.check_file()
+        try:
+            self._apply_writes()
+            self._connection.commit()
+        except sqlite3.DatabaseError as error:
+            raise self._handle_error(error) from error
+        self._pending_writes.clear()
+        self._applied_count = 0
+
+    def check_file(self) -> None:
+        """Raise DatabaseLostError if the file was deleted or replaced since it was opened."""
+        if not self._path.exists() or self._path.stat().st_ino != self._inode:
+            raise self.discard("the file was deleted or replaced")
+
+    def discard(self, reason: str) -> DatabaseLostError:
+        """Close the database and move its file aside. Returns the error that reports it."""
+        self.close()
+        _move_aside(self._path)
+        return DatabaseLostError(f"database lost: path={self._path}: {reason}")
+
+    def close(self) -> None:
+        """Close the connection. Uncommitted writes are dropped."""
+        self._connection.close()
+
+    def _apply_writes(self) -> None:
+        for statement, parameters in self._pending_writes[self._applied_count :]:
+            self._connection.execute(statement, parameters)
+        self._applied_count = len(self._pending_writes)
+
+    def _handle_error(self, error: sqlite3.DatabaseError) -> Exception:
+        if isinstance(error, sqlite3.ProgrammingError | sqlite3.IntegrityError):
+            return InvariantError(f"invalid statement: path={self._path}: {error}")
+        code = _get_primary_code(error)
+        if code not in _TRANSIENT_CODES:
+            return self.discard(str(error))
+        self._connection.rollback()
+        self._applied_count = 0
+        error_type = StorageFullError if code == sqlite3.SQLITE_FULL else RetryableError
+        return error_type(f"database operation failed: path={self._path}: {error}")

@@ -1,0 +1,16 @@
+"""The disk space policy that relays (admission) and ledgers (eviction) share."""
+
+from polaris_relay.model.custody_messages import Urgency
+
+_MAX_RESERVED_BYTES = 64 * 10**9
+"""About ten real-size images."""
+
+
+def get_reserved_bytes(capacity_bytes: int) -> int:
+    """Return the free space below which only ingest and writes that alerts depend on are admitted."""
+    return min(capacity_bytes // 10, _MAX_RESERVED_BYTES)
+
+
+def is_needed_for_alerts(urgency: Urgency) -> bool:
+    """Whether a write may use the reserved space and the transit cache."""
+    return urgency <= Urgency.REFERENCE
