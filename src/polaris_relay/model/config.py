@@ -1,7 +1,6 @@
 """The cluster configuration. model.config_file reads and validates its TOML form."""
 
 import enum
-from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
@@ -37,6 +36,8 @@ class Settings(_Table, frozen=True):
     """Silence after which a link or a node counts as down."""
     relay_replacement_timeout_s: PositiveFloat = 600.0
     """Time after which a site fetches again everything that a dead relay held."""
+    watchdog_timeout_s: PositiveFloat = 30.0
+    """Time without progress in the event loop or a monitored thread after which a node exits."""
     scrub_mb_per_s: PositiveFloat = 20.0
     standby_mode: Literal["hot", "on_demand"] = "hot"
     pipeline_id: str = "builtin-1"

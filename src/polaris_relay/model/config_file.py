@@ -10,7 +10,7 @@ import msgspec
 import tomli_w
 from msgspec.structs import replace
 
-from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
+from polaris_relay.model.config import ClusterConfig, NodeConfig, NodeRole, SiteRole
 from polaris_relay.model.credentials import CA_NAME, CLIENT_NAMES
 from polaris_relay.model.errors import ConfigError
 from polaris_relay.model.toml_tables import load_toml, suggest_choice
@@ -40,6 +40,13 @@ def format_config(config: ClusterConfig) -> str:
 
 def write_config(config: ClusterConfig, path: Path | str) -> None:
     Path(path).write_text(format_config(config), encoding="utf-8")
+
+
+def get_node(config: ClusterConfig, node_name: str) -> NodeConfig:
+    """Look up a `node_name` that a user typed. Raises ConfigError if it is unknown."""
+    if node_name not in config.nodes:
+        raise ConfigError(f"unknown node {node_name!r}; {suggest_choice(node_name, config.nodes)}")
+    return config.nodes[node_name]
 
 
 def parse_address(address: str, default_port: int) -> tuple[str, int]:

@@ -71,8 +71,8 @@ def _convert_leaf(value: Any, value_type: Any, key: str) -> Any:
         # strict=False accepts quoted numbers and booleans, such as port = "7400".
         return msgspec.convert(value, value_type, strict=False)
     except msgspec.ValidationError as error:
-        if isinstance(value_type, enum.EnumMeta):
-            reason = suggest_choice(str(value), [str(member) for member in value_type.__members__.values()])
+        if isinstance(value_type, type) and issubclass(value_type, enum.StrEnum):
+            reason = suggest_choice(str(value), [member.value for member in value_type])
         elif get_origin(value_type) is Literal:
             reason = suggest_choice(str(value), [str(choice) for choice in get_args(value_type)])
         else:

@@ -1,0 +1,126 @@
+"""Runs one node of any role as the current process."""
+
+import asyncio
+import contextlib
+import errno
+import faulthandler
+import fcntl
+import importlib
+import logging
+import os
+import resource
+import signal
+import threading
+import time
+from collections.abc import Awaitable, Callable, Iterator
+from pathlib import Path
+from typing import NoReturn
+
+import uvloop
+
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.config_file import get_node
+from polaris_relay.model.credentials import create_server_context
+from polaris_relay.model.errors import ConfigError, ConflictError
+from polaris_relay.node.logs import configure_logging
+from polaris_relay.node.metrics import record_process_metrics
+from polaris_relay.node.watchdog import monitor_event_loop, monitor_progress, start_watchdog
+
+LOCK_FILE_NAME = "node.lock"
+OPEN_FILE_LIMIT = 1_048_576
+_LOCK_TIMEOUT_S = 3.0
+"""A killed predecessor holds the lock until the kernel has completed its pending disk writes."""
+
+_logger = logging.getLogger(__name__)
+
+
+def run_node(config: ClusterConfig, node_name: str, log_level: str = "info") -> None:
+    """Run `node_name` until SIGINT or SIGTERM. An unhandled exception in any thread ends the process."""
+    node = get_node(config, node_name)
+    create_server_context(config, node_name)  # Raises ConfigError before anything is written to disk.
+    record_process_metrics(config, node_name)
+    configure_logging(node_name, log_level)
+    faulthandler.enable()
+    threading.excepthook = lambda arguments: _exit_after_crash(arguments.exc_value)
+    raise_open_file_limit()
+    # Only this role's modules are imported, which bounds start-up time and memory.
+    run_role = getattr(importlib.import_module(f"polaris_relay.node.{node.role}"), f"run_{node.role}")
+    with lock_data_directory(Path(node.data_directory)):
+        _logger.info("node starting", extra={"pid": os.getpid(), "data_directory": node.data_directory})
+        run_until_signal(lambda: run_role(config, node_name), config.cluster.watchdog_timeout_s)
+        _logger.info("node stopped")
+
+
+def run_until_signal(run_role: Callable[[], Awaitable[None]], watchdog_timeout_s: float) -> None:
+    """Run `run_role` under the watchdog, and cancel it on SIGINT or SIGTERM."""
+    start_watchdog(watchdog_timeout_s)
+    with contextlib.ExitStack() as shutdown_monitor:
+
+        async def supervise_role() -> None:
+            role_task = asyncio.ensure_future(run_role())
+
+            def handle_signal() -> None:
+                # Shutdown never reports progress, so it is limited to `watchdog_timeout_s`.
+                shutdown_monitor.enter_context(monitor_progress("shutdown"))
+                role_task.cancel()
+
+            for signal_number in (signal.SIGINT, signal.SIGTERM):
+                asyncio.get_running_loop().add_signal_handler(signal_number, handle_signal)
+            monitor_task = asyncio.create_task(monitor_event_loop(watchdog_timeout_s))
+            await _wait_for_role(role_task)
+            monitor_task.cancel()
+
+        uvloop.run(supervise_role())
+
+
+async def _wait_for_role(role_task: Awaitable[None]) -> None:
+    try:
+        await role_task
+    except asyncio.CancelledError:
+        return
+    except ConfigError:
+        raise
+    except OSError as error:
+        if error.errno in (errno.EADDRINUSE, errno.EADDRNOTAVAIL, errno.EACCES):
+            raise ConfigError(f"cannot start the node: {error}; `polaris doctor` checks this host") from error
+        _exit_after_crash(error)
+    except Exception as error:
+        _exit_after_crash(error)
+
+
+def _exit_after_crash(error: BaseException | None) -> NoReturn:
+    """Exit without joining threads, which may wait for the failed one. Recovery is as after kill -9."""
+    _logger.critical("node crashed", exc_info=error)
+    os._exit(1)
+
+
+@contextlib.contextmanager
+def lock_data_directory(directory: Path) -> Iterator[None]:
+    """Hold the exclusive lock on `directory`. Raises ConflictError if another process holds it.
+
+    Unlike flock, a POSIX record lock is not inherited, so an orphaned worker never blocks a restart.
+    """
+    directory.mkdir(parents=True, exist_ok=True)
+    deadline = time.monotonic() + _LOCK_TIMEOUT_S
+    with (directory / LOCK_FILE_NAME).open("ab") as lock_file:
+        while True:
+            try:
+                fcntl.lockf(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except (BlockingIOError, PermissionError) as error:
+                if time.monotonic() > deadline:
+                    raise ConflictError(
+                        f"another node process is using data_directory={directory}"
+                    ) from error
+                time.sleep(0.05)
+        yield
+
+
+def raise_open_file_limit() -> None:
+    """Raise the soft limit to the hard limit, or to OPEN_FILE_LIMIT if there is no hard limit."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    soft_limit = OPEN_FILE_LIMIT if hard_limit == resource.RLIM_INFINITY else hard_limit
+    try:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
+    except (OSError, ValueError) as error:
+        _logger.warning("cannot raise the open-file limit to %d: %s", soft_limit, error)

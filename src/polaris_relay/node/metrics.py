@@ -1,0 +1,114 @@
+"""Renders a node's status as Prometheus metrics. docs/operations.md lists them."""
+
+from collections.abc import Iterator
+from importlib.metadata import version
+
+from cryptography import x509
+from prometheus_client import Gauge, Histogram, Info, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+
+from polaris_relay.model.api import LinkStatus, NodeStatus, SiteStatus
+from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.credentials import CA_NAME, get_certificate_path
+
+_NODE_INFO = Info("polaris_node", "Software version of this node.")
+_DEADLINE = Gauge("polaris_deadline_seconds", "The configured alert deadline.")
+_CERTIFICATE_EXPIRY = Gauge(
+    "polaris_certificate_expiry_timestamp_seconds",
+    "Expiry of a certificate that this process loaded.",
+    ["certificate"],
+)
+_COMMIT_LATENCY = Histogram(
+    "polaris_commit_latency_seconds",
+    "Time from readout until this ledger stored the committed batch.",
+    buckets=(0.5, 1, 2, 3, 5, 7.5, 10, 15, 30, 60, 120, 600, 3600),
+)
+
+
+def record_process_metrics(config: ClusterConfig, node_name: str) -> None:
+    """Set the metrics that are constant for the life of the process."""
+    _NODE_INFO.info({"version": version("polaris-relay")})
+    _DEADLINE.set(config.cluster.deadline_s)
+    for name in (node_name, CA_NAME):
+        certificate = x509.load_pem_x509_certificate(get_certificate_path(config, name).read_bytes())
+        _CERTIFICATE_EXPIRY.labels(name).set(certificate.not_valid_after_utc.timestamp())
+
+
+def record_commit_latency(latency_s: float) -> None:
+    """Count one batch that was stored `latency_s` after its image's readout. Thread-safe."""
+    _COMMIT_LATENCY.observe(latency_s)
+
+
+def render_metrics(status: SiteStatus | NodeStatus) -> bytes:
+    """Return the process's metrics and those of `status` in the Prometheus text format."""
+    return generate_latest() + generate_latest(_StatusCollector(status))
+
+
+class _StatusCollector:
+    def __init__(self, status: SiteStatus | NodeStatus) -> None:
+        self._status = status
+
+    def collect(self) -> Iterator[Metric]:
+        if isinstance(self._status, NodeStatus):
+            yield from _collect_node(self._status)
+            return
+        yield from _collect_site(self._status)
+        yield from _collect_links(self._status.links)
+        # Relays and gateways export their own counters. Repeating them here would double every sum.
+        for node in self._status.nodes:
+            if node.role is NodeRole.LEDGER:
+                yield from _collect_node(node)
+
+
+def _collect_gauges(gauges: list[tuple[str, str, float | None]]) -> Iterator[Metric]:
+    for name, description, value in gauges:
+        if value is not None:
+            yield GaugeMetricFamily(f"polaris_{name}", description, value=value)
+
+
+def _collect_node(node: NodeStatus) -> Iterator[Metric]:
+    yield from _collect_gauges(
+        [
+            ("disk_free_bytes", "Space left for stored files.", node.free_bytes),
+            ("disk_capacity_bytes", "Limit on stored files.", node.capacity_bytes),
+        ]
+    )
+    for name, value in sorted(node.counters.items()):
+        description = f"{name.replace('_', ' ').capitalize()} since the node started."
+        yield CounterMetricFamily(f"polaris_{name}", description, value=value)
+
+
+def _collect_site(site: SiteStatus) -> Iterator[Metric]:
+    yield from _collect_gauges(
+        [
+            ("images", "Images that this site knows of.", site.image_count),
+            ("held_images", "Images that this site holds completely.", site.held_count),
+            ("evicted_images", "Images that this site evicted.", site.evicted_count),
+            ("misplaced_objects", "Objects with files to move between relays.", site.misplaced_count),
+            ("backlog_objects", "Images and references that this site lacks.", site.backlog_count),
+            ("backlog_bytes", "Size of the images and references that this site lacks.", site.backlog_bytes),
+            ("batches", "Committed batches that this site holds.", site.batch_count),
+            ("unprocessed_images", "Images without a committed batch.", site.unprocessed_count),
+            ("unreachable_sites", "Sites that this site has no contact with.", len(site.unreachable_sites)),
+            ("ledger_recovered", "1 once this ledger has merged the other voters' state.", site.is_recovered),
+            ("publishing", "1 if this site processed the newest batch.", site.publishing_site == site.site),
+        ]
+    )
+    peers = GaugeMetricFamily("polaris_peer_up", "1 if a node of this site answers.", labels=["peer"])
+    for node in site.nodes:
+        peers.add_metric([node.name], node.is_up)
+    yield peers
+
+
+def _collect_links(links: list[LinkStatus]) -> Iterator[Metric]:
+    is_up = GaugeMetricFamily("polaris_link_up", "1 if the link works in both directions.", labels=["link"])
+    rtt = GaugeMetricFamily("polaris_link_rtt_seconds", "Measured round-trip time.", labels=["link"])
+    capacity = GaugeMetricFamily("polaris_link_capacity_bytes_per_second", "Measured rate.", labels=["link"])
+    sent = CounterMetricFamily("polaris_link_sent_bytes", "Payload sent.", labels=["link", "priority"])
+    for link in links:
+        for family, value in ((is_up, link.is_up), (rtt, link.rtt_s), (capacity, link.capacity_bytes_per_s)):
+            if value is not None:
+                family.add_metric([link.name], value)
+        for priority, byte_count in link.sent_bytes.items():
+            sent.add_metric([link.name, priority.lower()], byte_count)
+    yield from (is_up, rtt, capacity, sent)

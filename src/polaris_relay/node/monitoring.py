@@ -1,0 +1,42 @@
+"""The liveness, readiness and metrics routes that every node serves."""
+
+from collections.abc import Awaitable, Callable
+
+from aiohttp import web
+
+from polaris_relay.model.api import NodeStatus, SiteStatus
+from polaris_relay.node.metrics import render_metrics
+
+_METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+
+def add_monitoring_routes(
+    app: web.Application,
+    *,
+    is_ready: Callable[[], bool],
+    collect: Callable[[], Awaitable[SiteStatus | NodeStatus]],
+) -> None:
+    """Add /healthz, /readyz and /metrics to `app`.
+
+    /metrics requires a certificate of the cluster even on a gateway, whose listener accepts clients
+    without one. The other two routes disclose nothing, so a load balancer may probe a gateway.
+    """
+
+    async def handle_liveness(request: web.Request) -> web.Response:
+        return web.json_response({"status": "alive"})
+
+    async def handle_readiness(request: web.Request) -> web.Response:
+        if not is_ready():
+            return web.json_response({"error": "the node is not ready"}, status=503)
+        return web.json_response({"status": "ready"})
+
+    async def handle_metrics(request: web.Request) -> web.Response:
+        if not request.get_extra_info("peercert"):
+            return web.json_response({"error": "/metrics requires a client certificate"}, status=403)
+        return web.Response(
+            body=render_metrics(await collect()), headers={"Content-Type": _METRICS_CONTENT_TYPE}
+        )
+
+    app.router.add_get("/healthz", handle_liveness)
+    app.router.add_get("/readyz", handle_readiness)
+    app.router.add_get("/metrics", handle_metrics)
