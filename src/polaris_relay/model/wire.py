@@ -5,13 +5,13 @@ import operator
 
 import msgspec
 
-from polaris_relay.model import custody_messages
+from polaris_relay.model import custody_messages, publication_messages
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.network import Message
 
 MAX_MESSAGE_BYTES = 64 * 1024**2
 
-_MESSAGE_MODULES = (custody_messages,)
+_MESSAGE_MODULES = (custody_messages, publication_messages)
 
 MESSAGE_TYPES: list[type[Message]] = [
     value

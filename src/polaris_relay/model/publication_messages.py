@@ -1,0 +1,153 @@
+"""Messages of the commit protocol (between voters) and of batch replication (ledgers and gateways)."""
+
+from typing import Annotated
+
+import msgspec
+
+from polaris_relay.model.api import BatchSummary
+from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.manifest import Stamp
+from polaris_relay.model.network import Message, Priority
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+
+MAX_BATCHES_PER_REQUEST = 32
+
+
+class BatchHeader(msgspec.Struct, frozen=True, array_like=True):
+    """Identifies a register value without its bytes: equal headers imply equal values."""
+
+    sequence: SequenceNumber
+    image_id: str
+    readout_time: float
+    summary: BatchSummary
+
+    @classmethod
+    def from_batch(cls, batch: CommittedBatch) -> "BatchHeader":
+        manifest = batch.manifest
+        alert_count = batch.decode_batch().alert_count
+        summary = BatchSummary(batch.digest, alert_count, batch.processing_site, batch.publication_time)
+        return cls(manifest.sequence, manifest.object_id, manifest.exposure.readout_time, summary)
+
+
+class Ballot(msgspec.Struct, frozen=True, order=True, array_like=True):
+    round: Annotated[int, msgspec.Meta(ge=0, lt=2**62)]
+    site: str
+    incarnation: bytes
+
+
+NO_BALLOT = Ballot(0, "", b"")
+
+
+class Proposal(msgspec.Struct, frozen=True, array_like=True):
+    ballot: Ballot
+    header: BatchHeader
+
+
+class Register(msgspec.Struct, frozen=True, array_like=True):
+    """One voter's state for an image whose committed batch it does not durably hold."""
+
+    image_id: str
+    promised: Ballot = NO_BALLOT
+    accepted: Proposal | None = None
+    value: CommittedBatch | None = None
+    """The bytes of `accepted`. Omitted in a RecoveryReply."""
+    decision: BatchHeader | None = None
+    """The committed value, learned in recovery from a voter whose copy of it was quarantined."""
+
+    @property
+    def accepted_ballot(self) -> Ballot:
+        return self.accepted.ballot if self.accepted else NO_BALLOT
+
+
+class VoterHeartbeat(Message, frozen=True):
+    """Periodic. The summit stamps manifests with the incarnations that it last received."""
+
+    incarnation: bytes
+
+
+class Prepare(Message, frozen=True):
+    image_id: str
+    ballot: Ballot
+    stamp: Stamp | None
+
+
+class Promise(Message, frozen=True):
+    image_id: str
+    ballot: Ballot
+    accepted: Proposal | None
+
+
+class Accept(Message, frozen=True):
+    """Contains no age, so that a retransmission is byte-identical and the transport can deduplicate it."""
+
+    proposal: Proposal
+    stamp: Stamp | None
+    value: CommittedBatch | None
+    """None in a poll, which repeats the request without the bytes."""
+
+
+class AcceptReply(Message, frozen=True):
+    image_id: str
+    ballot: Ballot
+    is_accepted: bool
+    """False when the voter would accept, but has not received the bytes."""
+
+
+class Reject(Message, frozen=True):
+    image_id: str
+    promised: Ballot
+
+
+class RegisterRequest(Message, frozen=True):
+    """Asks for a voter's register with its accepted bytes."""
+
+    image_id: str
+    priority: Priority
+
+
+class RegisterReply(Message, frozen=True):
+    register: Register
+
+
+class RecoveryRequest(Message, frozen=True):
+    incarnation: bytes
+
+
+class RecoveryReply(Message, frozen=True):
+    """A snapshot of a voter's whole state, without batch bytes."""
+
+    incarnation: bytes
+    """The requester's."""
+    registers: list[Register]
+    committed: SequenceSet
+
+
+class CommitNotice(Message, frozen=True):
+    """Announces a commit to a voter that probably holds the bytes."""
+
+    header: BatchHeader
+    age_s: float | None
+
+
+class BatchAdvertisement(Message, frozen=True):
+    """Periodic. Lists the committed batches that the sender can deliver."""
+
+    fingerprint: bytes
+    sequences: SequenceSet | None
+    """Omitted when the receiver has acknowledged `fingerprint`, or has the same set."""
+    acknowledged: bytes
+    """Fingerprint of the receiver's set as the sender knows it."""
+    is_current: bool
+    """The sender learns of new commits from a ledger."""
+    is_following: bool
+    """The sender is a gateway that asks the receiver to push each new batch."""
+
+
+class BatchRequest(Message, frozen=True):
+    sequences: Annotated[list[SequenceNumber], msgspec.Meta(max_length=MAX_BATCHES_PER_REQUEST)]
+
+
+class BatchTransfer(Message, frozen=True):
+    batch: CommittedBatch
+    age_s: float | None
+    """None when the sender has no monotonic age, as after a restart."""

@@ -1,0 +1,298 @@
+"""Committed batches: one checksummed file for each, and an SQLite index that is rebuilt from the files.
+
+Invariants:
+- A file is durable before its index row is.
+- Quarantine removes the file and keeps the row, so the image stays decided and replication fetches it again.
+- A failed write is not an error. The batch is served from memory until a later `commit` stores it.
+"""
+
+import contextlib
+import errno
+import functools
+import logging
+import math
+import sqlite3
+from collections import Counter
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any, Protocol
+
+from polaris_relay.model.api import BatchSummary
+from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.errors import CorruptDataError, RetryableError
+from polaris_relay.model.publication_messages import BatchHeader
+from polaris_relay.model.records import decode_record, encode_record
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.storage.database import Database
+from polaris_relay.storage.durable import drop_cached_pages, quarantine_file, write_atomically
+
+logger = logging.getLogger(__name__)
+
+MAX_UNWRITTEN_BYTES = 256 * 1024**2
+_FILES_PER_DIRECTORY = 1000
+_INDEX_FILE_NAME = "batches.sqlite"
+_RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+"""Read errors that say nothing about the file."""
+_SCHEMA_VERSION = 1
+_SCHEMA = """
+CREATE TABLE batches (
+    epoch INTEGER, counter INTEGER, image_id TEXT NOT NULL UNIQUE, readout_time REAL NOT NULL,
+    header BLOB NOT NULL, PRIMARY KEY (epoch, counter)
+) WITHOUT ROWID;
+CREATE INDEX batches_by_readout ON batches (readout_time);
+CREATE TABLE sequence_sets (id INTEGER PRIMARY KEY, record BLOB NOT NULL)
+"""
+
+
+class BatchStore(Protocol):
+    sequences: SequenceSet
+    """Batches that `get_batch` can return."""
+    decided: SequenceSet
+    """Batches that were ever durable here, including those since quarantined."""
+    is_writable: bool
+    """False while the last `commit` left batches in memory only."""
+
+    def put_batch(self, batch: CommittedBatch) -> None:
+        """Make `batch` readable at once. It is durable when its sequence number is in `decided`."""
+
+    def get_batch(self, sequence: SequenceNumber) -> CommittedBatch | None:
+        """Return the batch, or None if it is absent or has just been quarantined."""
+
+    def verify_batch(self, sequence: SequenceNumber) -> bool:
+        """Read the batch from the device, and quarantine it if it is corrupt."""
+
+    def get_header(self, sequence: SequenceNumber) -> BatchHeader | None: ...
+
+    def find_header(self, image_id: str) -> BatchHeader | None: ...
+
+    def find_sequence(self, image_id: str) -> SequenceNumber | None: ...
+
+    def get_summary(self, image_id: str) -> BatchSummary | None: ...
+
+    def list_headers(self, since: float | None, until: float | None, limit: int) -> list[BatchHeader]: ...
+
+    def commit(self) -> None: ...
+
+
+def get_batch_path(directory: Path, sequence: SequenceNumber) -> Path:
+    group = f"{sequence.epoch:016x}-{sequence.counter // _FILES_PER_DIRECTORY}"
+    return directory / "batches" / group / f"{sequence}.batch"
+
+
+def _read_batch_file(path: Path, *, from_device: bool = False) -> CommittedBatch:
+    with path.open("rb") as stream:
+        if from_device:
+            drop_cached_pages(stream.fileno())
+        batch = decode_record(stream.read(), CommittedBatch)
+    if str(batch.manifest.sequence) != path.stem:
+        raise CorruptDataError(f"misnamed batch file: path={path} sequence={batch.manifest.sequence}")
+    return batch
+
+
+class _BatchIndex:
+    """The index queries that the owner of a store and its readers share."""
+
+    def __init__(self, query: Callable[[str, Sequence[object]], list[Any]]) -> None:
+        self._query = query
+
+    def get_header(self, sequence: SequenceNumber) -> BatchHeader | None:
+        headers = self._select_headers("epoch = ? AND counter = ?", sequence.epoch, sequence.counter)
+        return headers[0] if headers else None
+
+    def find_header(self, image_id: str) -> BatchHeader | None:
+        headers = self._select_headers("image_id = ?", image_id)
+        return headers[0] if headers else None
+
+    def find_sequence(self, image_id: str) -> SequenceNumber | None:
+        header = self.find_header(image_id)
+        return header.sequence if header else None
+
+    def get_summary(self, image_id: str) -> BatchSummary | None:
+        header = self.find_header(image_id)
+        return header.summary if header else None
+
+    def list_headers(self, since: float | None, until: float | None, limit: int) -> list[BatchHeader]:
+        """Return the batches read out in [`since`, `until`), newest first."""
+        clause = "readout_time >= ? AND readout_time < ? ORDER BY readout_time DESC LIMIT ?"
+        return self._select_headers(clause, since or 0, math.inf if until is None else until, limit)
+
+    def find_sequences_since(self, since: float) -> SequenceSet:
+        rows = self._query("SELECT epoch, counter FROM batches WHERE readout_time >= ?", (since,))
+        return SequenceSet.from_numbers(SequenceNumber(*row) for row in rows)
+
+    def _select_headers(self, clause: str, *parameters: object) -> list[BatchHeader]:
+        rows = self._query(f"SELECT header FROM batches WHERE {clause}", parameters)
+        return [decode_record(record, BatchHeader) for (record,) in rows]
+
+
+class BatchReader(_BatchIndex):
+    """Read-only access from another process. It sees a batch after the owner's `commit` has stored it."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(self._run_query)
+        self._directory = directory
+
+    def read_batch(self, sequence: SequenceNumber) -> CommittedBatch | None:
+        """Return the batch, or None if its file is absent or corrupt."""
+        try:
+            return _read_batch_file(get_batch_path(self._directory, sequence))
+        except (OSError, CorruptDataError):
+            return None
+
+    @functools.cached_property
+    def _connection(self) -> sqlite3.Connection:
+        uri = (self._directory / _INDEX_FILE_NAME).absolute().as_uri()
+        return sqlite3.connect(f"{uri}?mode=ro", uri=True, check_same_thread=False)
+
+    def _run_query(self, statement: str, parameters: Sequence[object]) -> list[Any]:
+        try:
+            return self._connection.execute(statement, parameters).fetchall()
+        except sqlite3.DatabaseError as error:
+            raise RetryableError(f"cannot read the batch index: {error}") from error
+
+
+class FileBatchStore(_BatchIndex):
+    """The BatchStore in the data directory `directory`. Not thread-safe."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._database = Database(directory / _INDEX_FILE_NAME, _SCHEMA, _SCHEMA_VERSION)
+        super().__init__(self._database.query)
+        self._unwritten: dict[SequenceNumber, tuple[BatchHeader, CommittedBatch]] = {}
+        self._written = self._indexed = EMPTY_SEQUENCES
+        self._is_dirty = False
+        self.counters: Counter[str] = Counter()
+        self.is_writable = True
+        self._load_index()
+        self.sequences, self.decided = self._written, self._indexed
+        self.commit()
+
+    def put_batch(self, batch: CommittedBatch) -> None:
+        sequence = batch.manifest.sequence
+        if sequence not in self.sequences:
+            self._unwritten[sequence] = BatchHeader.from_batch(batch), batch
+            self.sequences = self.sequences.with_number(sequence)
+
+    def get_batch(self, sequence: SequenceNumber) -> CommittedBatch | None:
+        return self._load_batch(sequence, from_device=False)
+
+    def verify_batch(self, sequence: SequenceNumber) -> bool:
+        return self._load_batch(sequence, from_device=True) is not None
+
+    def get_header(self, sequence: SequenceNumber) -> BatchHeader | None:
+        return self._unwritten[sequence][0] if sequence in self._unwritten else super().get_header(sequence)
+
+    def find_header(self, image_id: str) -> BatchHeader | None:
+        headers = [header for header, _ in self._unwritten.values() if header.image_id == image_id]
+        return headers[0] if headers else super().find_header(image_id)
+
+    def list_headers(self, since: float | None, until: float | None, limit: int) -> list[BatchHeader]:
+        headers = dict.fromkeys(
+            self._list_unwritten(since, until) + super().list_headers(since, until, limit)
+        )
+        return sorted(headers, key=lambda header: -header.readout_time)[:limit]
+
+    def find_sequences_since(self, since: float) -> SequenceSet:
+        unwritten = SequenceSet.from_numbers(header.sequence for header in self._list_unwritten(since, None))
+        return super().find_sequences_since(since) | unwritten
+
+    def commit(self) -> None:
+        """Store the new batches durably, as far as the disk allows."""
+        try:
+            self._write_files()
+            self._commit_index()
+            self.is_writable = True
+        except (OSError, RetryableError) as error:
+            if self.is_writable:
+                logger.error("cannot store batches, serving them from memory: %s", error)
+            self.counters["batch_write_failures"] += 1
+            self.is_writable = False
+            self._limit_unwritten()
+
+    def close(self) -> None:
+        self._database.close()
+
+    def _select_headers(self, clause: str, *parameters: object) -> list[BatchHeader]:
+        try:
+            return super()._select_headers(clause, *parameters)
+        except CorruptDataError as error:
+            raise self._database.discard(str(error)) from error
+
+    def _list_unwritten(self, since: float | None, until: float | None) -> list[BatchHeader]:
+        start, stop = since or 0, math.inf if until is None else until
+        return [header for header, _ in self._unwritten.values() if start <= header.readout_time < stop]
+
+    def _load_index(self) -> None:
+        rows = self._database.query("SELECT record FROM sequence_sets")
+        try:
+            record = rows[0][0] if rows else b""
+            self._written, self._indexed = decode_record(record, tuple[SequenceSet, SequenceSet])
+        except CorruptDataError:
+            self._rebuild_index()
+
+    def _rebuild_index(self) -> None:
+        self._is_dirty = True
+        self._database.write("DELETE FROM batches")
+        for group_directory in self._directory.glob("batches/*"):
+            sequences = []
+            for path in group_directory.glob("*.batch"):
+                try:
+                    header = BatchHeader.from_batch(_read_batch_file(path))
+                except (OSError, CorruptDataError) as error:
+                    self._quarantine_file(path, error)
+                else:
+                    self._insert_header(header)
+                    sequences.append(header.sequence)
+            self._written = self._indexed = self._written | SequenceSet.from_numbers(sequences)
+            self._database.commit()
+
+    def _insert_header(self, header: BatchHeader) -> None:
+        key = header.sequence.epoch, header.sequence.counter
+        row = (*key, header.image_id, header.readout_time, encode_record(header))
+        self._database.write("INSERT OR REPLACE INTO batches VALUES (?, ?, ?, ?, ?)", row)
+
+    def _write_files(self) -> None:
+        for sequence, (header, batch) in list(self._unwritten.items()):
+            write_atomically(get_batch_path(self._directory, sequence), encode_record(batch))
+            self._insert_header(header)
+            self._written = self._written.with_number(sequence)
+            self._indexed = self._indexed.with_number(sequence)
+            self._is_dirty = True
+            del self._unwritten[sequence]
+
+    def _commit_index(self) -> None:
+        if self._is_dirty:
+            record = encode_record((self._written, self._indexed))
+            self._database.write("INSERT OR REPLACE INTO sequence_sets VALUES (0, ?)", (record,))
+            self._is_dirty = False
+        self._database.commit()
+        self.decided = self._indexed
+
+    def _limit_unwritten(self) -> None:
+        """Drop the oldest batches above MAX_UNWRITTEN_BYTES. Replication fetches them when space returns."""
+        while sum(len(batch.data) for _, batch in self._unwritten.values()) > MAX_UNWRITTEN_BYTES:
+            sequence = next(iter(self._unwritten))
+            del self._unwritten[sequence]
+            self.sequences = self.sequences.without_number(sequence)
+
+    def _load_batch(self, sequence: SequenceNumber, *, from_device: bool) -> CommittedBatch | None:
+        if sequence in self._unwritten:
+            return self._unwritten[sequence][1]
+        if sequence not in self.sequences:
+            return None
+        path = get_batch_path(self._directory, sequence)
+        try:
+            return _read_batch_file(path, from_device=from_device)
+        except (OSError, CorruptDataError) as error:
+            if getattr(error, "errno", None) not in _RESOURCE_ERRORS:
+                self._quarantine_file(path, error)
+                self.sequences = self.sequences.without_number(sequence)
+                self._written = self._written.without_number(sequence)
+                self._is_dirty = True
+            return None
+
+    def _quarantine_file(self, path: Path, error: Exception) -> None:
+        logger.error("quarantining batch: path=%s: %s", path, error)
+        self.counters["quarantined_batches"] += 1
+        with contextlib.suppress(OSError):
+            quarantine_file(path, self._directory / "quarantine")
