@@ -23,6 +23,7 @@ from polaris_relay.model.config_file import get_link_address
 from polaris_relay.model.credentials import (
     CA_NAME,
     CLIENT_NAMES,
+    SUBSCRIBER_TOKEN_FILE,
     TOKEN_PRIVATE_KEY_FILE,
     TOKEN_PUBLIC_KEY_FILE,
     CredentialRole,
@@ -33,20 +34,30 @@ from polaris_relay.model.credentials import (
     get_key_path,
 )
 from polaris_relay.model.errors import ConfigError, ConflictError, InvalidInputError
+from polaris_relay.model.tokens import issue_token
 from polaris_relay.model.toml_tables import suggest_choice
+from polaris_relay.storage.durable import sync_directory
 
 _PEM = serialization.Encoding.PEM
 _LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
 
 def create_credentials(config: ClusterConfig) -> None:
-    """Create the authority, token-signing key and certificates that `config` lacks. Idempotent."""
+    """Create the authority, token-signing key, certificates and token that `config` lacks. Idempotent."""
     Path(config.cluster.credentials_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
     if not get_ca_path(config).exists():
         _write_authority(config, create_authority(), [])
     if not get_credential_path(config, TOKEN_PUBLIC_KEY_FILE).exists():
         _create_token_keys(config)
     issue_certificates(config, list_outdated_names(config))
+    if not get_credential_path(config, SUBSCRIBER_TOKEN_FILE).exists():
+        issue_operator_token(config)
+
+
+def issue_operator_token(config: ClusterConfig) -> None:
+    """Write the subscriber token of the dashboard and the operator's commands. Its limits admit load tests."""
+    token = issue_token(config, "operator", max_streams=100_000, requests_per_s=100_000, is_broker=True)
+    write_private_file(get_credential_path(config, SUBSCRIBER_TOKEN_FILE), token.encode())
 
 
 def list_holder_names(config: ClusterConfig) -> list[str]:
@@ -170,3 +181,4 @@ def write_private_file(path: Path, data: bytes) -> None:
         file.flush()
         os.fsync(file.fileno())
     os.replace(file.name, path)
+    sync_directory(path.parent)
