@@ -1,0 +1,112 @@
+"""`polaris ingest`."""
+
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
+from polaris_relay.cli.output import format_bytes, print_json, show_progress
+from polaris_relay.client.ingest import IngestClient
+from polaris_relay.model.api import Milestone, ObjectStatus
+from polaris_relay.model.config_file import load_config
+from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.model.times import parse_time
+
+app = create_app()
+
+PathsArgument = Annotated[list[Path], typer.Argument(metavar="PATH...", help="Files or directories.")]
+FieldOption = Annotated[str | None, typer.Option(help="Sky field. Default: the FITS headers.")]
+BandOption = Annotated[str | None, typer.Option(help="Filter band. Default: the FITS headers.")]
+WaitOption = Annotated[
+    Milestone,
+    typer.Option(help="Return when the summit (held), two sites (saved) or both processing sites hold it."),
+]
+TimeoutOption = Annotated[
+    float | None,
+    typer.Option(
+        "--timeout", min=0, metavar="SECONDS", help="Retry until then. Default: fail after 30 s of errors."
+    ),
+]
+JournalDirectoryOption = Annotated[
+    Path | None,
+    typer.Option(envvar="POLARIS_JOURNAL_DIRECTORY", help="Default: $XDG_STATE_HOME/polaris-relay."),
+]
+
+
+def print_submission(status: ObjectStatus, as_json: bool) -> None:
+    summary, manifest = status.summary, status.manifests[0]
+    file_count = len({entry.file.name for manifest in status.manifests for entry in manifest.entries})
+    object_key, exposure = summary.object_key, summary.exposure
+    if as_json:
+        print_json(
+            {
+                f"{object_key.kind}_id": object_key.object_id,
+                "file_count": file_count,
+                "total_bytes": summary.total_bytes,
+                "exposure": exposure,
+                "milestones": status.milestones,
+                "saved": summary.saved,
+                "pinned_reference_id": manifest.reference_id,
+            }
+        )
+        return
+    details = [f"{file_count} file{'s' * (file_count != 1)}", format_bytes(summary.total_bytes)]
+    details += [
+        f"{name} {value}" for name, value in (("field", exposure.field), ("band", exposure.band)) if value
+    ]
+    if manifest.reference_id is not None:
+        details.append(f"reference {manifest.reference_id}")
+    elif object_key.kind is ObjectKind.IMAGE:
+        details.append("calibration frame" if exposure.is_calibration else "no matching reference")
+    typer.echo(
+        f"{object_key.kind} {object_key.object_id}: {', '.join(status.milestones)} ({', '.join(details)})"
+    )
+
+
+@app.command()
+def ingest_image(
+    paths: PathsArgument,
+    config_path: ConfigOption,
+    image_id: Annotated[str, typer.Option(help="Unique ID of the image.")],
+    reference_id: Annotated[
+        str | None, typer.Option(help="Default: the newest reference for the field and band.")
+    ] = None,
+    readout_time: Annotated[
+        str | None, typer.Option(metavar="ISO", help="UTC unless it has an offset. Default: now.")
+    ] = None,
+    field: FieldOption = None,
+    band: BandOption = None,
+    is_calibration: Annotated[
+        bool | None, typer.Option("--calibration/--science", help="Frame type. Default: the FITS headers.")
+    ] = None,
+    wait: WaitOption = Milestone.HELD,
+    resubmit: Annotated[
+        bool,
+        typer.Option("--resubmit", help="The image may have been submitted without this host's journal."),
+    ] = False,
+    timeout_s: TimeoutOption = None,
+    journal_directory: JournalDirectoryOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Submit the files as one image, and return when the summit holds it durably. Idempotent."""
+    readout_unix_time = time.time() if readout_time is None else parse_time(readout_time, "--readout-time")
+    with (
+        IngestClient(load_config(config_path), journal_directory) as client,
+        show_progress(image_id) as update,
+    ):
+        status = client.ingest_image(
+            paths,
+            image_id,
+            reference_id=reference_id,
+            readout_time=readout_unix_time,
+            field=field,
+            band=band,
+            is_calibration=is_calibration,
+            wait=wait,
+            resubmit=resubmit,
+            timeout_s=timeout_s,
+            on_progress=update,
+        )
+    print_submission(status, as_json)

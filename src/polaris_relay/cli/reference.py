@@ -1,0 +1,82 @@
+"""`polaris reference`."""
+
+from typing import Annotated
+
+import typer
+
+from polaris_relay.cli.ingest import (
+    BandOption,
+    FieldOption,
+    JournalDirectoryOption,
+    PathsArgument,
+    TimeoutOption,
+    WaitOption,
+    print_submission,
+)
+from polaris_relay.cli.operator_session import run_operator_query, warn_of_unreachable_sites
+from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
+from polaris_relay.cli.output import format_bytes, print_json, print_table, show_progress
+from polaris_relay.client.ingest import IngestClient
+from polaris_relay.client.listing import list_cluster_objects
+from polaris_relay.model.api import Milestone
+from polaris_relay.model.config_file import load_config
+from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.model.times import format_time
+
+app = create_app("Add and list reference images.")
+
+
+@app.command("add")
+def add_reference(
+    paths: PathsArgument,
+    config_path: ConfigOption,
+    reference_id: Annotated[str, typer.Option(help="Unique ID. To replace a reference, add a new ID.")],
+    field: FieldOption = None,
+    band: BandOption = None,
+    wait: WaitOption = Milestone.DISTRIBUTED,
+    timeout_s: TimeoutOption = None,
+    journal_directory: JournalDirectoryOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Register a reference, and return when both processing sites hold it. Idempotent."""
+    config = load_config(config_path)
+    with IngestClient(config, journal_directory) as client, show_progress(reference_id) as update:
+        status = client.add_reference(
+            paths, reference_id, field=field, band=band, wait=wait, timeout_s=timeout_s, on_progress=update
+        )
+    print_submission(status, as_json)
+
+
+@app.command("list")
+def list_references(config_path: ConfigOption, as_json: JsonOption = False) -> None:
+    """List the references, oldest first, with the state of each site's copy."""
+    config = load_config(config_path)
+    listing = run_operator_query(config, lambda client: list_cluster_objects(client, ObjectKind.REFERENCE))
+    warn_of_unreachable_sites(listing.unreachable_sites)
+    if as_json:
+        print_json(
+            [
+                {
+                    "reference_id": reference.object_key.object_id,
+                    "field": reference.exposure.field,
+                    "band": reference.exposure.band,
+                    "added_time": format_time(reference.exposure.readout_time),
+                    "total_bytes": reference.total_bytes,
+                    "copies": reference.copies,
+                }
+                for reference in listing.objects
+            ]
+        )
+        return
+    rows = (
+        (
+            reference.object_key.object_id,
+            reference.exposure.field,
+            reference.exposure.band,
+            format_time(reference.exposure.readout_time),
+            format_bytes(reference.total_bytes),
+            *reference.copies.values(),
+        )
+        for reference in listing.objects
+    )
+    print_table(["REFERENCE", "FIELD", "BAND", "ADDED", "SIZE", *map(str.upper, config.sites)], rows)

@@ -1,0 +1,196 @@
+"""Pooled HTTPS connections to the cluster's nodes, authenticated by a client certificate.
+
+Requests use blocking sockets in threads. OpenSSL releases the interpreter lock, so concurrent uploads
+encrypt on several cores, and the pool is not tied to one event loop. See journal/ingest-client.md.
+"""
+
+import asyncio
+import contextlib
+import http.client
+import socket
+import ssl
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from typing import Generic, TypeVar
+from urllib.parse import urlencode
+
+import msgspec
+
+from polaris_relay.client.http_errors import MAX_ERROR_BODY_BYTES, AuthenticationError, create_http_error
+from polaris_relay.model.api import Milestone, ObjectStatus
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.credentials import create_client_context
+from polaris_relay.model.errors import ProtocolError, RetryableError
+from polaris_relay.model.identifiers import ObjectKey
+
+DEFAULT_TIMEOUT_S = 5.0
+_MAX_CONCURRENT_REQUESTS = 512
+
+T = TypeVar("T")
+
+
+class Request(msgspec.Struct, frozen=True):
+    """An idempotent request: it is sent again if a pooled connection turns out to be closed."""
+
+    method: str
+    path: str
+    query: Mapping[str, object] = {}
+    """Parameters whose value is None are omitted."""
+    headers: Mapping[str, str] = {}
+    body: bytes | Callable[[], Iterator[bytes]] | None = None
+    timeout_s: float | None = DEFAULT_TIMEOUT_S
+    """Limit on each socket operation, not on the whole request."""
+
+    @classmethod
+    def with_json(
+        cls, method: str, path: str, value: object, timeout_s: float | None = DEFAULT_TIMEOUT_S
+    ) -> "Request":
+        headers = {"Content-Type": "application/json"}
+        return cls(method, path, headers=headers, body=msgspec.json.encode(value), timeout_s=timeout_s)
+
+    @property
+    def target(self) -> str:
+        query = urlencode({name: value for name, value in self.query.items() if value is not None})
+        return f"{self.path}?{query}" if query else self.path
+
+
+class _Exchange(Generic[T]):
+    """One request and its reply. `execute` blocks a worker thread, and `abort` unblocks it."""
+
+    def __init__(
+        self,
+        connection: http.client.HTTPSConnection,
+        request: Request,
+        read_reply: Callable[[http.client.HTTPResponse], T],
+    ) -> None:
+        self._connection = connection
+        self._request = request
+        self._read_reply = read_reply
+        self._is_aborted = False
+
+    def execute(self) -> T:
+        try:
+            return self._read_reply(self._send_request())
+        except BaseException:
+            self._connection.close()
+            raise
+
+    def abort(self) -> None:
+        self._is_aborted = True
+        if (tls_socket := self._connection.sock) is not None:
+            with contextlib.suppress(OSError):
+                # SSLSocket.shutdown would also discard the TLS state that the worker thread is using.
+                socket.socket.shutdown(tls_socket, socket.SHUT_RDWR)
+
+    def _send_request(self) -> http.client.HTTPResponse:
+        connection, request = self._connection, self._request
+        if connection.sock is None:
+            connection.timeout = request.timeout_s or DEFAULT_TIMEOUT_S
+            connection.connect()
+        if self._is_aborted:
+            raise ConnectionAbortedError
+        connection.sock.settimeout(request.timeout_s)
+        body = request.body() if callable(request.body) else request.body
+        connection.request(request.method, request.target, body, request.headers)
+        return connection.getresponse()
+
+
+class ConnectionPool:
+    """Requests raise RetryableError if the node is unreachable, else the error that its reply names."""
+
+    def __init__(self, config: ClusterConfig, credential_name: str) -> None:
+        self._config = config
+        self._context = create_client_context(config, credential_name)
+        self._executor = ThreadPoolExecutor(_MAX_CONCURRENT_REQUESTS, thread_name_prefix="polaris-request")
+        self._idle: dict[str, list[http.client.HTTPSConnection]] = {name: [] for name in config.nodes}
+
+    def close(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
+        for connections in self._idle.values():
+            while connections:
+                connections.pop().close()
+
+    async def stream_reply(
+        self, node_name: str, request: Request, read_reply: Callable[[http.client.HTTPResponse], T]
+    ) -> T:
+        """Send `request`, and call `read_reply` in a thread to consume the whole of a successful reply."""
+
+        def check_and_read_reply(reply: http.client.HTTPResponse) -> T:
+            if reply.status >= 300:
+                raise create_http_error(node_name, reply.status, reply.read(MAX_ERROR_BODY_BYTES))
+            return read_reply(reply)
+
+        while True:
+            connection = self._take_connection(node_name)
+            is_reused = connection.sock is not None
+            exchange = _Exchange(connection, request, check_and_read_reply)
+            try:
+                result = await asyncio.get_running_loop().run_in_executor(self._executor, exchange.execute)
+            except asyncio.CancelledError:
+                exchange.abort()
+                raise
+            except (OSError, http.client.HTTPException) as error:
+                if is_reused and not isinstance(error, TimeoutError):
+                    continue
+                raise self._convert_error(node_name, error) from error
+            self._idle[node_name].append(connection)
+            return result
+
+    async def send_request(self, node_name: str, request: Request) -> bytes:
+        return await self.stream_reply(node_name, request, http.client.HTTPResponse.read)
+
+    async def request_json(self, node_name: str, request: Request, reply_type: type[T]) -> T:
+        try:
+            return msgspec.json.decode(await self.send_request(node_name, request), type=reply_type)
+        except msgspec.DecodeError as error:
+            raise ProtocolError(f"{node_name}: invalid reply to {request.path}: {error}") from error
+
+    async def get_object_status(
+        self, ledger_name: str, object_key: ObjectKey, wait: Milestone | None = None, wait_s: float = 0.0
+    ) -> ObjectStatus:
+        """Return the ledger's view of `object_key` once it reaches `wait`, or after `wait_s`."""
+        query = {"wait": wait, "timeout_s": wait_s} if wait else {}
+        timeout_s = wait_s + self._config.cluster.link_timeout_s
+        request = Request("GET", f"/v1/objects/{object_key}", query, timeout_s=timeout_s)
+        return await self.request_json(ledger_name, request, ObjectStatus)
+
+    async def check_health(self, node_name: str) -> None:
+        timeout_s = self._config.cluster.link_timeout_s
+        await self.send_request(node_name, Request("GET", "/healthz", timeout_s=timeout_s))
+
+    async def wait_while_healthy(self, node_name: str, task: "asyncio.Task[T]", interval_s: float) -> T:
+        """Return the result of `task`. Cancel it and raise RetryableError if a health check fails first.
+
+        This tells a paused or powered-off node from one that is busy with a slow request.
+        """
+        while not task.done():
+            probe = asyncio.create_task(self._check_health_after(node_name, interval_s))
+            try:
+                await asyncio.wait([task, probe], return_when=asyncio.FIRST_COMPLETED)
+                if not task.done():
+                    probe.result()
+            except BaseException:
+                task.cancel()
+                raise
+            finally:
+                probe.cancel()
+        return task.result()
+
+    async def _check_health_after(self, node_name: str, delay_s: float) -> None:
+        await asyncio.sleep(delay_s)
+        await self.check_health(node_name)
+
+    def _take_connection(self, node_name: str) -> http.client.HTTPSConnection:
+        with contextlib.suppress(IndexError):
+            return self._idle[node_name].pop()
+        node = self._config.nodes[node_name]
+        return http.client.HTTPSConnection(
+            node.public_host or node.host, node.http_port, context=self._context
+        )
+
+    def _convert_error(self, node_name: str, error: Exception) -> Exception:
+        subject = f"{node_name} at {self._config.nodes[node_name].url}"
+        if isinstance(error, ssl.SSLCertVerificationError):
+            return AuthenticationError(f"cannot verify the certificate of {subject}: {error.verify_message}")
+        reason = "timeout" if isinstance(error, TimeoutError) else getattr(error, "strerror", None) or error
+        return RetryableError(f"{subject} is unreachable: {reason}")

@@ -1,0 +1,113 @@
+"""Builds the declaration of an image or reference from its files' names and FITS headers."""
+
+import logging
+import re
+import stat
+import time
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+
+from polaris_relay.client.fits_headers import FitsHeader, read_fits_header
+from polaris_relay.model.api import Declaration, DeclaredFile
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.identifiers import MAX_FILE_BYTES, ObjectKey, validate_identifier
+from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure
+
+logger = logging.getLogger(__name__)
+
+InputPaths = str | Path | Iterable[str | Path]
+"""One or several files or directories."""
+
+_DETECTOR_KEYWORDS = ("DETECTOR", "DETNAME", "CCDNAME", "CCDNUM", "CCDID", "CHIPID")
+_FIELD_KEYWORDS = ("FIELD", "FIELDID", "OBJECT")
+_BAND_KEYWORDS = ("BAND", "FILTBAND", "FILTER")
+_FRAME_TYPE_KEYWORDS = ("IMAGETYP", "IMGTYPE", "OBSTYPE")
+_CALIBRATION_PATTERN = re.compile(r"bias|zero|dark|flat|fringe|lamp|\barc\b", re.IGNORECASE)
+
+
+def list_input_files(paths: InputPaths) -> list[Path]:
+    """Expand each directory in `paths` to the files below it whose names do not start with a dot."""
+    roots = [Path(paths)] if isinstance(paths, str | Path) else [Path(path) for path in paths]
+    files_by_name: dict[str, Path] = {}
+    for path in (path for root in roots for path in _walk_files(root)):
+        other_path = files_by_name.setdefault(path.name, path)
+        if other_path is not path and not other_path.samefile(path):
+            raise InvalidInputError(f"two input files have the same name: {other_path} and {path}")
+        if len(files_by_name) > MAX_FILES_PER_OBJECT:
+            raise InvalidInputError(f"too many input files: the limit is {MAX_FILES_PER_OBJECT}")
+    if not files_by_name:
+        raise InvalidInputError(f"no input files in {[str(root) for root in roots]}")
+    return list(files_by_name.values())
+
+
+def _walk_files(path: Path) -> Iterator[Path]:
+    try:
+        metadata = path.stat()
+        children = sorted(path.iterdir()) if stat.S_ISDIR(metadata.st_mode) else None
+    except OSError as error:
+        raise InvalidInputError(f"cannot read {path}: {error.strerror}") from error
+    if children is not None:
+        for child in children:
+            if not child.name.startswith("."):
+                yield from _walk_files(child)
+    elif not stat.S_ISREG(metadata.st_mode):
+        raise InvalidInputError(f"{path} is neither a regular file nor a directory")
+    elif metadata.st_size > MAX_FILE_BYTES:
+        raise InvalidInputError(f"{path} is too large: size={metadata.st_size} limit={MAX_FILE_BYTES}")
+    else:
+        yield path
+
+
+def create_declaration(
+    object_key: ObjectKey,
+    files: Sequence[Path],
+    *,
+    reference_id: str | None = None,
+    readout_time: float | None = None,
+    field: str | None = None,
+    band: str | None = None,
+    is_calibration: bool | None = None,
+) -> Declaration:
+    """Describe `files`. `readout_time` (Unix seconds) defaults to now, and the rest to the FITS headers."""
+    readout_time = time.time() if readout_time is None else readout_time
+    if reference_id is not None:
+        validate_identifier(reference_id, "reference ID")
+    headers = {path: header for path in files if (header := read_fits_header(path)) is not None}
+    detectors = _find_detectors(headers)
+    if is_calibration is None:
+        frame_type = _find_common_value(headers.values(), _FRAME_TYPE_KEYWORDS, f"frame type of {object_key}")
+        is_calibration = _CALIBRATION_PATTERN.search(frame_type or "") is not None
+    exposure_fields = {
+        "readout_time": readout_time,
+        "field": field or _find_common_value(headers.values(), _FIELD_KEYWORDS, f"field of {object_key}"),
+        "band": band or _find_common_value(headers.values(), _BAND_KEYWORDS, f"band of {object_key}"),
+        "is_calibration": is_calibration,
+    }
+    try:
+        exposure = msgspec.convert(exposure_fields, Exposure)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid exposure of {object_key}: {error}") from error
+    declared_files = [DeclaredFile(path.name, path in headers, detectors.get(path)) for path in files]
+    return Declaration(object_key, exposure, declared_files, reference_id)
+
+
+def _find_detectors(headers: dict[Path, FitsHeader]) -> dict[Path, str]:
+    """Name each file's detector by the first keyword whose value distinguishes it from the other files."""
+    detectors: dict[Path, str] = {}
+    for keyword in _DETECTOR_KEYWORDS:
+        values = {path: value for path, header in headers.items() if (value := header.get_text(keyword))}
+        counts = Counter([*values.values(), *detectors.values()])
+        detectors = {path: value for path, value in values.items() if counts[value] == 1} | detectors
+    return detectors
+
+
+def _find_common_value(headers: Iterable[FitsHeader], keywords: Sequence[str], subject: str) -> str | None:
+    """Return the most frequent value, over `headers`, of the first of `keywords` that each one has."""
+    values = (next(filter(None, map(header.get_text, keywords)), None) for header in headers)
+    ranking = [value for value, _ in Counter(filter(None, values)).most_common(2)]
+    if len(ranking) > 1:
+        logger.warning("the headers disagree on the %s: using %r, not %r", subject, *ranking)
+    return ranking[0] if ranking else None

@@ -1,0 +1,137 @@
+"""One endless event stream over any number of connections and gateways.
+
+Invariants:
+- Each connection resumes from the cursor of the last event yielded, so there is no gap and no duplicate.
+- A gateway that is silent or not current is left only for one that reports itself current. Until then its
+  stream stays open, because it may be the first to recover.
+- A failure is raised, or logged as a warning and retried. It is never yielded.
+"""
+
+import asyncio
+import contextlib
+import logging
+import random
+import time
+from collections.abc import AsyncGenerator, Mapping
+
+import aiohttp
+
+from polaris_relay.client.gateways import GatewayPool
+from polaris_relay.client.http_errors import get_error_type
+from polaris_relay.model.alerts import Packet
+from polaris_relay.model.errors import CorruptDataError, ProtocolError, RetryableError
+from polaris_relay.model.stream import (
+    CURSOR_HEADER,
+    SILENCE_TIMEOUT_S,
+    BatchDelivery,
+    Heartbeat,
+    StreamFailure,
+)
+from polaris_relay.model.stream_codec import StreamDecoder
+
+logger = logging.getLogger(__name__)
+
+_DEAD_CONNECTION_TIMEOUT_S = 10.0
+"""Silence after which a connection is closed even if no other gateway is current."""
+_SEARCH_POLL_INTERVAL_S = 0.1
+_MIN_RETRY_DELAY_S = 0.05
+_MAX_RETRY_DELAY_S = 1.5
+_WARNING_INTERVAL_S = 30.0
+
+Event = BatchDelivery | Heartbeat | Packet
+
+
+class EventStream:
+    def __init__(
+        self, gateways: GatewayPool, path: str, query: Mapping[str, str], cursor: str | None
+    ) -> None:
+        self.gateway_url = ""
+        self.is_current = True
+        """From the latest heartbeat of the gateway at `gateway_url`."""
+        self._gateways = gateways
+        self._path = path
+        self._query = query
+        self._cursor = cursor
+        self._warning_times: dict[str, float] = {}
+        """When each kind of warning was last logged."""
+
+    async def read_events(self) -> AsyncGenerator[Event, None]:
+        """Yield events forever. Raises InvalidInputError or AuthenticationError if retrying cannot help."""
+        delay_s = _MIN_RETRY_DELAY_S
+        while True:
+            start_time = time.monotonic()
+            try:
+                headers = {CURSOR_HEADER: self._cursor} if self._cursor else {}
+                self.gateway_url, response = await self._gateways.open_stream(
+                    self._path, self._query, headers
+                )
+                logger.info("connected to %s", self.gateway_url)
+                async with contextlib.aclosing(self._read_connection(response)) as events:
+                    async for event in events:
+                        yield event
+            except (RetryableError, ProtocolError, CorruptDataError) as error:
+                self._log_warning("%s; reconnecting", error)
+                self._gateways.demote_url(self.gateway_url)
+            if time.monotonic() - start_time > _MAX_RETRY_DELAY_S:
+                delay_s = _MIN_RETRY_DELAY_S
+            await asyncio.sleep(random.uniform(0, delay_s))
+            delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
+
+    async def _read_connection(self, response: aiohttp.ClientResponse) -> AsyncGenerator[Event, None]:
+        """Yield the events of `response`. Returns when a better gateway has been found and promoted."""
+        decoder = StreamDecoder()
+        search: asyncio.Task[str] | None = None
+        silence_s = 0.0
+        self.is_current = True
+        try:
+            while search is None or not search.done():
+                timeout_s = SILENCE_TIMEOUT_S if search is None else _SEARCH_POLL_INTERVAL_S
+                data = await self._read_data(response, timeout_s)
+                silence_s = 0.0 if data else silence_s + timeout_s
+                if silence_s > _DEAD_CONNECTION_TIMEOUT_S:
+                    raise RetryableError(f"{self.gateway_url}: no data for {silence_s:.0f} s")
+                for event in decoder.decode_events(data):
+                    yield self._record_event(event)
+                if silence_s or not self.is_current:
+                    self._log_warning(
+                        "%s is silent or not current; polling the other gateways", self.gateway_url
+                    )
+                    search = search or asyncio.create_task(
+                        self._gateways.find_current_gateway(self.gateway_url)
+                    )
+                elif search is not None:
+                    search.cancel()
+                    search = None
+            self._gateways.promote_url(search.result())
+        finally:
+            response.close()
+            if search is not None:
+                search.cancel()
+
+    async def _read_data(self, response: aiohttp.ClientResponse, timeout_s: float) -> bytes:
+        """Return the next bytes of `response`, or b"" after `timeout_s`."""
+        with self._gateways.convert_errors(self.gateway_url):
+            try:
+                async with asyncio.timeout(timeout_s):
+                    data = await response.content.readany()
+            except TimeoutError:
+                return b""
+        if not data:
+            raise RetryableError(f"{self.gateway_url}: the stream ended")
+        return data
+
+    def _record_event(self, event: Event | StreamFailure) -> Event:
+        if isinstance(event, StreamFailure):
+            raise get_error_type(event.status)(f"{self.gateway_url}: {event.error}")
+        if isinstance(event, Heartbeat):
+            self.is_current = event.is_current
+            self._gateways.add_urls(event.gateway_urls)
+        if not isinstance(event, Packet):
+            self._cursor = event.cursor or self._cursor
+        return event
+
+    def _log_warning(self, template: str, argument: object) -> None:
+        now = time.monotonic()
+        if now - self._warning_times.get(template, float("-inf")) >= _WARNING_INTERVAL_S:
+            self._warning_times[template] = now
+            logger.warning(template, argument)

@@ -1,0 +1,188 @@
+"""Requests to whichever of the cluster's gateways answers first."""
+
+import asyncio
+import contextlib
+import random
+import ssl
+from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from polaris_relay.client.http_errors import MAX_ERROR_BODY_BYTES, AuthenticationError, create_http_error
+from polaris_relay.model.errors import InvalidInputError, PolarisError, RetryableError
+from polaris_relay.model.stream import STATUS_PATH, Heartbeat
+
+_REQUEST_STAGGER_S = 1.0
+"""Time that a gateway has to answer before the next one is tried in parallel (as in RFC 8305)."""
+_PROBE_STAGGER_S = 0.25
+_PROBE_TIMEOUT_S = 2.0
+_PROBE_INTERVAL_S = 1.0
+_TIMEOUT = aiohttp.ClientTimeout(connect=10.0, sock_read=60.0)
+
+T = TypeVar("T")
+
+
+def parse_gateway_url(text: str) -> str:
+    """Return the origin of `text`, which is an HTTPS URL or HOST:PORT."""
+    with contextlib.suppress(ValueError):
+        url = URL(text.strip() if "://" in text else f"https://{text.strip()}")
+        if url.scheme == "https" and url.host:
+            return str(url.origin())
+    raise InvalidInputError(f"invalid gateway URL {text[:200]!r}: expected https://HOST:PORT")
+
+
+def parse_header_value(text: str, parameter: str) -> str:
+    """Return `text` without surrounding whitespace. The error omits the value, which may be a secret."""
+    value = text.strip()
+    if not (value and value.isascii() and value.isprintable()):
+        raise InvalidInputError(f"invalid {parameter}: expected one non-empty line of ASCII text")
+    return value
+
+
+class GatewayPool:
+    """The known gateways, in order of preference, and the connections to them."""
+
+    def __init__(self, urls: Sequence[str], token: str, ca_certificate: str | Path | None) -> None:
+        if not urls:
+            raise InvalidInputError("expected at least one gateway URL")
+        self.urls = list(dict.fromkeys(map(parse_gateway_url, urls)))
+        self._headers = {"Authorization": f"Bearer {parse_header_value(token, 'token')}"}
+        try:
+            self._context = ssl.create_default_context(cafile=ca_certificate)
+        except OSError as error:
+            raise InvalidInputError(
+                f"cannot load CA certificate {ca_certificate}: {error.strerror}"
+            ) from error
+        self._session: aiohttp.ClientSession | None = None
+        self._has_connected = False
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+            self._session = None
+
+    def add_urls(self, urls: Sequence[str]) -> None:
+        """Add advertised gateways in random order, so that a failed gateway's subscribers spread out."""
+        new_urls = list({url for url in urls if url.startswith("https://")}.difference(self.urls))
+        self.urls += random.sample(new_urls, len(new_urls))
+
+    def promote_url(self, url: str) -> None:
+        self.urls.sort(key=lambda other_url: other_url != url)
+
+    def demote_url(self, url: str) -> None:
+        self.urls.sort(key=lambda other_url: other_url == url)
+
+    async def fetch_body(self, path: str, query: Mapping[str, str]) -> bytes:
+        _, body = await _race_requests(self.urls, lambda url: self._read_body(url, path, query))
+        return body
+
+    async def open_stream(
+        self, path: str, query: Mapping[str, str], headers: Mapping[str, str]
+    ) -> tuple[str, aiohttp.ClientResponse]:
+        """Return the URL and the response of the first gateway that accepts the request."""
+        return await _race_requests(
+            self.urls,
+            lambda url: self._open_response(url, path, query, headers, _TIMEOUT.connect),
+            discard_result=aiohttp.ClientResponse.close,
+        )
+
+    async def find_current_gateway(self, excluded_url: str) -> str:
+        """Poll the other gateways until one reports that it is current, and return its URL."""
+        while True:
+            with contextlib.suppress(PolarisError):
+                urls = [url for url in self.urls if url != excluded_url]
+                url, _ = await _race_requests(urls, self._check_is_current, _PROBE_STAGGER_S)
+                return url
+            await asyncio.sleep(_PROBE_INTERVAL_S * random.uniform(0.5, 1.5))
+
+    @contextlib.contextmanager
+    def convert_errors(self, url: str) -> Iterator[None]:
+        """Raise RetryableError for a network failure, and AuthenticationError if `ca_certificate` is wrong."""
+        try:
+            yield
+        except (aiohttp.ClientError, OSError) as error:
+            if isinstance(error, aiohttp.ClientConnectorCertificateError) and not self._has_connected:
+                raise AuthenticationError(
+                    f"cannot verify the certificate of {url}; supply the cluster's CA certificate: "
+                    f"{error.certificate_error}"
+                ) from error
+            is_closed = isinstance(error, aiohttp.ClientPayloadError)
+            reason = "connection closed" if is_closed else getattr(error, "strerror", None) or str(error)
+            raise RetryableError(f"{url}: {reason or 'timeout'}") from error
+
+    async def _check_is_current(self, url: str) -> None:
+        with self.convert_errors(url):
+            body = await asyncio.wait_for(self._read_body(url, STATUS_PATH, {}), _PROBE_TIMEOUT_S)
+        with contextlib.suppress(msgspec.DecodeError):
+            if msgspec.json.decode(body, type=Heartbeat).is_current:
+                return
+        raise RetryableError(f"{url} is not current")
+
+    async def _read_body(self, url: str, path: str, query: Mapping[str, str]) -> bytes:
+        with self.convert_errors(url):
+            async with await self._open_response(url, path, query, {}, None) as response:
+                return await response.read()
+
+    async def _open_response(
+        self,
+        url: str,
+        path: str,
+        query: Mapping[str, str],
+        headers: Mapping[str, str],
+        timeout_s: float | None,
+    ) -> aiohttp.ClientResponse:
+        if self._session is None:
+            connector = aiohttp.TCPConnector(ssl=self._context)
+            self._session = aiohttp.ClientSession(
+                connector=connector, headers=self._headers, timeout=_TIMEOUT
+            )
+        target = URL(url + path, encoded=True).with_query(query)
+        with self.convert_errors(url):
+            async with asyncio.timeout(timeout_s):
+                response = await self._session.get(target, headers=headers, allow_redirects=False)
+            self._has_connected = True
+            if response.status == 200:
+                return response
+            async with response:
+                raise create_http_error(
+                    url, response.status, await response.content.read(MAX_ERROR_BODY_BYTES)
+                )
+
+
+async def _race_requests(
+    urls: Sequence[str],
+    send_request: Callable[[str], Coroutine[Any, Any, T]],
+    stagger_s: float = _REQUEST_STAGGER_S,
+    discard_result: Callable[[T], None] = lambda result: None,
+) -> tuple[str, T]:
+    """Return the first success. Each URL is tried when the previous one has failed or taken `stagger_s`.
+
+    Only an invalid request fails at once, because another gateway may have what one gateway lacks.
+    """
+    untried_urls = list(reversed(urls))
+    urls_by_task: dict[asyncio.Task[T], str] = {}
+    errors: list[PolarisError] = []
+    try:
+        while untried_urls or urls_by_task:
+            if untried_urls:
+                url = untried_urls.pop()
+                urls_by_task[asyncio.create_task(send_request(url))] = url
+            timeout_s = stagger_s if untried_urls else None
+            done, _ = await asyncio.wait(urls_by_task, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+            for task in done:
+                try:
+                    return urls_by_task.pop(task), task.result()
+                except InvalidInputError:
+                    raise
+                except PolarisError as error:
+                    errors.append(error)
+    finally:
+        for task in urls_by_task:
+            if not task.cancel() and not task.cancelled() and task.exception() is None:
+                discard_result(task.result())
+    permanent_errors = (error for error in errors if not isinstance(error, RetryableError))
+    raise next(permanent_errors, RetryableError(f"no gateway is available: {'; '.join(map(str, errors))}"))

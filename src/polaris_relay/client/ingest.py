@@ -1,0 +1,250 @@
+"""Submits images and references to the summit.
+
+Every step is idempotent, so the client repeats declare, upload and wait until the requested milestone is
+reached. That covers a restart of any summit node, even with an empty disk. A submission succeeds only if
+the sealed manifests list the digest of every local file.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from polaris_relay.client.blocking import AsyncClient, BlockingClient, create_blocking_method
+from polaris_relay.client.connections import ConnectionPool, Request
+from polaris_relay.client.declaration import InputPaths, create_declaration, list_input_files
+from polaris_relay.client.journal import IngestJournal, get_journal_path
+from polaris_relay.client.upload import UPLOADS_PER_RELAY, FileUploader, ProgressCallback
+from polaris_relay.model.api import Declaration, Milestone, ObjectStatus, SummitIdentity, UploadPlan
+from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
+from polaris_relay.model.credentials import get_key_path
+from polaris_relay.model.errors import InvalidInputError, NotFoundError, RetryableError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+
+logger = logging.getLogger(__name__)
+
+FAILURE_TIMEOUT_S = 30.0
+"""Without an explicit `timeout_s`, a call raises RetryableError after failing continuously for this long."""
+_POLL_TIMEOUT_S = 1.0
+"""Time between declarations while waiting, and so the delay in noticing that the summit lost a file."""
+_MIN_RETRY_DELAY_S = 0.02
+_MAX_RETRY_DELAY_S = 0.25
+
+T = TypeVar("T")
+
+
+class _MilestonePendingError(RetryableError):
+    """The summit is answering, and the object has not reached the requested milestone yet."""
+
+
+async def _retry_operation(
+    operation: Callable[[], Awaitable[T]], object_key: ObjectKey, timeout_s: float | None
+) -> T:
+    last_error: RetryableError | None = None
+    first_failure_time = time.monotonic()
+    delay_s = _MIN_RETRY_DELAY_S
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            while True:
+                try:
+                    return await operation()
+                except _MilestonePendingError as error:
+                    last_error = error
+                except RetryableError as error:
+                    if last_error is None or isinstance(last_error, _MilestonePendingError):
+                        first_failure_time = time.monotonic()
+                        logger.warning("%s; retrying", error, extra={"image_id": object_key.object_id})
+                    elif timeout_s is None and time.monotonic() - first_failure_time > FAILURE_TIMEOUT_S:
+                        raise
+                    last_error = error
+                await asyncio.sleep(delay_s)
+                delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
+    raise RetryableError(f"{object_key} timed out after {timeout_s:g} s: {last_error or 'still in progress'}")
+
+
+class AsyncIngestClient(AsyncClient):
+    """Keeps its connections open between images. Several images may be in progress at once.
+
+    A method with a `timeout_s` (which may be `math.inf`) retries until then and raises RetryableError.
+    Without one, it waits as long as the summit answers, and tolerates failures for FAILURE_TIMEOUT_S.
+    """
+
+    def __init__(self, config: ClusterConfig, journal_directory: Path | None = None) -> None:
+        summit = config.get_site(SiteRole.SOURCE)
+        self._ledger_name = config.get_ledger(summit)
+        self._relay_names = config.list_nodes(summit, NodeRole.RELAY)
+        available_names = (name for name in ("ingest", "admin") if get_key_path(config, name).exists())
+        self._connections = ConnectionPool(config, next(available_names, "ingest"))
+        self.journal = IngestJournal(get_journal_path(config, journal_directory))
+
+    async def close(self) -> None:
+        self._connections.close()
+        self.journal.close()
+
+    async def open_connections(self) -> None:
+        """Connect to the summit's live nodes now, so that the first image pays for no TLS handshake."""
+        node_names = [self._ledger_name, *self._relay_names * UPLOADS_PER_RELAY]
+        await asyncio.gather(*map(self._connections.check_health, node_names), return_exceptions=True)
+
+    async def ingest_image(
+        self,
+        paths: InputPaths,
+        image_id: str,
+        *,
+        reference_id: str | None = None,
+        readout_time: float | None = None,
+        field: str | None = None,
+        band: str | None = None,
+        is_calibration: bool | None = None,
+        wait: Milestone = Milestone.HELD,
+        resubmit: bool = False,
+        timeout_s: float | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> ObjectStatus:
+        """Submit the files and directories in `paths` as one image, and return when it reaches `wait`.
+
+        `readout_time` (Unix seconds) defaults to now; `field`, `band` and `is_calibration` default to the
+        FITS headers. Pass `resubmit` if the image may have been submitted without this client's journal.
+        Raises ConflictError if `image_id` already names other bytes.
+        """
+        readout_time = time.time() if readout_time is None else readout_time
+        object_key = ObjectKey(ObjectKind.IMAGE, image_id)
+        files = await asyncio.to_thread(list_input_files, paths)
+        declaration = await asyncio.to_thread(
+            create_declaration,
+            object_key,
+            files,
+            reference_id=reference_id,
+            readout_time=readout_time,
+            field=field,
+            band=band,
+            is_calibration=is_calibration,
+        )
+        return await self._submit_object(
+            declaration, files, Milestone(wait), resubmit, timeout_s, on_progress
+        )
+
+    async def add_reference(
+        self,
+        paths: InputPaths,
+        reference_id: str,
+        *,
+        field: str | None = None,
+        band: str | None = None,
+        wait: Milestone = Milestone.DISTRIBUTED,
+        timeout_s: float | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> ObjectStatus:
+        """Register a reference. By default, return when both processing sites hold it."""
+        object_key = ObjectKey(ObjectKind.REFERENCE, reference_id)
+        files = await asyncio.to_thread(list_input_files, paths)
+        declaration = await asyncio.to_thread(create_declaration, object_key, files, field=field, band=band)
+        return await self._submit_object(declaration, files, Milestone(wait), False, timeout_s, on_progress)
+
+    async def declare_object(
+        self, declaration: Declaration, *, resubmit: bool = False, timeout_s: float | None = None
+    ) -> Declaration:
+        """Announce the files. Returns `declaration` with its token, for each host's `upload_files`."""
+
+        async def attempt_declaration() -> Declaration:
+            journaled = await self._attach_token(declaration, resubmit)
+            await self._request_plan(journaled)
+            return journaled
+
+        return await _retry_operation(attempt_declaration, declaration.object_key, timeout_s)
+
+    async def upload_files(
+        self, declaration: Declaration, paths: InputPaths, *, timeout_s: float | None = None
+    ) -> None:
+        """Upload some files of `declaration` (from `declare_object`), and return when they are durable."""
+        files = await asyncio.to_thread(list_input_files, paths)
+        if undeclared := {path.name for path in files} - {file.name for file in declaration.files}:
+            raise InvalidInputError(f"{declaration.object_key} does not declare the file {min(undeclared)!r}")
+
+        async def attempt_upload() -> None:
+            await uploader.upload_files((await self._request_plan(declaration)).uploads)
+
+        with contextlib.closing(
+            FileUploader(self._connections, declaration.object_key, files, None)
+        ) as uploader:
+            await _retry_operation(attempt_upload, declaration.object_key, timeout_s)
+
+    async def wait_for_milestone(
+        self, object_key: ObjectKey, milestone: Milestone, *, timeout_s: float | None = None
+    ) -> ObjectStatus:
+        """Return the summit's view of `object_key` when it reaches `milestone`. Uploads nothing."""
+        return await _retry_operation(
+            lambda: self._poll_milestone(object_key, milestone), object_key, timeout_s
+        )
+
+    async def _submit_object(
+        self,
+        declaration: Declaration,
+        files: list[Path],
+        milestone: Milestone,
+        resubmit: bool,
+        timeout_s: float | None,
+        on_progress: ProgressCallback | None,
+    ) -> ObjectStatus:
+        object_key = declaration.object_key
+
+        async def attempt_submission() -> ObjectStatus:
+            plan = await self._request_plan(await self._attach_token(declaration, resubmit))
+            await uploader.upload_files(plan.uploads)
+            status = await self._poll_milestone(object_key, milestone)
+            sealed_files = [entry.file for manifest in status.manifests for entry in manifest.entries]
+            await uploader.check_digests(sealed_files)
+            if unsealed := uploader.paths_by_name.keys() - {file.name for file in sealed_files}:
+                raise _MilestonePendingError(f"no manifest lists the file {min(unsealed)!r} yet")
+            return status
+
+        with contextlib.closing(FileUploader(self._connections, object_key, files, on_progress)) as uploader:
+            return await _retry_operation(attempt_submission, object_key, timeout_s)
+
+    async def _attach_token(self, declaration: Declaration, resubmit: bool) -> Declaration:
+        """Return `declaration` with the image's journaled token, which is durable by then."""
+        if declaration.object_key.kind is not ObjectKind.IMAGE:
+            return declaration
+        image_id = declaration.object_key.object_id
+        if resubmit:
+            await asyncio.to_thread(self.journal.erase_token, image_id)
+            return msgspec.structs.replace(declaration, token=None)
+        request = Request("GET", "/v1/incarnation")
+        summit = await self._connections.request_json(self._ledger_name, request, SummitIdentity)
+        token = await asyncio.to_thread(self.journal.record_token, image_id, summit.incarnation)
+        return msgspec.structs.replace(declaration, token=token)
+
+    async def _request_plan(self, declaration: Declaration) -> UploadPlan:
+        request = Request.with_json("POST", "/v1/declarations", declaration)
+        return await self._connections.request_json(self._ledger_name, request, UploadPlan)
+
+    async def _poll_milestone(self, object_key: ObjectKey, milestone: Milestone) -> ObjectStatus:
+        try:
+            status = await self._connections.get_object_status(
+                self._ledger_name, object_key, milestone, _POLL_TIMEOUT_S
+            )
+        except NotFoundError as error:
+            # The ledger has restarted and lost the declaration.
+            raise RetryableError(str(error)) from error
+        if milestone not in status.milestones:
+            raise _MilestonePendingError(f"not {milestone} yet: {status.waiting_reason}")
+        return status
+
+
+class IngestClient(BlockingClient[AsyncIngestClient]):
+    """The synchronous form of AsyncIngestClient."""
+
+    def __init__(self, config: ClusterConfig, journal_directory: Path | None = None) -> None:
+        super().__init__(AsyncIngestClient(config, journal_directory))
+
+    open_connections = create_blocking_method(AsyncIngestClient.open_connections)
+    ingest_image = create_blocking_method(AsyncIngestClient.ingest_image)
+    add_reference = create_blocking_method(AsyncIngestClient.add_reference)
+    declare_object = create_blocking_method(AsyncIngestClient.declare_object)
+    upload_files = create_blocking_method(AsyncIngestClient.upload_files)
+    wait_for_milestone = create_blocking_method(AsyncIngestClient.wait_for_milestone)

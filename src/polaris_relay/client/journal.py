@@ -1,0 +1,103 @@
+"""The ingest client's durable journal of commit tokens.
+
+Invariants:
+- An image's token is durable before the image is first declared, and is never replaced by another token.
+  A summit that has lost its disk therefore never mistakes a retry for a new image.
+- A resubmission erases the token for good, so that later retries send none either.
+"""
+
+import contextlib
+import os
+import sqlite3
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+from blake3 import blake3
+
+from polaris_relay.model.config import ClusterConfig, SiteRole
+from polaris_relay.model.credentials import TOKEN_PUBLIC_KEY_FILE, get_credential_path
+from polaris_relay.model.errors import ConfigError, InvalidInputError, PolarisError
+
+_LOCK_TIMEOUT_S = 30.0
+
+
+def get_journal_path(config: ClusterConfig, journal_directory: Path | None) -> Path:
+    """Return the journal file of this cluster, by default under $XDG_STATE_HOME/polaris-relay.
+
+    The token-signing public key identifies the cluster, because it outlasts certificates and addresses.
+    """
+    state_directory = Path(os.environ.get("XDG_STATE_HOME") or "~/.local/state").expanduser()
+    directory = Path(journal_directory or state_directory / "polaris-relay").resolve()
+    summit = config.get_site(SiteRole.SOURCE)
+    for name, node in config.nodes.items():
+        if node.site == summit and directory.is_relative_to(Path(node.data_directory).resolve()):
+            raise InvalidInputError(f"journal directory {directory} is inside the data directory of {name}")
+    key_path = get_credential_path(config, TOKEN_PUBLIC_KEY_FILE)
+    try:
+        cluster_id = blake3(b"".join(key_path.read_bytes().split())).hexdigest(8)
+    except OSError as error:
+        raise ConfigError(
+            f"cluster.credentials_directory: cannot read {key_path}: {error.strerror}"
+        ) from error
+    return directory / f"ingest-v1-{cluster_id}.sqlite"
+
+
+class IngestJournal:
+    """Several threads and processes may share one journal. Every method returns after its write is synced."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._lock = threading.Lock()
+        with self._convert_errors():
+            path.parent.mkdir(parents=True, exist_ok=True)
+            self._database = sqlite3.connect(path, timeout=_LOCK_TIMEOUT_S, check_same_thread=False)
+            self._database.executescript(
+                """
+                PRAGMA synchronous = EXTRA;
+                CREATE TABLE IF NOT EXISTS tokens (image_id TEXT PRIMARY KEY, token BLOB) WITHOUT ROWID;
+                CREATE TABLE IF NOT EXISTS saved_images (image_id TEXT PRIMARY KEY, fingerprint TEXT)
+                    WITHOUT ROWID;
+                """
+            )
+
+    def close(self) -> None:
+        with self._lock:
+            self._database.close()
+
+    def record_token(self, image_id: str, incarnation: bytes) -> bytes | None:
+        """Make `incarnation` the token of `image_id` unless the image is known. Return its token."""
+        with self._open_transaction() as database:
+            database.execute("INSERT OR IGNORE INTO tokens VALUES (?, ?)", (image_id, incarnation))
+            rows = database.execute("SELECT token FROM tokens WHERE image_id = ?", (image_id,)).fetchall()
+        token: bytes | None = rows[0][0]
+        return token
+
+    def erase_token(self, image_id: str) -> None:
+        with self._open_transaction() as database:
+            database.execute("REPLACE INTO tokens VALUES (?, NULL)", (image_id,))
+
+    def record_saved(self, image_id: str, fingerprint: str) -> None:
+        """Record that the watched files with `fingerprint` are saved, so that a restart skips them."""
+        with self._open_transaction() as database:
+            database.execute("REPLACE INTO saved_images VALUES (?, ?)", (image_id, fingerprint))
+
+    def is_saved(self, image_id: str, fingerprint: str) -> bool:
+        query = "SELECT 1 FROM saved_images WHERE image_id = ? AND fingerprint = ?"
+        with self._open_transaction() as database:
+            return bool(database.execute(query, (image_id, fingerprint)).fetchall())
+
+    @contextlib.contextmanager
+    def _open_transaction(self) -> Iterator[sqlite3.Connection]:
+        with self._lock, self._convert_errors(), self._database:
+            yield self._database
+
+    @contextlib.contextmanager
+    def _convert_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (OSError, sqlite3.Error) as error:
+            raise PolarisError(
+                f"cannot use the ingest journal {self._path}: {error}; repair it, or choose another "
+                "--journal-directory and pass --resubmit for every image that was submitted before"
+            ) from error

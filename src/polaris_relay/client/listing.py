@@ -1,0 +1,71 @@
+"""Merges the ledgers' views of images and references into one listing."""
+
+import msgspec
+
+from polaris_relay.client.operator import (
+    MAX_LISTED_OBJECTS,
+    AsyncOperatorClient,
+    list_unreachable_sites,
+    select_replies,
+)
+from polaris_relay.model.api import CopyState, ObjectSummary
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+
+_PAGE_OVERLAP_S = 0.001
+"""Makes the next page include every object with the readout time of the previous page's last."""
+
+
+class Listing(msgspec.Struct):
+    objects: list[ObjectSummary]
+    """Oldest readout first."""
+    unreachable_sites: dict[str, str]
+    """Error message by site."""
+
+
+def merge_summaries(
+    summaries: dict[str, ObjectSummary], sites: list[str], unreachable_sites: dict[str, str]
+) -> ObjectSummary:
+    """Combine the `summaries` of one object, by site. Only a site's own report counts for its copy."""
+
+    def get_copy_state(site: str) -> CopyState:
+        if site in summaries:
+            return summaries[site].copies.get(site, CopyState.UNKNOWN)
+        return CopyState.UNKNOWN if site in unreachable_sites else CopyState.MISSING
+
+    return msgspec.structs.replace(
+        max(summaries.values(), key=lambda summary: summary.total_bytes),
+        copies={site: get_copy_state(site) for site in sites},
+        saved=any(summary.saved for summary in summaries.values()),
+        batch=next((summary.batch for summary in summaries.values() if summary.batch), None),
+    )
+
+
+async def list_cluster_objects(
+    client: AsyncOperatorClient, kind: ObjectKind, since: float | None = None, until: float | None = None
+) -> Listing:
+    """List every object that a reachable ledger knows, read out between `since` and `until`."""
+    results = await client.query_sites(lambda site: _list_all_pages(client, site, kind, since, until))
+    unreachable_sites = list_unreachable_sites(results)
+    summaries_by_key: dict[ObjectKey, dict[str, ObjectSummary]] = {}
+    for site, summaries in select_replies(results).items():
+        for summary in summaries:
+            summaries_by_key.setdefault(summary.object_key, {}).setdefault(site, summary)
+    objects = [
+        merge_summaries(summaries_by_site, list(results), unreachable_sites)
+        for summaries_by_site in summaries_by_key.values()
+    ]
+    objects.sort(key=lambda summary: (summary.exposure.readout_time, summary.object_key))
+    return Listing(objects, unreachable_sites)
+
+
+async def _list_all_pages(
+    client: AsyncOperatorClient, site: str, kind: ObjectKind, since: float | None, until: float | None
+) -> list[ObjectSummary]:
+    summaries: list[ObjectSummary] = []
+    while len(page := await client.list_objects(site, kind, since, until)) == MAX_LISTED_OBJECTS:
+        summaries += page
+        previous_until, until = until, page[-1].exposure.readout_time + _PAGE_OVERLAP_S
+        if until == previous_until:
+            raise InvalidInputError(f"more than {MAX_LISTED_OBJECTS} objects have readout_time={until:.0f}")
+    return summaries + page

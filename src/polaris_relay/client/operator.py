@@ -1,0 +1,119 @@
+"""The operator's view of the cluster, through the HTTP API of every site's ledger and relays."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from typing import TypeVar
+
+from polaris_relay.client.blocking import AsyncClient
+from polaris_relay.client.connections import ConnectionPool, Request
+from polaris_relay.model.api import (
+    Milestone,
+    ObjectStatus,
+    ObjectSummary,
+    PipelineActivation,
+    SiteStatus,
+    VerifyReport,
+    VerifyRequest,
+)
+from polaris_relay.model.config import ClusterConfig, SiteRole
+from polaris_relay.model.errors import InvalidInputError, NotFoundError, PolarisError, RetryableError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.toml_tables import suggest_choice
+
+MAX_LISTED_OBJECTS = 10_000
+_LISTING_TIMEOUT_S = 60.0
+_HEALTH_CHECK_INTERVAL_S = 1.0
+
+T = TypeVar("T")
+
+
+def select_replies(results: dict[str, T | PolarisError]) -> dict[str, T]:
+    """Return the successful entries of `results`. Raises the most telling error if there is none."""
+    replies = {site: result for site, result in results.items() if not isinstance(result, PolarisError)}
+    if replies:
+        return replies
+    errors = [result for result in results.values() if isinstance(result, PolarisError)]
+    retryable_errors = [error for error in errors if isinstance(error, RetryableError)]
+    reported = [error for error in errors if error not in retryable_errors][:1] + retryable_errors
+    raise type(reported[0])("; ".join(map(str, reported)))
+
+
+def list_unreachable_sites(results: dict[str, T | PolarisError]) -> dict[str, str]:
+    """Return the error message of each site in `results` that gave no answer. "Not found" is an answer."""
+    return {
+        site: str(result)
+        for site, result in results.items()
+        if isinstance(result, PolarisError) and not isinstance(result, NotFoundError)
+    }
+
+
+class AsyncOperatorClient(AsyncClient):
+    """Uses the admin certificate. A request to a site that does not answer raises RetryableError."""
+
+    def __init__(self, config: ClusterConfig) -> None:
+        self.config = config
+        self.connections = ConnectionPool(config, "admin")
+
+    async def close(self) -> None:
+        self.connections.close()
+
+    async def query_sites(
+        self, query: Callable[[str], Awaitable[T]], sites: Iterable[str] | None = None
+    ) -> dict[str, T | PolarisError]:
+        """Run `query(site)` on `sites` (by default all) in parallel. Returns each result or error."""
+        site_names = list(dict.fromkeys(sites or self.config.sites))
+        for site in site_names:
+            self._get_ledger(site)
+
+        async def query_site(site: str) -> T | PolarisError:
+            try:
+                return await query(site)
+            except PolarisError as error:
+                return error
+
+        return dict(zip(site_names, await asyncio.gather(*map(query_site, site_names)), strict=True))
+
+    async def get_site_status(self, site: str) -> SiteStatus:
+        request = Request("GET", "/v1/status", timeout_s=self.config.cluster.link_timeout_s)
+        return await self.connections.request_json(self._get_ledger(site), request, SiteStatus)
+
+    async def get_object_status(
+        self, site: str, object_key: ObjectKey, wait: Milestone | None = None, wait_s: float = 0.0
+    ) -> ObjectStatus:
+        """Return the site's view of `object_key` once it reaches `wait`, or after `wait_s` (at most 60)."""
+        return await self.connections.get_object_status(self._get_ledger(site), object_key, wait, wait_s)
+
+    async def list_objects(
+        self,
+        site: str,
+        kind: ObjectKind,
+        since: float | None = None,
+        until: float | None = None,
+        limit: int = MAX_LISTED_OBJECTS,
+    ) -> list[ObjectSummary]:
+        """Return the objects read out between the Unix times `since` and `until`, newest first."""
+        query = {"since": since, "until": until, "limit": limit}
+        request = Request("GET", f"/v1/objects/{kind}", query, timeout_s=_LISTING_TIMEOUT_S)
+        return await self._send_slow_request(site, request, list[ObjectSummary])
+
+    async def verify_site(
+        self, site: str, since: float | None = None, image_id: str | None = None
+    ) -> VerifyReport:
+        """Have `site` read its copies again and start repairs. Waits as long as its ledger is healthy."""
+        request = Request.with_json("POST", "/v1/verify", VerifyRequest(since, image_id), timeout_s=None)
+        return await self._send_slow_request(site, request, VerifyReport)
+
+    async def activate_pipeline(self, pipeline_id: str) -> None:
+        """Pin new images to `pipeline_id`. Raises ConflictError unless both processing sites have it."""
+        request = Request.with_json("PUT", "/v1/pipeline", PipelineActivation(pipeline_id))
+        await self.connections.send_request(self._get_ledger(self.config.get_site(SiteRole.SOURCE)), request)
+
+    async def _send_slow_request(self, site: str, request: Request, reply_type: type[T]) -> T:
+        ledger_name = self._get_ledger(site)
+        task = asyncio.create_task(self.connections.request_json(ledger_name, request, reply_type))
+        return await self.connections.wait_while_healthy(ledger_name, task, _HEALTH_CHECK_INTERVAL_S)
+
+    def _get_ledger(self, site: str) -> str:
+        if site not in self.config.sites:
+            raise InvalidInputError(f"unknown site {site!r}; {suggest_choice(site, list(self.config.sites))}")
+        return self.config.get_ledger(site)

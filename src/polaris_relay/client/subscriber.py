@@ -1,0 +1,229 @@
+"""The alert stream for scientists and brokers, in asynchronous and synchronous form.
+
+Invariant: the cursor advances past a batch only after the caller has handled it, which the caller shows by
+asking for the next one or by calling `commit_cursor`. A crash in between delivers that one batch again,
+with the same alert IDs and `batch_digest`. No batch is ever skipped.
+"""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+from collections.abc import AsyncGenerator, Iterator, Sequence
+from datetime import datetime
+from pathlib import Path
+from typing import Literal, NamedTuple, TypedDict, TypeVar, Unpack
+from urllib.parse import quote
+
+import msgspec
+
+from polaris_relay.client.alert_batch import AlertBatch
+from polaris_relay.client.blocking import AsyncClient, BlockingClient, create_blocking_method
+from polaris_relay.client.event_stream import EventStream
+from polaris_relay.client.gateways import GatewayPool, parse_header_value
+from polaris_relay.model import stream
+from polaris_relay.model.alerts import Packet, parse_alert_id
+from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
+from polaris_relay.model.credentials import SUBSCRIBER_TOKEN_FILE, get_ca_path, get_credential_path
+from polaris_relay.model.errors import InvalidInputError, ProtocolError
+from polaris_relay.model.identifiers import validate_identifier
+from polaris_relay.model.stream import BatchDelivery, ImageListing
+from polaris_relay.model.stream_codec import StreamDecoder
+from polaris_relay.model.times import format_time, parse_time
+from polaris_relay.storage.durable import write_atomically
+
+T = TypeVar("T")
+
+
+class GatewayAccess(NamedTuple):
+    """The positional arguments of a subscriber."""
+
+    urls: list[str]
+    token: str
+    ca_certificate: Path | None
+
+
+class StreamOptions(TypedDict, total=False):
+    filter: str | None
+    """A SQL WHERE expression over the alert fields, evaluated by the gateway."""
+    start: str | datetime
+    """One of "latest" (the default), "earliest" or a readout time. It applies only when there is no cursor."""
+    cursor: str | None
+    """An earlier `AlertBatch.cursor`. It takes precedence over the content of `cursor_file`."""
+    cursor_file: str | Path | None
+    """Holds the cursor between runs. It is created if absent."""
+    follow: bool
+    """False ends the iteration when a current gateway has nothing more to send. The default is True."""
+
+
+def read_line_file(path: Path, description: str) -> str:
+    """Return the token or cursor that the file at `path` holds."""
+    try:
+        return parse_header_value(path.read_text("utf-8-sig", "replace"), f"{description} {path}")
+    except OSError as error:
+        raise InvalidInputError(f"cannot read {description} {path}: {error.strerror}") from error
+
+
+def get_gateway_access(config: ClusterConfig, token: str | None = None) -> GatewayAccess:
+    """Return every gateway, the primary site's first. `token` defaults to the file subscriber.token."""
+    gateways = [node for node in config.nodes.values() if node.role is NodeRole.GATEWAY]
+    gateways.sort(key=lambda node: config.sites[node.site].role is not SiteRole.PRIMARY)
+    token = token or read_line_file(get_credential_path(config, SUBSCRIBER_TOKEN_FILE), "token file")
+    return GatewayAccess([node.url for node in gateways], token, get_ca_path(config))
+
+
+def _format_query_time(value: str | datetime, parameter: str) -> str:
+    return format_time(parse_time(value if isinstance(value, str) else value.isoformat(), parameter))
+
+
+class AsyncSubscriber(AsyncClient):
+    """`async for batch in subscriber` yields each AlertBatch once, across reconnections and sites.
+
+    One of `urls` suffices, because gateways advertise each other. `ca_certificate` defaults to the system's
+    trust store. Iteration raises InvalidInputError for a bad filter or cursor and AuthenticationError for a
+    refused token; it logs other failures as warnings and retries without limit.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        token: str,
+        ca_certificate: str | Path | None = None,
+        **options: Unpack[StreamOptions],
+    ) -> None:
+        if unknown_names := options.keys() - StreamOptions.__annotations__.keys():
+            raise TypeError(f"unexpected keyword argument {min(unknown_names)!r}")
+        self._gateways = GatewayPool([urls] if isinstance(urls, str) else urls, token, ca_certificate)
+        self._query = dict(stream.BINARY_QUERY)
+        if expression := options.get("filter"):
+            self._query["filter"] = expression
+        start = options.get("start", "latest")
+        is_keyword = start in ("earliest", "latest")
+        self._start = (
+            str(start) if is_keyword else _format_query_time(start, "start (earliest, latest or a time)")
+        )
+        self._follow = options.get("follow", True)
+        self._cursor_path = Path(path).expanduser() if (path := options.get("cursor_file")) else None
+        self.cursor: str | None = None
+        """Covers every handled batch. Each new iteration starts here."""
+        if (cursor := options.get("cursor")) is not None:
+            self.cursor = parse_header_value(cursor, "cursor")
+        elif self._cursor_path is not None and self._cursor_path.exists():
+            self.cursor = read_line_file(self._cursor_path, "cursor file")
+        self._uncommitted_cursor: str | None = None
+        self.gateway_url: str | None = None
+        """The gateway that sent the latest batch or heartbeat. None until the first connection."""
+
+    async def close(self) -> None:
+        await self._gateways.close()
+
+    async def __aiter__(self) -> AsyncGenerator[AlertBatch, None]:
+        async with contextlib.aclosing(self._read_stream(stream.STREAM_PATH)) as events:
+            async for event in events:
+                if isinstance(event, BatchDelivery):
+                    yield AlertBatch.from_delivery(event)
+
+    async def stream_packets(self) -> AsyncGenerator[Packet, None]:
+        """Yield each alert with its cutouts (broker tokens only). The cursor advances by whole batches."""
+        # A new connection repeats the packets of the batches that the previous one left incomplete.
+        yielded_ids_by_image: dict[str, set[str]] = defaultdict(set)
+        async with contextlib.aclosing(self._read_stream(stream.PACKET_STREAM_PATH)) as events:
+            async for event in events:
+                if isinstance(event, BatchDelivery):
+                    yielded_ids_by_image.pop(event.envelope.image_id, None)
+                    continue
+                yielded_ids = yielded_ids_by_image[parse_alert_id(event.alert_id)[0]]
+                if event.alert_id not in yielded_ids:
+                    yielded_ids.add(event.alert_id)
+                    yield event
+
+    async def commit_cursor(self) -> None:
+        """Mark the latest batch as handled and sync `cursor_file`. Call this before `break`."""
+        if (cursor := self._uncommitted_cursor) is not None:
+            if self._cursor_path is not None:
+                await asyncio.to_thread(write_atomically, self._cursor_path, f"{cursor}\n".encode())
+            self.cursor, self._uncommitted_cursor = cursor, None
+
+    async def fetch_batch(self, image_id: str) -> AlertBatch:
+        """Return the batch of `image_id`, with this subscriber's filter. Raises NotFoundError if none."""
+        validate_identifier(image_id, "image ID")
+        body = await self._gateways.fetch_body(stream.BATCH_PATH.format(image_id=image_id), self._query)
+        for event in StreamDecoder().decode_events(body):
+            if isinstance(event, BatchDelivery):
+                return AlertBatch.from_delivery(event)
+        raise ProtocolError(f"the gateway's reply holds no batch: image_id={image_id} size={len(body)}")
+
+    async def fetch_cutout(
+        self,
+        alert_id: str,
+        kind: Literal["science", "reference", "difference"] = "difference",
+        file_format: Literal["fits", "png"] = "fits",
+    ) -> bytes:
+        parse_alert_id(alert_id)
+        path = stream.CUTOUT_PATH.format(alert_id=quote(alert_id, safe=""), kind=quote(kind, safe=""))
+        return await self._gateways.fetch_body(path, {"format": file_format})
+
+    async def list_images(
+        self, since: str | datetime | None = None, until: str | datetime | None = None, limit: int = 10_000
+    ) -> list[ImageListing]:
+        """Return the newest `limit` images read out between `since` and `until`, newest first."""
+        bounds = {"since": since, "until": until}
+        query = {name: _format_query_time(value, name) for name, value in bounds.items() if value is not None}
+        body = await self._gateways.fetch_body(stream.IMAGES_PATH, query | {"limit": str(limit)})
+        try:
+            return msgspec.json.decode(body, type=list[ImageListing])
+        except msgspec.DecodeError as error:
+            raise ProtocolError(f"invalid reply to {stream.IMAGES_PATH}: {error}") from error
+
+    async def _read_stream(self, path: str) -> AsyncGenerator[BatchDelivery | Packet, None]:
+        event_stream = EventStream(self._gateways, path, self._query | {"start": self._start}, self.cursor)
+        async with contextlib.aclosing(event_stream.read_events()) as events:
+            async for event in events:
+                self.gateway_url = event_stream.gateway_url
+                if isinstance(event, Packet):
+                    yield event
+                    continue
+                self._uncommitted_cursor = event.cursor
+                if isinstance(event, BatchDelivery):
+                    yield event
+                await self.commit_cursor()
+                if not self._follow and event_stream.is_current and event.pending_count == 0:
+                    return
+
+
+class Subscriber(BlockingClient[AsyncSubscriber]):
+    """The synchronous form of AsyncSubscriber: `for batch in subscriber`."""
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        token: str,
+        ca_certificate: str | Path | None = None,
+        **options: Unpack[StreamOptions],
+    ) -> None:
+        super().__init__(AsyncSubscriber(urls, token, ca_certificate, **options))
+
+    commit_cursor = create_blocking_method(AsyncSubscriber.commit_cursor)
+    fetch_batch = create_blocking_method(AsyncSubscriber.fetch_batch)
+    fetch_cutout = create_blocking_method(AsyncSubscriber.fetch_cutout)
+    list_images = create_blocking_method(AsyncSubscriber.list_images)
+
+    @property
+    def cursor(self) -> str | None:
+        return self._async_client.cursor
+
+    @property
+    def gateway_url(self) -> str | None:
+        return self._async_client.gateway_url
+
+    def __iter__(self) -> Iterator[AlertBatch]:
+        return self._iterate_blocking(aiter(self._async_client))
+
+    def stream_packets(self) -> Iterator[Packet]:
+        return self._iterate_blocking(self._async_client.stream_packets())
+
+    def _iterate_blocking(self, generator: AsyncGenerator[T, None]) -> Iterator[T]:
+        async def get_next_item() -> T | None:
+            return await anext(generator, None)
+
+        while (item := self._run_coroutine(get_next_item())) is not None:
+            yield item

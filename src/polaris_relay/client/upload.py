@@ -1,0 +1,149 @@
+"""Hashes local files and uploads them to the summit's relays."""
+
+import asyncio
+import logging
+import os
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+
+from blake3 import blake3
+
+from polaris_relay.client.connections import ConnectionPool, Request
+from polaris_relay.model.api import DIGEST_HEADER, TICKET_HEADER, Upload
+from polaris_relay.model.errors import ConflictError, InvalidInputError, RetryableError
+from polaris_relay.model.identifiers import FileKey, ObjectKey
+
+logger = logging.getLogger(__name__)
+
+ProgressCallback = Callable[[int, int], None]
+"""Receives the completed and the total number of files."""
+
+UPLOADS_PER_RELAY = 4
+"""Enough to overlap one file's fsync with the next transfers, and few enough that files finish in turn."""
+_HASH_THREAD_COUNT = min(8, os.cpu_count() or 1)
+_READ_BYTES = 1024 * 1024
+_HEALTH_CHECK_INTERVAL_S = 0.5
+_STALL_TIMEOUT_S = 10.0
+"""Limit on the wait for a relay that passes its health checks, plus the time to sync the file."""
+_MIN_SYNC_BYTES_PER_S = 20e6
+
+
+def _read_blocks(path: Path, size: int) -> Iterator[bytes]:
+    """Yield the content of `path`. Raises InvalidInputError if its size is not `size`."""
+    try:
+        with path.open("rb") as file:
+            for offset in range(0, size, _READ_BYTES):
+                block = file.read(min(_READ_BYTES, size - offset))
+                if (actual_size := os.fstat(file.fileno()).st_size) != size:
+                    raise InvalidInputError(
+                        f"{path} changed during ingest: expected_size={size} actual_size={actual_size}"
+                    )
+                yield block
+    except OSError as error:
+        raise InvalidInputError(f"cannot read {path}: {error.strerror}") from error
+
+
+def _compute_file_key(object_key: ObjectKey, path: Path) -> FileKey:
+    size = path.stat().st_size
+    hasher = blake3()
+    for block in _read_blocks(path, size):
+        hasher.update(block)
+    return FileKey(object_key, path.name, size, hasher.digest())
+
+
+class FileUploader:
+    """The local files of one image or reference. Hashing starts on construction, in the order of `paths`."""
+
+    def __init__(
+        self,
+        connections: ConnectionPool,
+        object_key: ObjectKey,
+        paths: Iterable[Path],
+        on_progress: ProgressCallback | None,
+    ) -> None:
+        self.paths_by_name = {path.name: path for path in paths}
+        self._connections = connections
+        self._on_progress = on_progress
+        self._hash_executor = ThreadPoolExecutor(_HASH_THREAD_COUNT, thread_name_prefix="polaris-hash")
+        self._file_keys: dict[str, Future[FileKey]] = {
+            name: self._hash_executor.submit(_compute_file_key, object_key, path)
+            for name, path in self.paths_by_name.items()
+        }
+        self._semaphores: dict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(UPLOADS_PER_RELAY)
+        )
+        self._relay_errors: dict[str, RetryableError] = {}
+        """Relays that the current call of `upload_files` skips."""
+
+    def close(self) -> None:
+        self._hash_executor.shutdown(wait=False, cancel_futures=True)
+
+    async def check_digests(self, stored_files: Iterable[FileKey]) -> None:
+        """Raise ConflictError if one of `stored_files` has the name of a local file and other bytes."""
+        for stored in stored_files:
+            if stored.name in self._file_keys and stored != (local := await self._get_file_key(stored.name)):
+                raise ConflictError(
+                    f"{stored.object_key} already has a file {stored.name!r} with other bytes: "
+                    f"stored_digest={stored.digest.hex()[:16]} local_digest={local.digest.hex()[:16]}"
+                )
+
+    async def upload_files(self, uploads: list[Upload]) -> None:
+        """Upload the local files that `uploads` marks as needed, and return when each is durable.
+
+        A file that no relay accepts raises RetryableError, but only after the other files are uploaded.
+        """
+        await self.check_digests(upload.stored for upload in uploads if upload.stored is not None)
+        self._relay_errors.clear()
+        needed = {upload.name: upload for upload in uploads if upload.is_needed}
+        tasks = [
+            asyncio.create_task(self._upload_file(needed[name]))
+            for name in self.paths_by_name
+            if name in needed
+        ]
+        remaining_count = len(tasks)
+        try:
+            for completion in asyncio.as_completed(tasks):
+                remaining_count -= await completion
+                if self._on_progress is not None:
+                    self._on_progress(len(self.paths_by_name) - remaining_count, len(self.paths_by_name))
+        finally:
+            for task in tasks:
+                task.cancel()
+        if remaining_count:
+            raise RetryableError("; ".join(map(str, self._relay_errors.values())))
+
+    async def _get_file_key(self, name: str) -> FileKey:
+        future = self._file_keys[name]
+        return future.result() if future.done() else await asyncio.wrap_future(future)
+
+    async def _upload_file(self, upload: Upload) -> bool:
+        """Return whether one of `upload.relays` stored the file."""
+        for relay_name in upload.relays:
+            async with self._semaphores[relay_name]:
+                file = await self._get_file_key(upload.name)
+                if relay_name in self._relay_errors:
+                    continue
+                try:
+                    await self._send_file(relay_name, file, upload.ticket)
+                    return True
+                except RetryableError as error:
+                    logger.info("upload failed: %s", error, extra={"image_id": file.object_key.object_id})
+                    self._relay_errors[relay_name] = error
+        return False
+
+    async def _send_file(self, relay_name: str, file: FileKey, ticket: str) -> None:
+        request = Request(
+            "PUT",
+            "/v1/files",
+            headers={
+                "Content-Length": str(file.size),
+                TICKET_HEADER: ticket,
+                DIGEST_HEADER: file.digest.hex(),
+            },
+            body=lambda: _read_blocks(self.paths_by_name[file.name], file.size),
+            timeout_s=_STALL_TIMEOUT_S + file.size / _MIN_SYNC_BYTES_PER_S,
+        )
+        task = asyncio.create_task(self._connections.send_request(relay_name, request))
+        await self._connections.wait_while_healthy(relay_name, task, _HEALTH_CHECK_INTERVAL_S)
