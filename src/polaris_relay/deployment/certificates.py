@@ -55,13 +55,18 @@ def create_credentials(config: ClusterConfig) -> None:
 
 
 def issue_operator_token(config: ClusterConfig) -> None:
-    """Write the subscriber token of the dashboard and the operator's commands. Its limits admit load tests."""
+    """Write the subscriber token of the dashboard and the CLI. Its limits admit load tests."""
     token = issue_token(config, "operator", max_streams=100_000, requests_per_s=100_000, is_broker=True)
     write_private_file(get_credential_path(config, SUBSCRIBER_TOKEN_FILE), token.encode())
 
 
 def list_holder_names(config: ClusterConfig) -> list[str]:
     return [*config.nodes, *CLIENT_NAMES]
+
+
+def list_installed_names(config: ClusterConfig) -> list[str]:
+    """Return the holders whose certificate is in the credentials directory. A bundle has only its own."""
+    return [name for name in list_holder_names(config) if get_certificate_path(config, name).exists()]
 
 
 def list_outdated_names(config: ClusterConfig) -> list[str]:

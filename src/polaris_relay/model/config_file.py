@@ -25,8 +25,9 @@ _RESERVED_NODE_NAMES = (CA_NAME, "token-signing", *CLIENT_NAMES)
 def load_config(path: Path | str) -> ClusterConfig:
     """Read and validate the file at `path`. Relative paths in it are relative to its directory."""
     path = Path(path)
-    config = _resolve_paths(load_toml(path, ClusterConfig), path.absolute().parent)
+    config = load_toml(path, ClusterConfig)
     try:
+        config = _resolve_paths(config, path.absolute().parent)
         validate_config(config)
     except ConfigError as error:
         raise ConfigError(f"{path}: {error}") from error
@@ -97,17 +98,21 @@ def validate_config(config: ClusterConfig) -> None:
 
 
 def _resolve_paths(config: ClusterConfig, base_directory: Path) -> ClusterConfig:
-    def resolve_path(path: str) -> str:
-        return path and os.path.normpath(base_directory / os.path.expanduser(path))
+    def resolve_path(path: str, key: str) -> str:
+        _validate_path(path, key)
+        return os.path.normpath(base_directory / os.path.expanduser(path))
 
     nodes = {
-        name: replace(node, data_directory=resolve_path(node.data_directory))
+        name: replace(node, data_directory=resolve_path(node.data_directory, f"nodes.{name}.data_directory"))
         for name, node in config.nodes.items()
     }
-    cluster = replace(
-        config.cluster, credentials_directory=resolve_path(config.cluster.credentials_directory)
-    )
-    return replace(config, nodes=nodes, cluster=cluster)
+    directory = resolve_path(config.cluster.credentials_directory, "cluster.credentials_directory")
+    return replace(config, nodes=nodes, cluster=replace(config.cluster, credentials_directory=directory))
+
+
+def _validate_path(path: str, key: str) -> None:
+    if not path or not path.isprintable() or path != path.strip():
+        raise ConfigError(f"{key}: invalid value {path!r}; expected a printable path without outer spaces")
 
 
 def _validate_site_name(config: ClusterConfig, site: str, key: str) -> None:
@@ -128,8 +133,7 @@ def _validate_node(config: ClusterConfig, name: str) -> None:
     if name.lower() in _RESERVED_NODE_NAMES:
         raise ConfigError(f"nodes.{name}: the name is reserved for a credential; rename the node")
     _validate_site_name(config, node.site, f"nodes.{name}.site")
-    if not node.data_directory:
-        raise ConfigError(f"nodes.{name}.data_directory: expected a path, got an empty string")
+    _validate_path(node.data_directory, f"nodes.{name}.data_directory")
     for key in ("host", "listen_host", "public_host"):
         host = getattr(node, key)
         if host is not None and not is_valid_host(host):

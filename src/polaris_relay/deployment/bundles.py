@@ -1,0 +1,64 @@
+"""Writes one self-contained directory for each host and each kind of client.
+
+A bundle holds the private keys of its own nodes or client only. No bundle holds the authority's key or the
+token-signing key.
+"""
+
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from polaris_relay.deployment.certificates import write_private_file
+from polaris_relay.deployment.prometheus import RULES_FILE_NAME, format_scrape_config, read_alert_rules
+from polaris_relay.deployment.systemd import format_unit
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.config_file import write_config
+from polaris_relay.model.credentials import SUBSCRIBER_TOKEN_FILE, TOKEN_PUBLIC_KEY_FILE, get_credential_path
+
+CONFIG_FILE_NAME = "polaris.toml"
+
+
+def group_nodes_by_host(config: ClusterConfig) -> dict[str, list[str]]:
+    nodes_by_host: dict[str, list[str]] = {}
+    for name, node in config.nodes.items():
+        nodes_by_host.setdefault(node.host, []).append(name)
+    return nodes_by_host
+
+
+def write_bundles(config: ClusterConfig, output_directory: Path) -> None:
+    """Write hosts/HOST and clients/{admin,ingest,monitor} under `output_directory`."""
+    # A node may have moved or been removed since the last run. Only generated copies match these patterns.
+    for pattern in ("credentials/*.key", "credentials/*.pem", "systemd/polaris-*.service"):
+        for path in output_directory.glob(f"hosts/*/{pattern}"):
+            if not path.parent.samefile(config.cluster.credentials_directory):
+                path.unlink()
+    for host, node_names in group_nodes_by_host(config).items():
+        _write_host_bundle(config, output_directory / "hosts" / host, node_names)
+    _write_bundle(config, output_directory / "clients/admin", ["admin"], SUBSCRIBER_TOKEN_FILE)
+    _write_bundle(config, output_directory / "clients/ingest", ["ingest"])
+    _write_monitor_bundle(config, output_directory / "clients/monitor")
+
+
+def _write_host_bundle(config: ClusterConfig, directory: Path, node_names: list[str]) -> None:
+    _write_bundle(config, directory, node_names, TOKEN_PUBLIC_KEY_FILE)
+    (directory / "systemd").mkdir(exist_ok=True)
+    for name in node_names:
+        (directory / "systemd" / f"polaris-{name}.service").write_text(format_unit(config, name))
+
+
+def _write_monitor_bundle(config: ClusterConfig, directory: Path) -> None:
+    _write_bundle(config, directory, ["monitor"])
+    (directory / "prometheus.yml").write_text(format_scrape_config(config))
+    (directory / RULES_FILE_NAME).write_text(read_alert_rules())
+
+
+def _write_bundle(config: ClusterConfig, directory: Path, holder_names: list[str], *other_files: str) -> None:
+    credentials_directory = directory / "credentials"
+    credentials_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    holder_files = [f"{name}.{suffix}" for name in holder_names for suffix in ("pem", "key")]
+    for file_name in ("ca.pem", *holder_files, *other_files):
+        write_private_file(
+            credentials_directory / file_name, get_credential_path(config, file_name).read_bytes()
+        )
+    settings = replace(config.cluster, credentials_directory=credentials_directory.name)
+    write_config(replace(config, cluster=settings), directory / CONFIG_FILE_NAME)

@@ -1,0 +1,100 @@
+"""Checks of this host's kernel settings, limits, disks and credentials."""
+
+import os
+import resource
+import shutil
+import socket
+from collections.abc import Iterator
+from datetime import UTC, datetime
+from functools import partial
+from pathlib import Path
+
+from polaris_relay.deployment.certificates import is_certificate_current, read_certificates
+from polaris_relay.deployment.doctor.results import CheckResult, Severity
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.credentials import CA_NAME, create_client_context
+from polaris_relay.model.errors import ConfigError
+from polaris_relay.storage.space import get_reserved_bytes
+
+MIN_OPEN_FILES = 65_536
+EXPIRY_WARNING_DAYS = 30
+
+
+def check_bbr() -> CheckResult:
+    """Select BBR on a socket, which also detects a kernel that has BBR but denies it to this user."""
+    create_result = partial(CheckResult, "bbr", "host")
+    try:
+        with socket.socket() as probe:
+            probe.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+    except (OSError, AttributeError):
+        return create_result(
+            Severity.WARNING,
+            "unavailable, so a lossy link carries a small fraction of its capacity; run `modprobe tcp_bbr` "
+            "and add bbr to sysctl net.ipv4.tcp_allowed_congestion_control",
+        )
+    return create_result(Severity.OK, "available")
+
+
+def check_open_file_limit() -> CheckResult:
+    create_result = partial(CheckResult, "open files", "host")
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if hard_limit != resource.RLIM_INFINITY and hard_limit < MIN_OPEN_FILES:
+        return create_result(
+            Severity.WARNING,
+            f"hard limit {hard_limit}, and each subscriber needs a descriptor; raise it to {MIN_OPEN_FILES}, "
+            "or start nodes from their systemd units",
+        )
+    return create_result(Severity.OK, f"hard limit is at least {MIN_OPEN_FILES}")
+
+
+def check_disk(config: ClusterConfig, node_name: str) -> CheckResult:
+    create_result = partial(CheckResult, "disk", node_name)
+    node = config.nodes[node_name]
+    directory = Path(node.data_directory)
+    existing_path = next(path for path in (directory, *directory.parents) if os.path.exists(path))
+    if not existing_path.is_dir() or not os.access(existing_path, os.W_OK | os.X_OK):
+        return create_result(Severity.ERROR, f"{existing_path} is not a directory that this user can write")
+    usage = shutil.disk_usage(existing_path)
+    detail = f"{usage.free / 1e9:.1f} of {usage.total / 1e9:.1f} GB free"
+    if usage.free < get_reserved_bytes(usage.total):
+        return create_result(Severity.WARNING, f"{detail}, below the reserve for fresh images; add space")
+    if node.capacity_gb and node.capacity_gb * 1e9 > usage.total:
+        return create_result(Severity.WARNING, f"{detail}; capacity_gb={node.capacity_gb:g} exceeds the disk")
+    return create_result(Severity.OK, detail)
+
+
+def check_certificate(config: ClusterConfig, name: str) -> CheckResult:
+    create_result = partial(CheckResult, "certificate", name)
+    try:
+        certificate = read_certificates(config, name)[0]
+        if name != CA_NAME:
+            _validate_holder(config, name)
+    except ConfigError as error:
+        return create_result(Severity.ERROR, str(error))
+    now, expiry = datetime.now(UTC), certificate.not_valid_after_utc
+    correction = f"run `polaris certificates {'add-ca' if name == CA_NAME else 'renew'}`"
+    if now < certificate.not_valid_before_utc:
+        return create_result(Severity.ERROR, f"not yet valid on {now:%F}; set this host's clock")
+    if now > expiry:
+        return create_result(Severity.ERROR, f"expired on {expiry:%F}; {correction}")
+    if (expiry - now).days < EXPIRY_WARNING_DAYS:
+        return create_result(Severity.WARNING, f"expires on {expiry:%F}; {correction}")
+    return create_result(Severity.OK, f"valid until {expiry:%F}")
+
+
+def _validate_holder(config: ClusterConfig, name: str) -> None:
+    create_client_context(config, name)
+    trusted_subjects = [authority.subject for authority in read_certificates(config, CA_NAME)]
+    if read_certificates(config, name)[0].issuer not in trusted_subjects:
+        raise ConfigError("its issuer is not in ca.pem; install the whole bundle again")
+    if not is_certificate_current(config, name):
+        raise ConfigError("it lacks a configured role or address; run `polaris init` and install the bundle")
+
+
+def check_key_permissions(config: ClusterConfig) -> Iterator[CheckResult]:
+    """Yield an error for each key or token that users other than its owner may access."""
+    for path in sorted(Path(config.cluster.credentials_directory).glob("*")):
+        if path.suffix in (".key", ".token") and path.stat().st_mode & 0o077:
+            yield CheckResult(
+                "permissions", path.name, Severity.ERROR, f"not private; run `chmod 600 {path}`"
+            )

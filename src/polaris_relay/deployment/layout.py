@@ -1,0 +1,97 @@
+"""Assigns the nodes of the standard topology to real hosts, ports and data directories."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+from polaris_relay.deployment.topology import STANDARD_LINKS, STANDARD_SITES, PlannedNode, plan_nodes
+from polaris_relay.model.config import ClusterConfig, NodeConfig, NodeRole
+from polaris_relay.model.config_file import validate_config
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.toml_tables import suggest_choice
+
+FIRST_PORT = 7400
+FIRST_HTTP_PORT = 8400
+DEFAULT_DATA_ROOT = "/var/lib/polaris"
+LOOPBACK_HOST = "127.0.0.1"
+
+
+@dataclass(frozen=True)
+class HostLayout:
+    hosts_by_site: dict[str, list[str]]
+    relays_per_site: int | None = None
+    """Defaults to one relay on each host."""
+    gateways_per_site: int = 1
+    link_addresses: dict[tuple[str, str], str] = field(default_factory=dict)
+    """Address by (host, link name)."""
+    public_hosts: dict[str, str] = field(default_factory=dict)
+    """Address at which subscribers reach the gateways of a host."""
+    data_root: str = DEFAULT_DATA_ROOT
+
+
+def create_config(layout: HostLayout) -> ClusterConfig:
+    """Return a valid configuration for `layout`.
+
+    A site's relays go to its hosts round-robin from the first. Its gateways go round-robin from the last,
+    so that they avoid the ledger's host and use any hosts that have no relay.
+    """
+    _validate_layout(layout)
+    nodes: dict[str, NodeConfig] = {}
+    node_counts: Counter[str] = Counter()
+    for site, site_config in STANDARD_SITES.items():
+        hosts = layout.hosts_by_site[site]
+        planned = plan_nodes(
+            {site: site_config}, layout.relays_per_site or len(hosts), layout.gateways_per_site
+        )
+        role_counts: Counter[NodeRole] = Counter()
+        for node in planned:
+            ordered_hosts = hosts[::-1] if node.role is NodeRole.GATEWAY else hosts
+            host = ordered_hosts[role_counts[node.role] % len(hosts)]
+            nodes[node.name] = _create_node(layout, node, host, node_counts[host])
+            role_counts[node.role] += 1
+            node_counts[host] += 1
+    config = ClusterConfig(sites=STANDARD_SITES, nodes=nodes, links=STANDARD_LINKS)
+    validate_config(config)
+    return config
+
+
+def _create_node(layout: HostLayout, node: PlannedNode, host: str, port_offset: int) -> NodeConfig:
+    link_addresses = {
+        name: layout.link_addresses[host, name]
+        for name, link in STANDARD_LINKS.items()
+        if (host, name) in layout.link_addresses and link.role == node.role and node.site in link.sites
+    }
+    return NodeConfig(
+        site=node.site,
+        role=node.role,
+        host=host,
+        port=FIRST_PORT + port_offset,
+        http_port=FIRST_HTTP_PORT + port_offset,
+        data_directory=f"{layout.data_root}/{node.name}",
+        listen_host=host if host == LOOPBACK_HOST else "::" if ":" in host else "0.0.0.0",
+        public_host=layout.public_hosts.get(host) if node.role is NodeRole.GATEWAY else None,
+        link_addresses=link_addresses,
+    )
+
+
+def _validate_layout(layout: HostLayout) -> None:
+    for site in layout.hosts_by_site:
+        _validate_choice("--host", "site", site, list(STANDARD_SITES))
+    for site in STANDARD_SITES:
+        if not layout.hosts_by_site.get(site):
+            raise InvalidInputError(f"site {site!r} has no host; add --host {site}=ADDRESS")
+    hosts = [host for site_hosts in layout.hosts_by_site.values() for host in site_hosts]
+    for host in layout.public_hosts:
+        _validate_choice("--public-host", "host", host, hosts)
+    for host, link_name in layout.link_addresses:
+        _validate_choice("--link-address", "host", host, hosts)
+        host_links = [
+            name
+            for name, link in STANDARD_LINKS.items()
+            if any(host in layout.hosts_by_site[site] for site in link.sites)
+        ]
+        _validate_choice(f"--link-address {host}", "link", link_name, host_links)
+
+
+def _validate_choice(option: str, kind: str, value: str, choices: list[str]) -> None:
+    if value not in choices:
+        raise InvalidInputError(f"{option}: unknown {kind} {value!r}; {suggest_choice(value, choices)}")

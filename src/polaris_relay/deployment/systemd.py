@@ -1,0 +1,49 @@
+"""The systemd unit of a node."""
+
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.node.main import OPEN_FILE_LIMIT
+
+EXECUTABLE_PATH = "/opt/polaris/bin/polaris"
+INSTALLED_CONFIG_PATH = "/etc/polaris/polaris.toml"
+
+
+def format_unit(config: ClusterConfig, node_name: str) -> str:
+    node = config.nodes[node_name]
+    data_directory = _quote_path(node.data_directory)
+    return f"""\
+# Written by `polaris init`. To override a setting, run `systemctl edit polaris-{node_name}`.
+[Unit]
+Description=Polaris Relay {node.role} {node_name}
+Wants=network-online.target
+After=network-online.target
+RequiresMountsFor={data_directory}
+StartLimitIntervalSec=0
+
+[Service]
+Type=notify
+User=polaris
+ExecStartPre=+install -d -o polaris -g polaris {data_directory.replace("$", "$$")}
+ExecStart={EXECUTABLE_PATH} node {node_name} --config {INSTALLED_CONFIG_PATH}
+Restart=always
+RestartSec=1
+# Twice cluster.watchdog_timeout_s, so that the node's own watchdog can name the hung thread first.
+WatchdogSec={2 * config.cluster.watchdog_timeout_s:.1f}
+# The node replaces a worker process that the kernel kills for lack of memory.
+OOMPolicy=continue
+KillMode=mixed
+LimitNOFILE={OPEN_FILE_LIMIT}
+UMask=0027
+NoNewPrivileges=yes
+PrivateTmp=yes
+ProtectSystem=full
+
+[Install]
+WantedBy=multi-user.target
+"""
+
+
+def _quote_path(path: str) -> str:
+    """Return `path` as one word without specifiers, as systemd.syntax(7) defines quoting."""
+    for character, escaped in (("\\", "\\\\"), ('"', '\\"'), ("%", "%%")):
+        path = path.replace(character, escaped)
+    return f'"{path}"'
