@@ -134,7 +134,7 @@ class BatchAdvertisement(Message, frozen=True):
 
     fingerprint: bytes
     sequences: SequenceSet | None
-    """Omitted when the receiver has acknowledged `fingerprint`, or has the same set."""
+    """Omitted when the receiver has acknowledged `fingerprint`."""
     acknowledged: bytes
     """Fingerprint of the receiver's set as the sender knows it."""
     is_current: bool

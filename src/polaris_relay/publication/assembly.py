@@ -1,0 +1,104 @@
+"""Collection of detector results, and their assembly into a batch.
+
+Invariant: the batch bytes depend only on the manifest and the results, not on their order of arrival.
+"""
+
+from collections.abc import Mapping
+
+from polaris_relay.model.batch import Batch, DetectorResult, DetectorStatus
+from polaris_relay.model.manifest import DetectorTask, Manifest
+
+MAX_ALERTS_PER_BATCH = 1_000_000
+"""36 MB of detections, which fits in one message. A crowded field has 40,000 alerts."""
+MAX_EARLY_IMAGES = 256
+MAX_EARLY_BYTES = 128 * 1024**2
+_RESULT_OVERHEAD_BYTES = 1024
+
+
+def _get_empty_reason(manifest: Manifest, has_tasks: bool) -> str | None:
+    if has_tasks:
+        return None
+    if manifest.exposure.is_calibration:
+        return "calibration frame"
+    if manifest.reference_id is None:
+        return "no matching reference"
+    return f"no file pairs with a file of reference {manifest.reference_id}"
+
+
+def _limit_alerts(results: list[DetectorResult]) -> list[DetectorResult]:
+    """Mark the detectors with the most alerts as failed until the rest fit in MAX_ALERTS_PER_BATCH."""
+    limited, alert_count = [], 0
+    for result in sorted(results, key=lambda result: (result.alert_count, result.detector)):
+        alert_count += result.alert_count
+        if alert_count <= MAX_ALERTS_PER_BATCH:
+            limited.append(result)
+        else:
+            reason = f"batch too large: alert_count={result.alert_count} batch_limit={MAX_ALERTS_PER_BATCH}"
+            limited.append(DetectorResult(result.detector, DetectorStatus.FAILED, reason))
+    return limited
+
+
+def assemble_batch(manifest: Manifest, results_by_task: Mapping[DetectorTask, DetectorResult]) -> Batch:
+    """Return the batch of `manifest`. `results_by_task` must hold a result for each of its tasks."""
+    tasks = manifest.list_tasks()
+    results = _limit_alerts([results_by_task[task] for task in tasks])
+    for name in manifest.missing_files:
+        results.append(DetectorResult(name, DetectorStatus.MISSING, f"{name} did not arrive before sealing"))
+    for entry in manifest.entries:
+        if manifest.reference_id is not None and entry.detector is not None and entry.reference is None:
+            reason = f"no file of reference {manifest.reference_id} pairs with {entry.file.name}"
+            results.append(DetectorResult(entry.detector, DetectorStatus.NO_REFERENCE, reason))
+    return Batch(
+        image_id=manifest.object_id,
+        results=tuple(sorted(results, key=lambda result: result.detector)),
+        empty_reason=_get_empty_reason(manifest, bool(tasks)),
+    )
+
+
+class ImageResults:
+    """The results that this site's relays have reported for one image."""
+
+    def __init__(self, now: float) -> None:
+        self.start_time = now
+        """When this ledger first learned of the image."""
+        self.by_task: dict[DetectorTask, DetectorResult] = {}
+        self.missing_tasks: dict[DetectorTask, None] = {}
+        self.size_bytes = 0
+
+    def expect_tasks(self, tasks: list[DetectorTask]) -> None:
+        self.missing_tasks = dict.fromkeys(task for task in tasks if task not in self.by_task)
+
+    def add_result(self, task: DetectorTask, result: DetectorResult) -> None:
+        if task not in self.by_task:
+            self.by_task[task] = result
+            self.missing_tasks.pop(task, None)
+            self.size_bytes += len(result.detections) + _RESULT_OVERHEAD_BYTES
+
+    def differs_from(self, batch: Batch) -> bool:
+        """Return whether any result collected so far differs from that detector's result in `batch`."""
+        committed = {result.detector: result for result in batch.results}
+        return any(committed.get(result.detector, result) != result for result in self.by_task.values())
+
+
+class EarlyResults:
+    """Results that precede their manifest. The oldest images are dropped, and requested again if needed."""
+
+    def __init__(self) -> None:
+        self._images: dict[str, ImageResults] = {}
+        self._size_bytes = 0
+
+    def __contains__(self, image_id: str) -> bool:
+        return image_id in self._images
+
+    def add_result(self, image_id: str, task: DetectorTask, result: DetectorResult, now: float) -> None:
+        results = self.take_results(image_id) or ImageResults(now)
+        results.add_result(task, result)
+        self._images[image_id] = results
+        self._size_bytes += results.size_bytes
+        while len(self._images) > MAX_EARLY_IMAGES or self._size_bytes > MAX_EARLY_BYTES:
+            self.take_results(next(iter(self._images)))
+
+    def take_results(self, image_id: str) -> ImageResults | None:
+        results = self._images.pop(image_id, None)
+        self._size_bytes -= results.size_bytes if results else 0
+        return results

@@ -1,0 +1,42 @@
+"""When the standby site proposes its own batch. A wrong decision is harmless, because the commit decides."""
+
+import enum
+
+from polaris_relay.model.config import ClusterConfig, SiteRole
+from polaris_relay.publication.peers import PeerMonitor
+from polaris_relay.transport.routing import estimate_transfer_s
+
+
+class FailoverReason(enum.StrEnum):
+    UNREACHABLE = "unreachable"
+    SLOW_ROUTE = "slow_route"
+    TIMEOUT = "timeout"
+
+
+class FailoverPolicy:
+    def __init__(self, config: ClusterConfig, monitor: PeerMonitor) -> None:
+        self._config = config
+        self._monitor = monitor
+        self._threshold_s = config.cluster.failover_threshold_s
+        self._standby_site = config.get_site(SiteRole.STANDBY)
+        self._primary_site = config.get_site(SiteRole.PRIMARY)
+        self._primary_ledger = config.get_ledger(self._primary_site)
+
+    def compute_deadline(self, start_time: float, manifest_time: float) -> float:
+        """Return the time until which the primary site alone may propose.
+
+        The threshold runs from `start_time`, when this site first learned of the image. After a slow upload,
+        the primary still gets half of it from `manifest_time`, since nobody can propose without the manifest.
+        """
+        return max(start_time + self._threshold_s, manifest_time + self._threshold_s / 2)
+
+    def find_reason(self, image_bytes: int, deadline: float, now: float) -> FailoverReason | None:
+        """Return why the standby site should propose now, or None if it should wait for the primary."""
+        if now >= deadline:
+            return FailoverReason.TIMEOUT
+        transfer_s = estimate_transfer_s(
+            self._config, self._monitor.view, self._standby_site, self._primary_site, image_bytes
+        )
+        if transfer_s is None or not self._monitor.is_live(self._primary_ledger, now):
+            return FailoverReason.UNREACHABLE
+        return FailoverReason.SLOW_ROUTE if transfer_s > self._threshold_s else None

@@ -1,0 +1,252 @@
+"""The publication state machine that each ledger embeds: results in, committed batches out.
+
+Invariants:
+- The primary site proposes whenever it has a result, and prepares while it is still processing.
+- The standby site proposes its own result only after the failover policy has given a reason.
+- The driver commits the register store and the batch store before it sends the outbox.
+"""
+
+import dataclasses
+import logging
+import math
+import random
+from collections import Counter
+from collections.abc import Callable
+from typing import Literal, NamedTuple
+
+from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
+from polaris_relay.model.custody_messages import ProcessRequest, ProcessResults
+from polaris_relay.model.manifest import Manifest, Stamp
+from polaris_relay.model.network import Envelope, NetworkView, Outbox
+from polaris_relay.model.records import encode_record
+from polaris_relay.publication.assembly import EarlyResults, ImageResults, assemble_batch
+from polaris_relay.publication.failover import FailoverPolicy
+from polaris_relay.publication.peers import select_priority
+from polaris_relay.publication.replication import BatchReplicator
+from polaris_relay.publication.stamps import StampRegistry
+from polaris_relay.publication.voter import Voter
+from polaris_relay.storage.batch_store import BatchStore
+from polaris_relay.storage.register_store import RegisterStore
+
+logger = logging.getLogger(__name__)
+
+_FRESH_REQUEST_INTERVAL_S = 0.5
+_LATE_REQUEST_INTERVAL_S = 2.0
+
+Stage = Literal["processed", "proposed", "committed"]
+
+
+class PublicationEvent(NamedTuple):
+    image_id: str
+    stage: Stage
+
+
+@dataclasses.dataclass
+class _PendingImage:
+    manifest: Manifest
+    image_bytes: int
+    readout_monotonic: float
+    results: ImageResults
+    failover_deadline: float | None
+    """None once this site may propose its own result."""
+    request_time: float = -math.inf
+    stages: set[Stage] = dataclasses.field(default_factory=set)
+
+
+class Publisher:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        node_name: str,
+        incarnation: bytes,
+        registers: RegisterStore,
+        batches: BatchStore,
+        outbox: Outbox,
+        rng: random.Random,
+        get_wall_time: Callable[[], float],
+    ) -> None:
+        self._config = config
+        self._batches = batches
+        self._outbox = outbox
+        self._get_wall_time = get_wall_time
+        self._site = config.nodes[node_name].site
+        self._role = config.sites[self._site].role
+        self._relays = config.list_nodes(self._site, NodeRole.RELAY)
+        self._result_sources = {node_name, *self._relays}
+        self._live_relays: list[str] = []
+        self._summit_ledger = config.get_ledger(config.get_site(SiteRole.SOURCE))
+        self._stamps = StampRegistry(self._site, incarnation)
+        self._replicator = BatchReplicator(config, node_name, batches, outbox)
+        self._policy = FailoverPolicy(config, self._replicator.monitor)
+        self._early_results = EarlyResults()
+        self._images: dict[str, _PendingImage] = {}
+        self._events: list[PublicationEvent] = []
+        self.counters: Counter[str] = self._replicator.counters
+        self.counters.update(differing_results=0, conflicting_batches=0)
+        self._voter: Voter | None = None
+        if self._role is not SiteRole.ARCHIVE:
+            self._voter = Voter(
+                config,
+                node_name,
+                incarnation,
+                registers=registers,
+                batches=batches,
+                stamps=self._stamps,
+                replicator=self._replicator,
+                outbox=outbox,
+                rng=rng,
+                get_readout_monotonic=self._get_readout_monotonic,
+            )
+
+    @property
+    def is_recovered(self) -> bool:
+        return self._voter is None or self._voter.acceptor.is_recovered
+
+    def handle_message(self, envelope: Envelope, now: float) -> None:
+        if isinstance(envelope.message, ProcessResults):
+            if envelope.source in self._result_sources:
+                self._handle_results(envelope.message, now)
+            return
+        self._replicator.handle_message(envelope, now)
+        image_id = self._voter.handle_message(envelope, now) if self._voter else None
+        self._resolve_images()
+        if image_id in self._images:
+            self._advance_image(self._images[image_id], now)
+
+    def handle_tick(self, now: float) -> None:
+        if self._voter:
+            self._voter.handle_tick(now)
+        self._replicator.handle_tick(now)
+        self._resolve_images()
+        for image in self._images.values():
+            self._advance_image(image, now)
+
+    def handle_view(self, view: NetworkView, now: float) -> None:
+        live_relays = [relay for relay in self._relays if relay in view.live_peers]
+        if live_relays != self._live_relays:
+            self._live_relays = live_relays
+            for image in self._images.values():
+                image.request_time = now
+        self._replicator.monitor.update_view(view)
+        self.handle_tick(now)
+
+    def add_image(
+        self, manifest: Manifest, readout_monotonic: float, stamp: Stamp | None, now: float
+    ) -> None:
+        """Work on `manifest` until its image has a committed batch. The first manifest of an image stands."""
+        image_id = manifest.object_id
+        if not manifest.needs_batch or self._role not in (SiteRole.PRIMARY, SiteRole.STANDBY):
+            return
+        if image_id not in self._images:
+            if self._batches.find_header(image_id):
+                return
+            results = self._early_results.take_results(image_id) or ImageResults(now)
+            results.expect_tasks(manifest.list_tasks())
+            is_standby = self._role is SiteRole.STANDBY
+            deadline = self._policy.compute_deadline(results.start_time, now) if is_standby else None
+            image = _PendingImage(manifest, manifest.total_bytes, readout_monotonic, results, deadline)
+            self._images[image_id] = image
+        self._stamps.record_stamp(image_id, stamp)
+        self._advance_image(self._images[image_id], now)
+
+    def register_token(self, manifest: Manifest, token: bytes | None) -> None:
+        """Record the ingest client's `token` for `manifest`, which this summit ledger has just sealed."""
+        if manifest.needs_batch and not self._batches.find_header(manifest.object_id):
+            self._stamps.register_token(manifest.object_id, token)
+
+    def get_stamp(self, manifest: Manifest) -> Stamp | None:
+        """Return the stamp to send with `manifest`. Call it whenever a manifest leaves the ledger."""
+        if not manifest.needs_batch:
+            return None
+        self._stamps.issue_stamp(manifest.object_id)
+        return self._stamps.get_stamp(manifest.object_id)
+
+    def take_events(self) -> list[PublicationEvent]:
+        events, self._events = self._events, []
+        return events
+
+    def _get_readout_monotonic(self, image_id: str) -> float | None:
+        return self._images[image_id].readout_monotonic if image_id in self._images else None
+
+    def _handle_results(self, message: ProcessResults, now: float) -> None:
+        for task, result in message.results:
+            image_id = task.science.object_key.object_id
+            if image := self._images.get(image_id):
+                image.results.add_result(task, result)
+                if not image.results.missing_tasks:
+                    self._advance_image(image, now)
+            elif image_id in self._early_results or not self._batches.find_header(image_id):
+                self._early_results.add_result(image_id, task, result, now)
+
+    def _advance_image(self, image: _PendingImage, now: float) -> None:
+        self._apply_failover_policy(image, now)
+        if not image.results.missing_tasks:
+            self._record_stage(image, "processed")
+        elif image.failover_deadline is None or self._config.cluster.standby_mode == "hot":
+            self._request_results(image, now)
+        if self._voter and self._should_propose(self._voter, image, now):
+            proposer = self._voter.get_proposer(image.manifest.object_id)
+            create_value = None if image.results.missing_tasks else lambda: self._create_value(image)
+            proposer.advance_ballot(
+                create_value, select_priority(self._config, now - image.readout_monotonic), now
+            )
+            if proposer.is_accepting:
+                self._record_stage(image, "proposed")
+
+    def _apply_failover_policy(self, image: _PendingImage, now: float) -> None:
+        if image.failover_deadline is None:
+            return
+        if reason := self._policy.find_reason(image.image_bytes, image.failover_deadline, now):
+            image.failover_deadline = None
+            self.counters[f"failovers_{reason}"] += 1
+            logger.info("failing over: reason=%s", reason, extra={"image_id": image.manifest.object_id})
+
+    def _should_propose(self, voter: Voter, image: _PendingImage, now: float) -> bool:
+        """Return whether this site runs a ballot for `image`.
+
+        Before failover, the standby runs one only for a value that it has accepted from the primary. That
+        value is already chosen, and a ballot with the summit confirms it one ocean round trip before the
+        primary's notice would.
+        """
+        if image.failover_deadline is None:
+            return True
+        has_accepted = voter.acceptor.get_register(image.manifest.object_id).accepted is not None
+        return has_accepted and self._replicator.monitor.is_live(self._summit_ledger, now)
+
+    def _request_results(self, image: _PendingImage, now: float) -> None:
+        if now < image.request_time:
+            return
+        age_s = now - image.readout_monotonic
+        is_fresh = age_s < self._config.cluster.deadline_s
+        image.request_time = now + (_FRESH_REQUEST_INTERVAL_S if is_fresh else _LATE_REQUEST_INTERVAL_S)
+        request = ProcessRequest(list(image.results.missing_tasks), age_s)
+        for relay in self._live_relays:
+            self._outbox.send(relay, request)
+
+    def _create_value(self, image: _PendingImage) -> CommittedBatch:
+        data = encode_record(assemble_batch(image.manifest, image.results.by_task))
+        return CommittedBatch(image.manifest, data, self._site, self._get_wall_time())
+
+    def _record_stage(self, image: _PendingImage, stage: Stage) -> None:
+        if stage not in image.stages:
+            image.stages.add(stage)
+            self._events.append(PublicationEvent(image.manifest.object_id, stage))
+
+    def _resolve_images(self) -> None:
+        """Discard the working state of each image whose batch has just been stored."""
+        for batch, _ in self._replicator.take_new_batches():
+            image_id = batch.manifest.object_id
+            self._events.append(PublicationEvent(image_id, "committed"))
+            self._stamps.remove_image(image_id)
+            if self._voter:
+                self._voter.remove_proposer(image_id)
+            image = self._images.pop(image_id, None)
+            results = image.results if image else self._early_results.take_results(image_id)
+            if results and batch.processing_site != self._site and results.differs_from(batch.decode_batch()):
+                self.counters["differing_results"] += 1
+                logger.warning(
+                    "local results differ from the committed batch: processing_site=%s",
+                    batch.processing_site,
+                    extra={"image_id": image_id},
+                )

@@ -1,0 +1,303 @@
+"""Replication of committed batches among ledgers and gateways: a push for latency, anti-entropy for the rest.
+
+Invariants:
+- Only committed batches enter the store, and a stored batch is never replaced by a different one.
+- A ledger takes batches only from ledgers, so a gateway, which faces the internet, cannot inject one.
+- Anti-entropy compares range sets, so its cost follows the difference and not the number of batches.
+
+A gateway follows the first current peer among: its own ledger, the other ledgers (nearest first), and the
+gateways across a gateway link. The followed peer pushes each new batch to it.
+"""
+
+import itertools
+import logging
+import math
+from collections import Counter
+from typing import NamedTuple
+
+import msgspec
+from blake3 import blake3
+
+from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.network import Envelope, NetworkView, Outbox
+from polaris_relay.model.publication_messages import (
+    MAX_BATCHES_PER_REQUEST,
+    BatchAdvertisement,
+    BatchRequest,
+    BatchTransfer,
+)
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.publication.peers import (
+    HEARTBEATS_PER_TIMEOUT,
+    TYPICAL_BATCH_BYTES,
+    PeerMonitor,
+    estimate_size_bytes,
+    list_voters,
+    select_priority,
+)
+from polaris_relay.storage.batch_store import BatchStore
+
+logger = logging.getLogger(__name__)
+
+_RECENT_BATCH_COUNT = 2
+"""Batches that can be within their deadline at once, at a 35 s cadence and a 60 s deadline."""
+_MAX_TIMEOUT_DOUBLINGS = 3
+_MAX_READOUT_TIMES = 8192
+_FINGERPRINT_BYTES = 16
+
+
+class NewBatch(NamedTuple):
+    batch: CommittedBatch
+    readout_monotonic: float | None
+
+
+class _Peer(msgspec.Struct):
+    advertisement: BatchAdvertisement
+    sequences: SequenceSet = EMPTY_SEQUENCES
+    fingerprint: bytes = b""
+    """Of `sequences`."""
+    push_deadlines: dict[SequenceNumber, float] = {}
+    """Until its deadline a pushed batch counts as in transit, and a request for it is ignored."""
+
+
+class _Fetch(msgspec.Struct):
+    """The outstanding request for one class of batches."""
+
+    source: str = ""
+    sequences: SequenceSet = EMPTY_SEQUENCES
+    progress_time: float = 0.0
+    timeout_count: int = 0
+
+
+def _compute_fingerprint(sequences: SequenceSet) -> bytes:
+    return blake3(msgspec.msgpack.encode(sequences)).digest(_FINGERPRINT_BYTES) if sequences else b""
+
+
+class BatchReplicator:
+    def __init__(self, config: ClusterConfig, node_name: str, batches: BatchStore, outbox: Outbox) -> None:
+        self.monitor = PeerMonitor(config, node_name)
+        self.counters: Counter[str] = Counter()
+        self.is_current = False
+        """Whether this node can currently learn of new commits."""
+        self.refused = EMPTY_SEQUENCES
+        """Batches that contradict a stored one. Empty unless faults have exceeded the fault model."""
+        self._config = config
+        self._batches = batches
+        self._outbox = outbox
+        self._site = config.nodes[node_name].site
+        self._is_gateway = config.nodes[node_name].role is NodeRole.GATEWAY
+        self._voters = list_voters(config)
+        sites = dict.fromkeys([self._site, *config.processing_sites, *config.sites])
+        self._ledgers = [ledger for ledger in map(config.get_ledger, sites) if ledger != node_name]
+        self._peers: dict[str, _Peer] = {}
+        self._sources: list[str] = []
+        self._has_current_ledger = False
+        self._recent_fetch, self._backlog_fetch = _Fetch(), _Fetch()
+        self._advertised = self._missing = self._overdue = EMPTY_SEQUENCES
+        self._fingerprint = b""
+        self._heartbeat_time = -math.inf
+        self._readout_times: dict[SequenceNumber, float] = {}
+        self._new_batches: list[NewBatch] = []
+
+    def handle_message(self, envelope: Envelope, now: float) -> None:
+        source, message = envelope.source, envelope.message
+        if not isinstance(message, BatchAdvertisement | BatchRequest | BatchTransfer):
+            return
+        if source not in self._ledgers and not self._is_gateway_node(source):
+            return
+        if isinstance(message, BatchAdvertisement):
+            self._handle_advertisement(source, message, now)
+        elif isinstance(message, BatchRequest):
+            self._handle_request(source, message, now)
+        elif self._is_gateway or source in self._ledgers:
+            readout_monotonic = None if message.age_s is None else envelope.sent_time - message.age_s
+            self.add_batch(message.batch, readout_monotonic, now)
+            self._fetch_missing(now)
+
+    def handle_tick(self, now: float) -> None:
+        has_changed = self._select_sources(now) or self._advertised is not self._batches.sequences
+        if now >= self._heartbeat_time:
+            self._heartbeat_time = now + self._config.cluster.link_timeout_s / HEARTBEATS_PER_TIMEOUT
+            self._update_overdue()
+            has_changed = True
+        if has_changed:
+            for peer in self._list_recipients(now):
+                self._send_advertisement(peer)
+        self._fetch_missing(now)
+
+    def handle_view(self, view: NetworkView, now: float) -> None:
+        self.monitor.update_view(view)
+        self.handle_tick(now)
+
+    def take_new_batches(self) -> list[NewBatch]:
+        """Return the batches stored since the last call."""
+        new_batches, self._new_batches = self._new_batches, []
+        return new_batches
+
+    def get_readout_monotonic(self, sequence: SequenceNumber) -> float | None:
+        """Return the readout on the monotonic clock, if known. For a late batch it is an upper bound."""
+        return self._readout_times.get(sequence)
+
+    def get_age_s(self, sequence: SequenceNumber, now: float) -> float | None:
+        """Return the age, capped at the deadline so that the transport can deduplicate late transfers."""
+        if sequence not in self._readout_times:
+            return None
+        return min(now - self._readout_times[sequence], self._config.cluster.deadline_s)
+
+    def add_batch(self, batch: CommittedBatch, readout_monotonic: float | None, now: float) -> None:
+        """Store the committed `batch`, and push it to the gateways that follow this node."""
+        sequence = batch.manifest.sequence
+        if sequence in self._batches.sequences:
+            self.counters["duplicate_batches"] += 1
+            return
+        if not self._check_consistency(batch):
+            return
+        self._batches.put_batch(batch)
+        self._new_batches.append(NewBatch(batch, readout_monotonic))
+        if readout_monotonic is not None:
+            self._readout_times[sequence] = readout_monotonic
+            if len(self._readout_times) > _MAX_READOUT_TIMES:
+                del self._readout_times[next(iter(self._readout_times))]
+        for name, peer in self._peers.items():
+            if peer.advertisement.is_following and (readout_monotonic is not None or self._is_local(name)):
+                self.push_batch(name, batch, now)
+
+    def push_batch(self, peer_name: str, batch: CommittedBatch, now: float) -> None:
+        """Send the stored `batch` to `peer_name` unasked, if that peer is live and lacks it."""
+        peer, sequence = self._peers.get(peer_name), batch.manifest.sequence
+        if peer is None or sequence in peer.sequences or not self.monitor.is_live(peer_name, now):
+            return
+        peer.push_deadlines = {key: time for key, time in peer.push_deadlines.items() if time > now}
+        queued_bytes = estimate_size_bytes(batch) * (len(peer.push_deadlines) + 1)
+        peer.push_deadlines[sequence] = now + self.monitor.get_transfer_timeout_s(peer_name, queued_bytes)
+        self._send_batch(peer_name, batch, now)
+
+    def _is_gateway_node(self, name: str) -> bool:
+        return name in self._config.nodes and self._config.nodes[name].role is NodeRole.GATEWAY
+
+    def _is_local(self, name: str) -> bool:
+        return self._config.nodes[name].site == self._site
+
+    def _check_consistency(self, batch: CommittedBatch) -> bool:
+        image_id, sequence = batch.manifest.object_id, batch.manifest.sequence
+        stored = self._batches.find_header(image_id)
+        if stored is None or (stored.sequence, stored.summary.digest) == (sequence, batch.digest):
+            return True
+        logger.critical(
+            "refusing a second committed batch: stored=%s received_sequence=%s received_digest=%s",
+            stored,
+            sequence,
+            batch.digest,
+            extra={"image_id": image_id},
+        )
+        self.counters["conflicting_batches"] += 1
+        self.refused = self.refused.with_number(sequence)
+        return False
+
+    def _send_batch(self, peer_name: str, batch: CommittedBatch, now: float) -> None:
+        age_s = self.get_age_s(batch.manifest.sequence, now)
+        self._outbox.send(peer_name, BatchTransfer(batch, age_s), select_priority(self._config, age_s))
+
+    def _handle_request(self, source: str, request: BatchRequest, now: float) -> None:
+        push_deadlines = self._peers[source].push_deadlines if source in self._peers else {}
+        for sequence in request.sequences:
+            if push_deadlines.get(sequence, now) <= now and (batch := self._batches.get_batch(sequence)):
+                self._send_batch(source, batch, now)
+
+    def _handle_advertisement(self, source: str, advertisement: BatchAdvertisement, now: float) -> None:
+        peer = self._peers.get(source) or self._peers.setdefault(source, _Peer(advertisement))
+        peer.advertisement = advertisement
+        self.monitor.record_message(source, now)
+        if advertisement.sequences is not None:
+            peer.sequences, peer.fingerprint = advertisement.sequences, advertisement.fingerprint
+            self._fetch_missing(now)
+
+    def _list_recipients(self, now: float) -> list[str]:
+        if self._is_gateway:
+            remote_peers = (name for name in sorted(self.monitor.view.live_peers) if not self._is_local(name))
+            return self._ledgers + list(filter(self._is_gateway_node, remote_peers))
+        gateways = (name for name in self._peers if name not in self._ledgers)
+        return self._ledgers + [name for name in gateways if self.monitor.is_live(name, now)]
+
+    def _send_advertisement(self, peer_name: str) -> None:
+        if self._advertised is not self._batches.sequences:
+            self._advertised = self._batches.sequences
+            self._fingerprint = _compute_fingerprint(self._advertised)
+        sequences, fingerprint = self._advertised, self._fingerprint
+        if self._is_gateway and peer_name in self._ledgers:
+            sequences, fingerprint = EMPTY_SEQUENCES, b""
+        peer = self._peers.get(peer_name)
+        advertisement = BatchAdvertisement(
+            fingerprint=fingerprint,
+            sequences=None if peer and peer.advertisement.acknowledged == fingerprint else sequences,
+            acknowledged=peer.fingerprint if peer else b"",
+            is_current=self._has_current_ledger,
+            is_following=self._is_gateway and peer_name in (self._ledgers[0], *self._sources[-1:]),
+        )
+        self._outbox.send(peer_name, advertisement)
+
+    def _select_sources(self, now: float) -> bool:
+        """Rank the live peers to fetch from, and return whether the ranking or `is_current` changed."""
+        sources = [name for name in self._ledgers if name in self._peers and self.monitor.is_live(name, now)]
+        sources.sort(key=lambda name: self.monitor.get_delay_s(name) or 0.0)
+        if self._is_gateway:
+            gateways = sorted(self._peers.keys() - self._ledgers)
+            sources += [name for name in gateways if self.monitor.is_live(name, now)]
+            followed = next((name for name in sources if self._peers[name].advertisement.is_current), None)
+            if followed is not None:
+                del sources[sources.index(followed) + 1 :]
+            is_current, has_current_ledger = followed is not None, followed in self._ledgers
+        else:
+            is_current = has_current_ledger = any(name in self._voters for name in sources)
+        has_changed = (sources, has_current_ledger) != (self._sources, self._has_current_ledger)
+        self._sources, self.is_current, self._has_current_ledger = sources, is_current, has_current_ledger
+        return has_changed
+
+    def _get_missing(self, source: str) -> SequenceSet:
+        offered = self._peers[source].sequences
+        if offered == self._batches.sequences:
+            return EMPTY_SEQUENCES
+        return offered - self._batches.sequences - self.refused
+
+    def _update_overdue(self) -> None:
+        missing = EMPTY_SEQUENCES
+        for offered in filter(None, map(self._get_missing, self._sources)):
+            missing |= offered
+        self._overdue, self._missing = self._missing, missing
+
+    def _fetch_missing(self, now: float) -> None:
+        """Request the newest batches and, separately, the oldest, so that a backlog delays no fresh batch."""
+        for source in self._sources:
+            missing = self._get_missing(source)
+            if missing and source != self._sources[0]:
+                missing &= self._overdue  # The nearest source may offer them by the next heartbeat.
+            if not missing:
+                continue
+            newest = itertools.islice(reversed(self._peers[source].sequences), _RECENT_BATCH_COUNT)
+            recent = missing & SequenceSet.from_numbers(newest)
+            self._request_batches(self._recent_fetch, source, recent, now)
+            if self._batches.is_writable:
+                self._request_batches(self._backlog_fetch, source, missing - recent, now)
+
+    def _request_batches(self, fetch: _Fetch, source: str, missing: SequenceSet, now: float) -> None:
+        if missing and not self._poll_fetch(fetch, now):
+            sequences = list(itertools.islice(missing, MAX_BATCHES_PER_REQUEST))
+            fetch.source, fetch.progress_time = source, now
+            fetch.sequences = SequenceSet.from_numbers(sequences)
+            self._outbox.send(source, BatchRequest(sequences))
+
+    def _poll_fetch(self, fetch: _Fetch, now: float) -> bool:
+        """Record the progress of `fetch`, and return whether its batches are still expected."""
+        if fetch.source not in self._sources:
+            return False
+        remaining = fetch.sequences & self._get_missing(fetch.source)
+        if remaining != fetch.sequences:
+            fetch.sequences, fetch.progress_time, fetch.timeout_count = remaining, now, 0
+        if not remaining:
+            return False
+        timeout_s = self.monitor.get_transfer_timeout_s(fetch.source, TYPICAL_BATCH_BYTES)
+        if now - fetch.progress_time < timeout_s * (1 << fetch.timeout_count):
+            return True
+        fetch.timeout_count = min(fetch.timeout_count + 1, _MAX_TIMEOUT_DOUBLINGS)
+        return False
