@@ -56,7 +56,7 @@ class Catalog(Protocol):
         """Return rows with `since <= readout_time <= until`, newest readout first."""
 
     def find_references(self, field: str | None, band: str | None) -> list[CatalogRow]:
-        """Return matching references, newest sequence first. None on either side matches any value."""
+        """Return the references with exactly this `field` and `band`, newest sequence first."""
 
     def sum_bytes(self, sequences: SequenceSet) -> int: ...
 
@@ -118,7 +118,7 @@ class SqliteCatalog:
         )
 
     def find_references(self, field: str | None, band: str | None) -> list[CatalogRow]:
-        condition = "kind = ? AND coalesce(field = ?, TRUE) AND coalesce(band = ?, TRUE)"
+        condition = "kind = ? AND field IS ? AND band IS ?"
         rows = self._select_rows(condition, ObjectKind.REFERENCE.value, field, band)
         return sorted(rows, key=lambda row: row.sequence, reverse=True)
 

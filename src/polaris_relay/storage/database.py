@@ -6,8 +6,8 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+from polaris_relay.model.durable import create_directory, sync_directory
 from polaris_relay.model.errors import ConfigError, InvariantError, RetryableError, StorageFullError
-from polaris_relay.storage.durable import create_directory, sync_directory
 
 logger = logging.getLogger(__name__)
 

@@ -8,7 +8,7 @@ _MAX_RESERVED_BYTES = 64 * 10**9
 
 def get_reserved_bytes(capacity_bytes: int) -> int:
     """Return the free space below which only ingest and writes that alerts depend on are admitted."""
-    return min(capacity_bytes // 10, _MAX_RESERVED_BYTES)
+    return min(capacity_bytes // 10, max(10**9, capacity_bytes // 100), _MAX_RESERVED_BYTES)
 
 
 def is_needed_for_alerts(urgency: Urgency) -> bool:

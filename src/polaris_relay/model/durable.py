@@ -1,13 +1,32 @@
-"""File operations that survive power loss. Each function's effect is durable when it returns."""
+"""File operations that survive power loss. Unless stated, an effect is durable on return."""
 
 import errno
 import os
 import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from polaris_relay.model.errors import RetryableError, StorageFullError
 
 TEMPORARY_SUFFIX = ".tmp"
+
+
+@contextmanager
+def open_descriptor(path: Path, flags: int = os.O_RDONLY) -> Iterator[int]:
+    descriptor = os.open(path, flags, 0o666)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def write_at_offset(descriptor: int, data: bytes | bytearray | memoryview, offset: int) -> None:
+    """Write all of `data`, without syncing it."""
+    view = memoryview(data)
+    while view:
+        written_bytes = os.pwrite(descriptor, view, offset)
+        view, offset = view[written_bytes:], offset + written_bytes
 
 
 def sync_file(descriptor: int) -> None:
@@ -16,11 +35,8 @@ def sync_file(descriptor: int) -> None:
 
 
 def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
+    with open_descriptor(directory) as descriptor:
         os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def create_directory(directory: Path) -> None:

@@ -1,0 +1,247 @@
+"""Blocking, thread-safe operations on one file at a time, in whichever state it is.
+
+A file is absent, partial (some blocks are durable) or complete. It may also be in the transit cache.
+
+Invariants:
+- A durable FileCustody lists only blocks whose sync succeeded.
+- A FileCustody lists all blocks only after the file digest matched.
+- Every state change of a file happens under its FileLock.
+"""
+
+import logging
+import time
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, Refusal
+from polaris_relay.model.durable import convert_os_error, open_descriptor
+from polaris_relay.model.errors import ConflictError, CorruptDataError, RetryableError, StorageFullError
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.ranges import EMPTY_RANGES
+from polaris_relay.storage.complete_files import CompleteFiles
+from polaris_relay.storage.counters import StoreCounters
+from polaris_relay.storage.digests import is_chunk_valid, read_chunk_data
+from polaris_relay.storage.disk_space import DiskSpace
+from polaris_relay.storage.file_index import FileIndex
+from polaris_relay.storage.layout import StoreLayout
+from polaris_relay.storage.locks import FileLocks
+from polaris_relay.storage.partial_file import PartialFile
+from polaris_relay.storage.partial_store import PartialStore
+from polaris_relay.storage.space import is_needed_for_alerts
+from polaris_relay.storage.transit_cache import TransitCache
+
+logger = logging.getLogger(__name__)
+
+_STORAGE_ERRORS = (OSError, RetryableError, CorruptDataError)
+
+
+def _report_failure(error: Exception, file: FileKey) -> Refusal:
+    """Log `error`, unless it is a full disk, and return the refusal that it causes."""
+    if isinstance(error, OSError):
+        error = convert_os_error(error, file)
+    if isinstance(error, StorageFullError):
+        return Refusal.DEPLETED_STORAGE
+    logger.error("%s", error, extra={"image_id": file.object_key.object_id})
+    return Refusal.CHECKSUM_MISMATCH if isinstance(error, CorruptDataError) else Refusal.STORAGE_FAILURE
+
+
+class ChunkStore:
+    """FileStore documents the methods that it exposes."""
+
+    def __init__(self, directory: Path, capacity_bytes: int | None) -> None:
+        self.layout = StoreLayout(directory)
+        self.counters = StoreCounters()
+        self.locks = FileLocks()
+        self.partials = PartialStore(self.layout, self.locks)
+        self.transit = TransitCache(self.locks)
+        self.index = FileIndex(self.layout)
+        self.complete = CompleteFiles(self.layout, self.index, self.counters)
+        self.space = DiskSpace(
+            directory, capacity_bytes, lambda: self.index.summary.used_bytes + self.partials.total_bytes
+        )
+
+    def write_chunk(self, chunk: Chunk, data: ChunkData) -> FileCustody:
+        is_valid = is_chunk_valid(chunk, data)
+        accepts_transit = is_needed_for_alerts(chunk.urgency)
+        with self.locks.get_lock(chunk.file):
+            if is_valid:
+                custody = self._write_durably(chunk, data)
+                if accepts_transit and not custody.is_complete:
+                    custody = self._write_to_transit(chunk, data, custody)
+            else:
+                held = self._get_custody(chunk.file, accepts_transit)
+                custody = replace(held, refusal=Refusal.CHECKSUM_MISMATCH)
+        if custody.refusal:
+            self.counters.increment("refused_chunks")
+        return custody
+
+    def get_custody(self, file: FileKey, accepts_transit: bool) -> FileCustody:
+        with self.locks.get_lock(file):
+            return self._get_custody(file, accepts_transit)
+
+    def read_chunk(self, chunk: Chunk) -> ChunkData | None:
+        with self.locks.get_lock(chunk.file):
+            try:
+                transit = self.transit.get_partial(chunk.file)
+                return (transit.read_chunk(chunk) if transit else None) or self._read_from_disk(chunk)
+            except _STORAGE_ERRORS as error:
+                _report_failure(error, chunk.file)
+                return None
+
+    def get_path(self, file: FileKey) -> Path | None:
+        with self.locks.get_lock(file):
+            try:
+                if path := self.complete.find_path(file):
+                    return path
+            except _STORAGE_ERRORS as error:
+                _report_failure(error, file)
+            transit = self._get_checked_transit(file)
+            if transit is None or not transit.has_all_blocks:
+                return None
+            transit.last_use_time = time.monotonic()
+            return transit.path
+
+    def verify_file(self, file: FileKey) -> bool:
+        with self.locks.get_lock(file):
+            transit = self.transit.get_partial(file)
+            is_transit_valid = transit is not None and transit.verify_blocks()
+            if path := self.complete.find_path(file):
+                return self.complete.verify_file(file, path)
+            partial = self.partials.find_partial(file)
+            return partial.verify_blocks() if partial else is_transit_valid
+
+    def delete_file(self, file: FileKey) -> None:
+        with self.locks.get_lock(file):
+            self.complete.delete_file(file)
+            self.partials.delete_partial(file)
+            self.transit.delete_partial(file)
+
+    def is_upload_needed(self, file: FileKey) -> bool:
+        """Return False if `file` is held. Raises ConflictError if its name holds only other bytes."""
+        with self.locks.get_lock(file):
+            return self._is_upload_needed(file)
+
+    def install_upload(self, file: FileKey, source: Path, block_digests: bytes) -> None:
+        with self.locks.get_lock(file):
+            if self._is_upload_needed(file):
+                self.complete.install_file(file, source, block_digests)
+                self.counters.increment("stored_bytes", file.size)
+                if self.partials.get_loaded(file):
+                    self.partials.delete_partial(file)
+
+    def close(self) -> None:
+        self.transit.evict_idle_files(idle_s=0)
+        self.index.close()
+
+    def _is_upload_needed(self, file: FileKey) -> bool:
+        if self.complete.find_path(file):
+            return False
+        if stored := self.complete.find_primary_content(file):
+            raise ConflictError(
+                f"{file} is already stored with other bytes: "
+                f"stored_digest={stored.digest.hex()} digest={file.digest.hex()}"
+            )
+        return True
+
+    def _write_durably(self, chunk: Chunk, data: ChunkData) -> FileCustody:
+        file = chunk.file
+        try:
+            if not self.partials.get_loaded(file) and self.complete.find_path(file):
+                self.counters.increment("duplicate_bytes", chunk.size)
+                return FileCustody(file, file.all_blocks)
+            partial = self.partials.find_partial(file) or self._create_partial(chunk)
+            written_bytes = partial.write_chunk(chunk, data)
+            self.counters.increment("stored_bytes", written_bytes)
+            self.counters.increment("duplicate_bytes", chunk.size - written_bytes)
+            return self._finalize_partial(partial) or self._get_durable_custody(file)
+        except _STORAGE_ERRORS as error:
+            return replace(self._get_durable_custody(file), refusal=_report_failure(error, file))
+
+    def _create_partial(self, chunk: Chunk) -> PartialFile:
+        with self.space.admit_file(chunk.file, chunk.urgency):
+            return self.partials.create_partial(chunk.file, is_single_chunk=chunk.size == chunk.file.size)
+
+    def _finalize_partial(self, partial: PartialFile) -> FileCustody | None:
+        """Install `partial` if it has every block. Returns None if another thread has closed it."""
+        file = partial.file
+        is_valid = partial.check_file_digest()
+        if is_valid is None:
+            return None if partial.is_closed else partial.get_custody()
+        try:
+            if not is_valid:
+                raise CorruptDataError(f"received blocks do not have the digest of file {file}")
+            partial.remove_table()
+            self.complete.install_file(file, partial.path, bytes(partial.block_digests))
+        except _STORAGE_ERRORS:
+            self.partials.delete_partial(file)
+            raise
+        self.partials.unload_partial(file)
+        return FileCustody(file, file.all_blocks)
+
+    def _get_durable_custody(self, file: FileKey) -> FileCustody:
+        try:
+            while not self.complete.find_path(file):
+                partial = self.partials.find_partial(file)
+                custody = self._finalize_partial(partial) if partial else FileCustody(file, EMPTY_RANGES)
+                if custody:
+                    return custody
+        except _STORAGE_ERRORS as error:
+            _report_failure(error, file)
+            return FileCustody(file, EMPTY_RANGES)
+        return FileCustody(file, file.all_blocks)
+
+    def _get_custody(self, file: FileKey, accepts_transit: bool) -> FileCustody:
+        custody = self._get_durable_custody(file)
+        transit = self._get_checked_transit(file) if accepts_transit else None
+        return transit.get_custody() if transit and transit.blocks - custody.blocks else custody
+
+    def _get_checked_transit(self, file: FileKey) -> PartialFile | None:
+        transit = self.transit.get_partial(file)
+        if transit and transit.check_file_digest() is False:
+            self.transit.delete_partial(file)
+        return transit if transit and not transit.is_closed else None
+
+    def _write_to_transit(self, chunk: Chunk, data: ChunkData, durable: FileCustody) -> FileCustody:
+        """Cache `chunk` if the disk refused it or an earlier chunk of its file. Else return `durable`."""
+        file = chunk.file
+        transit = self.transit.get_partial(file)
+        is_in_progress = transit is not None and not transit.has_all_blocks
+        if durable.refusal is Refusal.CHECKSUM_MISMATCH or not (durable.refusal or is_in_progress):
+            return durable
+        try:
+            transit = transit or self.transit.create_partial(file)
+            if transit is None:
+                return durable
+            self.counters.increment("transit_bytes", transit.write_chunk(chunk, data))
+            self._copy_durable_blocks(transit, chunk)
+            return transit.get_custody() if self._get_checked_transit(file) is transit else durable
+        except OSError as error:
+            _report_failure(error, file)
+            return durable
+
+    def _copy_durable_blocks(self, transit: PartialFile, template: Chunk) -> None:
+        """Add the blocks that reached the disk, which the sender will not send again."""
+        partial = self.partials.get_loaded(transit.file)
+        if partial is None:
+            return
+        for start_block, stop_block in (partial.blocks - transit.blocks).ranges:
+            chunk = replace(template, start_block=start_block, stop_block=stop_block)
+            data = partial.read_chunk(chunk)
+            if data and is_chunk_valid(chunk, data):
+                transit.write_chunk(chunk, data)
+
+    def _read_from_disk(self, chunk: Chunk) -> ChunkData | None:
+        file = chunk.file
+        path = None if self.partials.get_loaded(file) else self.complete.find_path(file)
+        if path is None:
+            partial = self.partials.find_partial(file)
+            data = partial.read_chunk(chunk) if partial else None
+            if partial and data is None and not chunk.blocks - partial.blocks:
+                partial.verify_blocks()  # The file was truncated.
+            return data
+        block_digests = self.complete.get_block_digests(file, path)
+        if block_digests is None:
+            return None
+        with open_descriptor(path) as descriptor, self.locks.get_lock(file).release_temporarily():
+            return read_chunk_data(descriptor, chunk, block_digests)

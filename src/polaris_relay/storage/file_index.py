@@ -1,0 +1,255 @@
+"""A relay's catalog: one row per object with the digests of its files, and one summary row.
+
+Invariants:
+- The files are the truth and the rows are a write-behind cache. A missing or stale entry costs one read of
+  the file, so no custody signal waits for a commit, and one commit covers every change since the last.
+- A sequence is in `intact` only while its object's row lists it. Removing an entry removes those sequences.
+- The stored `intact` is trusted only if the marker file exists. The marker is deleted, which a full disk
+  permits, when a removal from `intact` cannot be committed.
+- Lock order: a FileLock, `_database_mutex`, `_mutex`. Only a cache miss waits for a commit's sync.
+"""
+
+import contextlib
+import logging
+import sqlite3
+import threading
+from collections import OrderedDict
+from collections.abc import Iterator
+
+import msgspec
+from msgspec.structs import replace
+
+from polaris_relay.model.durable import sync_directory
+from polaris_relay.model.errors import CorruptDataError, RetryableError
+from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.records import T, decode_record, encode_record
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.storage.database import Database, DatabaseLostError
+from polaris_relay.storage.layout import StoreLayout
+from polaris_relay.storage.manifest_files import scan_manifests
+
+logger = logging.getLogger(__name__)
+
+_SCHEMA_VERSION = 1
+_SCHEMA = """
+CREATE TABLE objects (key TEXT PRIMARY KEY, record BLOB NOT NULL);
+CREATE TABLE summary (id INTEGER PRIMARY KEY, record BLOB NOT NULL)
+"""
+_MAX_CACHED_ROWS = 256
+
+
+class IndexEntry(msgspec.Struct, frozen=True, array_like=True):
+    """What one path held when it was last written or hashed."""
+
+    name: str
+    size: int
+    digest: bytes
+    is_alternate: bool
+    mtime_ns: int
+
+    def get_file(self, key: ObjectKey) -> FileKey:
+        return FileKey(key, self.name, self.size, self.digest)
+
+
+class ObjectRow(msgspec.Struct, array_like=True):
+    key: ObjectKey
+    entries: dict[str, IndexEntry] = {}
+    sequences: SequenceSet = EMPTY_SEQUENCES
+
+
+class Summary(msgspec.Struct, frozen=True):
+    manifests: SequenceSet = EMPTY_SEQUENCES
+    intact: SequenceSet = EMPTY_SEQUENCES
+    used_bytes: int = 0
+
+
+def _get_entry_key(file: FileKey, is_alternate: bool) -> str:
+    return f"{file.digest.hex()}/{file.name}" if is_alternate else file.name
+
+
+class FileIndex:
+    """Thread-safe. While the database cannot be written, changes accumulate in memory."""
+
+    def __init__(self, layout: StoreLayout) -> None:
+        self.summary = Summary()
+        self._layout = layout
+        self._mutex = threading.Lock()
+        self._database_mutex = threading.Lock()
+        self._cached_rows: OrderedDict[ObjectKey, ObjectRow] = OrderedDict()
+        self._dirty_rows: dict[ObjectKey, ObjectRow] = {}
+        self._database = self._open_database()
+        stored = self._query_records(Summary, "summary")
+        if stored:
+            self.summary = stored[0][1]
+        self._written_summary = self._committed_summary = self.summary
+        if not stored:
+            self._rebuild()
+        elif not layout.catalog_marker_path.exists():
+            self.summary = replace(self.summary, intact=EMPTY_SEQUENCES)
+
+    def get_entry(self, file: FileKey, is_alternate: bool) -> IndexEntry | None:
+        """Return the entry for a path of `file`. The primary path may hold another digest."""
+        with self._lock_row(file.object_key) as row:
+            return row.entries.get(_get_entry_key(file, is_alternate))
+
+    def get_sequences(self, key: ObjectKey) -> SequenceSet:
+        """Return the object's confirmed sequences."""
+        with self._lock_row(key) as row:
+            return row.sequences
+
+    def add_entry(self, file: FileKey, is_alternate: bool, mtime_ns: int) -> None:
+        entry_key = _get_entry_key(file, is_alternate)
+        with self._lock_row(file.object_key) as row:
+            if entry_key not in row.entries:
+                self.summary = replace(self.summary, used_bytes=self.summary.used_bytes + file.size)
+            row.entries[entry_key] = IndexEntry(file.name, file.size, file.digest, is_alternate, mtime_ns)
+            self._dirty_rows[row.key] = row
+
+    def remove_entry(self, file: FileKey, is_alternate: bool) -> None:
+        with self._lock_row(file.object_key) as row:
+            if entry := row.entries.pop(_get_entry_key(file, is_alternate), None):
+                self.summary = replace(self.summary, used_bytes=self.summary.used_bytes - entry.size)
+                self._revoke_row(row)
+
+    def revoke_object(self, key: ObjectKey) -> None:
+        """Remove the object's sequences from `intact`."""
+        with self._lock_row(key) as row:
+            self._revoke_row(row)
+
+    def confirm_sequence(
+        self, key: ObjectKey, sequence: SequenceNumber, is_intact: bool
+    ) -> set[tuple[str, bytes]]:
+        """Record a stored manifest, and return the names and digests that are indexed at that instant."""
+        with self._lock_row(key) as row:
+            if sequence not in row.sequences:
+                row.sequences = row.sequences.with_number(sequence)
+                self._dirty_rows[key] = row
+            self.summary = replace(
+                self.summary,
+                manifests=self.summary.manifests.with_number(sequence),
+                intact=self.summary.intact.with_number(sequence),
+            )
+            if not is_intact:
+                self._revoke_row(row)
+            return {(entry.name, entry.digest) for entry in row.entries.values()}
+
+    def remove_manifest(self, sequence: SequenceNumber) -> None:
+        with self._mutex:
+            self.summary = replace(
+                self.summary,
+                manifests=self.summary.manifests.without_number(sequence),
+                intact=self.summary.intact.without_number(sequence),
+            )
+
+    def list_rows(self, before_row_id: float, limit: int) -> list[tuple[int, ObjectRow]]:
+        """Return written rows with their row IDs, most recently changed first."""
+        with self._database_mutex:
+            source = "objects WHERE rowid < ? ORDER BY rowid DESC LIMIT ?"
+            return self._query_records(ObjectRow, source, before_row_id, limit)
+
+    def commit(self) -> None:
+        """Make every change durable. If that fails, no revoked sequence returns to `intact` on restart."""
+        with self._database_mutex:
+            try:
+                self._commit_changes()
+            except DatabaseLostError as error:
+                self._handle_loss(error)
+            except (RetryableError, OSError) as error:
+                logger.debug("catalog commit postponed: %s", error)
+                if self._database is None or self._committed_summary.intact - self.summary.intact:
+                    self._delete_marker()
+
+    def close(self) -> None:
+        self.commit()
+        if self._database:
+            self._database.close()
+
+    def _commit_changes(self) -> None:
+        self._database = self._database or self._open_empty_database()
+        if self._database is None:
+            raise RetryableError(f"cannot open {self._layout.catalog_path}")
+        self._database.check_file()
+        with self._mutex:
+            rows = [replace(row, entries=row.entries.copy()) for row in self._dirty_rows.values()]
+            self._dirty_rows.clear()
+            summary = self.summary
+        for row in rows:
+            if row.entries or row.sequences:
+                self._database.write("REPLACE INTO objects VALUES (?, ?)", (str(row.key), encode_record(row)))
+            else:
+                self._database.write("DELETE FROM objects WHERE key = ?", (str(row.key),))
+        if rows or summary != self._written_summary:
+            self._database.write("REPLACE INTO summary VALUES (0, ?)", (encode_record(summary),))
+            self._written_summary = summary
+        self._database.commit()
+        self._committed_summary = summary
+        if not self._layout.catalog_marker_path.exists():
+            self._layout.catalog_marker_path.touch()
+
+    def _delete_marker(self) -> None:
+        with contextlib.suppress(OSError):
+            self._layout.catalog_marker_path.unlink()
+            sync_directory(self._layout.root)
+
+    def _revoke_row(self, row: ObjectRow) -> None:
+        self.summary = replace(self.summary, intact=self.summary.intact - row.sequences)
+        row.sequences = EMPTY_SEQUENCES
+        self._dirty_rows[row.key] = row
+
+    @contextlib.contextmanager
+    def _lock_row(self, key: ObjectKey) -> Iterator[ObjectRow]:
+        with self._mutex:
+            if row := self._cached_rows.get(key):
+                self._cached_rows.move_to_end(key)
+                yield row
+                return
+        with self._database_mutex:
+            stored = self._query_records(ObjectRow, "objects WHERE key = ?", str(key))
+            with self._mutex:
+                row = self._dirty_rows.get(key) or (stored[0][1] if stored else ObjectRow(key))
+                row = self._cached_rows.setdefault(key, row)
+                if len(self._cached_rows) > _MAX_CACHED_ROWS:
+                    self._cached_rows.popitem(last=False)
+                yield row
+
+    def _query_records(self, record_type: type[T], source: str, *parameters: object) -> list[tuple[int, T]]:
+        if self._database is None:
+            return []
+        try:
+            rows = self._database.query(f"SELECT rowid, CAST(record AS BLOB) FROM {source}", parameters)
+            return [(row_id, decode_record(record or b"", record_type)) for row_id, record in rows]
+        except CorruptDataError as error:
+            self._handle_loss(self._database.discard(str(error)))
+        except DatabaseLostError as error:
+            self._handle_loss(error)
+        return []
+
+    def _open_database(self) -> Database | None:
+        try:
+            return Database(self._layout.catalog_path, _SCHEMA, _SCHEMA_VERSION)
+        except (sqlite3.OperationalError, OSError) as error:
+            logger.debug("cannot open catalog: path=%s: %s", self._layout.catalog_path, error)
+            return None
+
+    def _open_empty_database(self) -> Database | None:
+        database = self._database or self._open_database()
+        if database:
+            database.write("DELETE FROM objects")
+            database.write("DELETE FROM summary")
+        return database
+
+    def _handle_loss(self, error: DatabaseLostError) -> None:
+        logger.error("rebuilding the catalog: %s", error)
+        self._database = None
+        self._rebuild()
+
+    def _rebuild(self) -> None:
+        """Start again from the manifest files. The ledger then queries each share, which adopts its files."""
+        with self._mutex:
+            self._cached_rows.clear()
+            self._dirty_rows.clear()
+            self.summary = self._written_summary = Summary()
+        self._database = self._open_empty_database()
+        manifests = scan_manifests(self._layout)
+        with self._mutex:
+            self.summary = replace(self.summary, manifests=manifests)

@@ -1,0 +1,44 @@
+"""Paths in a relay's data directory. User-supplied names appear only below the object directories."""
+
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+
+from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.sequence import SequenceNumber
+
+_MANIFESTS_PER_DIRECTORY = 1000
+
+
+def _format_object_path(key: ObjectKey) -> str:
+    # 4,096 shards keep ten years of images under 1,000 entries per directory.
+    shard = blake3(key.object_id.encode()).hexdigest(2)[:3]
+    return f"{key.kind}s/{shard}/{key.object_id}"
+
+
+class StoreLayout:
+    def __init__(self, root: Path) -> None:
+        self.root = root
+        self.partial_directory = root / "partial"
+        self.manifest_directory = root / "manifests"
+        self.quarantine_directory = root / "quarantine"
+        self.catalog_path = root / "catalog.sqlite"
+        self.catalog_marker_path = root / "catalog.current"
+
+    def get_object_directory(self, key: ObjectKey) -> Path:
+        return self.root / _format_object_path(key)
+
+    def get_file_path(self, file: FileKey, is_alternate: bool = False) -> Path:
+        """Return the primary path of `file`, or the one used while other bytes occupy the primary path."""
+        directory = _format_object_path(file.object_key)
+        if is_alternate:
+            directory = f"alternates/{directory}/{file.digest.hex()}"
+        return self.root / f"{directory}/{file.name}"
+
+    def get_partial_path(self, file: FileKey) -> Path:
+        return self.partial_directory / f"{blake3(msgspec.msgpack.encode(file)).hexdigest(16)}.v1"
+
+    def get_manifest_path(self, sequence: SequenceNumber) -> Path:
+        group = sequence.counter // _MANIFESTS_PER_DIRECTORY
+        return self.manifest_directory / f"{sequence.epoch:016x}-{group}/{sequence}.manifest"

@@ -1,0 +1,54 @@
+"""Periodic work of a file store: catalog commits, detection of deleted files, and garbage collection."""
+
+import logging
+import math
+import time
+
+from polaris_relay.model.errors import RetryableError
+from polaris_relay.storage.chunk_store import ChunkStore
+from polaris_relay.storage.reserve import SpaceReserve
+from polaris_relay.storage.shares import detect_missing_files
+from polaris_relay.storage.space import get_reserved_bytes
+
+logger = logging.getLogger(__name__)
+
+PARTIAL_RETENTION_S = 5 * 86_400.0
+"""Longer than the 96-hour outage after which a transfer must still resume."""
+COLLECTION_INTERVAL_S = 60.0
+_LOW_SPACE_PARTIAL_RETENTION_S = 3600.0
+_STARTUP_AUDIT_ROWS = 1000
+_PERIODIC_AUDIT_ROWS = 8
+
+
+class Maintenance:
+    def __init__(self, store: ChunkStore, reserve: SpaceReserve) -> None:
+        """Audits the last night's objects before it returns. Older ones follow in `run_cycle`."""
+        self._store = store
+        self._reserve = reserve
+        self._audit_row_id = math.inf
+        self._collection_time = time.monotonic()
+        self.run_cycle(_STARTUP_AUDIT_ROWS)
+
+    def run_cycle(self, audit_row_count: int = _PERIODIC_AUDIT_ROWS) -> None:
+        try:
+            self._reserve.maintain()
+            self._store.index.commit()
+            self._audit_rows(audit_row_count)
+            if time.monotonic() - self._collection_time >= COLLECTION_INTERVAL_S:
+                self._collect_garbage()
+        except (OSError, RetryableError) as error:
+            logger.error("file store maintenance failed: %s", error)
+
+    def _audit_rows(self, row_count: int) -> None:
+        rows = self._store.index.list_rows(self._audit_row_id, row_count)
+        self._audit_row_id = rows[-1][0] if len(rows) == row_count else math.inf
+        for _, row in rows:
+            detect_missing_files(self._store, row)
+
+    def _collect_garbage(self) -> None:
+        self._collection_time = time.monotonic()
+        free_bytes, capacity_bytes = self._store.space.measure_usage()
+        is_space_low = free_bytes <= get_reserved_bytes(capacity_bytes)
+        retention_s = _LOW_SPACE_PARTIAL_RETENTION_S if is_space_low else PARTIAL_RETENTION_S
+        self._store.partials.collect_abandoned(retention_s)
+        self._store.transit.evict_idle_files()

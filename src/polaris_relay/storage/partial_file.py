@@ -1,0 +1,180 @@
+"""A file that arrives in chunks: its blocks at their final offsets, followed by a table of block digests.
+
+Invariants:
+- The table is the custody record. It shares a file with the data, so one sync makes both durable.
+- Recovery accepts a block only if the bytes on the device match its table entry, so the order in which a
+  power loss persisted the two does not matter.
+- A held block is never written again, and at most one thread writes a given block.
+- Each write opens its own descriptor, because Linux reports a writeback error once per descriptor.
+
+Every method requires `lock`, and may release it during I/O.
+"""
+
+import os
+import time
+from pathlib import Path
+
+from blake3 import blake3
+
+from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody
+from polaris_relay.model.durable import drop_cached_pages, open_descriptor, sync_file, write_at_offset
+from polaris_relay.model.identifiers import BLOCK_BYTES, BLOCK_DIGEST_BYTES, FileKey
+from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
+from polaris_relay.storage import digests
+from polaris_relay.storage.locks import FileLock
+
+
+class PartialFile:
+    def __init__(self, file: FileKey, path: Path, lock: FileLock, *, is_durable: bool) -> None:
+        self.file = file
+        self.path = path
+        self.lock = lock
+        self.blocks = EMPTY_RANGES
+        self.block_digests = bytearray(file.block_count * BLOCK_DIGEST_BYTES)
+        self.last_use_time = time.monotonic()
+        self.is_closed = False
+        """Set by the owner once `path` no longer names this file."""
+        self._is_durable = is_durable
+        self._table_offset = file.block_count * BLOCK_BYTES
+        self._blocks_in_flight = EMPTY_RANGES
+        self._has_failed_write = False
+        self._hasher = blake3()
+        self._hashed_bytes = 0
+        self._is_hashing = False
+
+    @property
+    def has_all_blocks(self) -> bool:
+        return self.blocks.boundaries == (0, self.file.block_count)
+
+    def get_custody(self) -> FileCustody:
+        return FileCustody(self.file, self.blocks, self._is_durable)
+
+    def write_chunk(self, chunk: Chunk, data: ChunkData) -> int:
+        """Store the blocks of a verified `chunk` that are missing, and return their size in bytes."""
+        self.last_use_time = time.monotonic()
+        self.lock.wait_for(lambda: not self._blocks_in_flight & chunk.blocks)
+        missing = chunk.blocks - self.blocks
+        if self.is_closed or not missing:
+            return 0
+        self._blocks_in_flight |= missing
+        try:
+            with open_descriptor(self.path, os.O_WRONLY) as descriptor, self.lock.release_temporarily():
+                written_bytes = self._write_blocks(descriptor, missing, chunk, data)
+            self.blocks |= missing
+        except OSError:
+            self._has_failed_write = True
+            raise
+        finally:
+            self._blocks_in_flight -= missing
+            self.lock.notify_all()
+        self._hash_prefix(chunk.offset, data.payload)
+        return written_bytes
+
+    def read_chunk(self, chunk: Chunk) -> ChunkData | None:
+        if self.is_closed or chunk.blocks - self.blocks:
+            return None
+        self.last_use_time = time.monotonic()
+        with open_descriptor(self.path) as descriptor, self.lock.release_temporarily():
+            return digests.read_chunk_data(descriptor, chunk, self.block_digests)
+
+    def check_file_digest(self) -> bool | None:
+        """Return whether the content has the file's digest, or None if it is incomplete or closed."""
+        while self.has_all_blocks and not self.is_closed:
+            if self._is_hashing:
+                self.lock.wait()
+            elif self._has_failed_write:
+                # A failed sync can leave pages that are clean in the cache and absent from the device.
+                self.verify_blocks()
+                self._has_failed_write = False
+            elif self._hashed_bytes < self.file.size:
+                self._hash_prefix()
+            else:
+                return self._hasher.digest() == self.file.digest
+        return None
+
+    def remove_table(self) -> None:
+        """Leave exactly the file's bytes at `path`, durably."""
+        with open_descriptor(self.path, os.O_WRONLY) as descriptor:
+            os.ftruncate(descriptor, self.file.size)
+            sync_file(descriptor)
+
+    def recover_blocks(self) -> None:
+        """Load the blocks that an earlier process left at `path`."""
+        with open_descriptor(self.path) as descriptor:
+            sync_file(descriptor)
+            table = os.pread(descriptor, len(self.block_digests), self._table_offset)
+        if not table:  # The process stopped before its first record, or after `remove_table`.
+            actual = digests.hash_file(self.path, from_device=True)
+            table = actual.block_digests if actual.matches_file(self.file) else b""
+        self.block_digests[: len(table)] = table
+        self.blocks = self._find_valid_blocks(self.file.all_blocks)
+
+    def verify_blocks(self) -> bool:
+        """Read the held blocks from the device, and drop the corrupt ones. Returns whether all are valid."""
+        self.lock.wait_for(lambda: not self._is_hashing)
+        expected = self.blocks
+        if not self.is_closed:
+            self.blocks = self._find_valid_blocks(expected)
+        if self.blocks != expected:
+            self._hasher, self._hashed_bytes = blake3(), 0
+        return self.blocks == expected
+
+    def _write_blocks(self, descriptor: int, blocks: RangeSet, chunk: Chunk, data: ChunkData) -> int:
+        # A file that arrives in one chunk is signalled only after `remove_table`, so it needs no record.
+        needs_record = self._is_durable and len(blocks) < self.file.block_count
+        written_bytes = 0
+        for start_block, stop_block in blocks.ranges:
+            start, stop = start_block - chunk.start_block, stop_block - chunk.start_block
+            payload = memoryview(data.payload)[start * BLOCK_BYTES : stop * BLOCK_BYTES]
+            entries = data.block_digests[digests.get_digest_slice(start, stop)]
+            table_slice = digests.get_digest_slice(start_block, stop_block)
+            self.block_digests[table_slice] = entries
+            write_at_offset(descriptor, payload, start_block * BLOCK_BYTES)
+            if needs_record:
+                write_at_offset(descriptor, entries, self._table_offset + table_slice.start)
+            written_bytes += len(payload)
+        if needs_record:
+            sync_file(descriptor)
+        return written_bytes
+
+    def _get_prefix_bytes(self) -> int:
+        return min(self.blocks.boundaries[1] * BLOCK_BYTES, self.file.size) if 0 in self.blocks else 0
+
+    def _hash_prefix(self, payload_offset: int = -1, payload: digests.Buffer = b"") -> None:
+        """Extend the file digest over the contiguous blocks, so that little is left after the last chunk."""
+        if self._is_hashing:
+            return
+        self._is_hashing = True
+        try:
+            while not self.is_closed and (remaining_bytes := self._get_prefix_bytes() - self._hashed_bytes):
+                if self._hashed_bytes == payload_offset and len(payload) <= remaining_bytes:
+                    size = len(payload)
+                    with self.lock.release_temporarily():
+                        self._hasher.update(payload)
+                else:
+                    size = min(remaining_bytes, digests.READ_BYTES)
+                    with open_descriptor(self.path) as descriptor, self.lock.release_temporarily():
+                        self._hasher.update(os.pread(descriptor, size, self._hashed_bytes))
+                self._hashed_bytes += size
+        finally:
+            self._is_hashing = False
+            self.lock.notify_all()
+
+    def _find_valid_blocks(self, candidates: RangeSet) -> RangeSet:
+        boundaries: list[int] = []
+        with open_descriptor(self.path) as descriptor:
+            drop_cached_pages(descriptor)
+            for index in candidates:
+                if not self._is_block_valid(descriptor, index):
+                    continue
+                if boundaries and boundaries[-1] == index:
+                    boundaries[-1] += 1
+                else:
+                    boundaries += (index, index + 1)
+        return RangeSet(tuple(boundaries))
+
+    def _is_block_valid(self, descriptor: int, index: int) -> bool:
+        expected = self.block_digests[digests.get_digest_slice(index, index + 1)]
+        offset = index * BLOCK_BYTES
+        size = min(BLOCK_BYTES, self.file.size - offset)
+        return any(expected) and digests.compute_block_digests(os.pread(descriptor, size, offset)) == expected

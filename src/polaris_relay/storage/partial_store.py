@@ -1,0 +1,79 @@
+"""The partial files on a relay's disk: creation, recovery on first use, and garbage collection."""
+
+import contextlib
+import os
+import time
+
+from polaris_relay.model.durable import TEMPORARY_SUFFIX, create_directory, sync_directory
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.storage.layout import StoreLayout
+from polaris_relay.storage.locks import FileLocks
+from polaris_relay.storage.partial_file import PartialFile
+
+IDLE_TIMEOUT_S = 600.0
+"""A partial file unused for this long leaves memory. Its blocks are recovered from disk on the next use."""
+
+
+class PartialStore:
+    """A method that takes a file requires that file's lock."""
+
+    def __init__(self, layout: StoreLayout, locks: FileLocks) -> None:
+        self._layout = layout
+        self._locks = locks
+        self._partials: dict[FileKey, PartialFile] = {}
+        for path in layout.partial_directory.glob(f"*{TEMPORARY_SUFFIX}"):
+            path.unlink()
+
+    @property
+    def total_bytes(self) -> int:
+        """The final size of the files in progress."""
+        return sum(file.size for file in self._partials.copy())
+
+    def get_loaded(self, file: FileKey) -> PartialFile | None:
+        return self._partials.get(file)
+
+    def find_partial(self, file: FileKey) -> PartialFile | None:
+        partial = self._partials.get(file)
+        path = partial.path if partial else self._layout.get_partial_path(file)
+        if not path.exists():
+            self.unload_partial(file)
+            return None
+        if partial is None:
+            partial = PartialFile(file, path, self._locks.get_lock(file), is_durable=True)
+            partial.recover_blocks()
+            sync_directory(path.parent)
+            self._partials[file] = partial
+        return partial
+
+    def create_partial(self, file: FileKey, *, is_single_chunk: bool) -> PartialFile:
+        """Create an empty file. With `is_single_chunk` its name is not synced, as it is renamed at once."""
+        path = self._layout.get_partial_path(file)
+        create_directory(self._layout.partial_directory)
+        os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666))
+        if not is_single_chunk:
+            sync_directory(self._layout.partial_directory)
+        self._partials[file] = PartialFile(file, path, self._locks.get_lock(file), is_durable=True)
+        return self._partials[file]
+
+    def unload_partial(self, file: FileKey) -> None:
+        if partial := self._partials.pop(file, None):
+            partial.is_closed = True
+
+    def delete_partial(self, file: FileKey) -> None:
+        self.unload_partial(file)
+        self._layout.get_partial_path(file).unlink(missing_ok=True)
+
+    def collect_abandoned(self, retention_s: float) -> None:
+        """Unload idle files, and delete the unloaded ones that were last written over `retention_s` ago.
+
+        No receipt counts a partial file, so its sender still holds the complete one.
+        """
+        for partial in self._partials.copy().values():
+            with partial.lock:
+                if not partial.is_closed and time.monotonic() - partial.last_use_time > IDLE_TIMEOUT_S:
+                    self.unload_partial(partial.file)
+        loaded_paths = {partial.path for partial in self._partials.copy().values()}
+        for path in self._layout.partial_directory.glob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                if path not in loaded_paths and time.time() - path.stat().st_mtime > retention_s:
+                    path.unlink()

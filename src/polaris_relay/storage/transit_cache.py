@@ -1,0 +1,77 @@
+"""Volatile copies of urgent files that the disk refused, so that forwarding and processing continue.
+
+Each file is an anonymous memory file, which the kernel frees when the relay exits in any way. Worker
+processes open it through /proc. Without memfd_create (outside Linux) the cache holds nothing.
+"""
+
+import os
+import threading
+import time
+from pathlib import Path
+
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.storage.locks import FileLocks
+from polaris_relay.storage.partial_file import PartialFile
+
+MAX_TRANSIT_BYTES = 768 * 1024**2
+"""One real-size image at a site with eight relays."""
+MAX_TRANSIT_FILES = 768
+"""Each file holds one descriptor."""
+MIN_RESIDENCE_S = 3.0
+"""A file in use this recently is not evicted. The sender is refused instead, which is backpressure."""
+_IDLE_TIMEOUT_S = 600.0
+
+
+class TransitCache:
+    """A method that takes a file requires that file's lock."""
+
+    def __init__(self, locks: FileLocks) -> None:
+        self._locks = locks
+        self._entries: dict[FileKey, tuple[PartialFile, int]] = {}
+        self._allocation_mutex = threading.Lock()
+
+    def get_partial(self, file: FileKey) -> PartialFile | None:
+        entry = self._entries.get(file)
+        return entry[0] if entry else None
+
+    def create_partial(self, file: FileKey) -> PartialFile | None:
+        """Add an empty file, evicting the least recently used. Returns None if there is no space."""
+        if not hasattr(os, "memfd_create") or file.size > MAX_TRANSIT_BYTES:
+            return None
+        with self._allocation_mutex:
+            while not self._has_space(file.size):
+                if not self._evict_oldest(MIN_RESIDENCE_S):
+                    return None
+            descriptor = os.memfd_create("polaris-transit")
+            path = Path(f"/proc/{os.getpid()}/fd/{descriptor}")
+            partial = PartialFile(file, path, self._locks.get_lock(file), is_durable=False)
+            self._entries[file] = (partial, descriptor)
+        return partial
+
+    def delete_partial(self, file: FileKey) -> None:
+        if entry := self._entries.pop(file, None):
+            partial, descriptor = entry
+            partial.is_closed = True
+            os.close(descriptor)
+
+    def evict_idle_files(self, idle_s: float = _IDLE_TIMEOUT_S) -> None:
+        while self._evict_oldest(idle_s):
+            pass
+
+    def _has_space(self, size: int) -> bool:
+        files = self._entries.copy()
+        return len(files) < MAX_TRANSIT_FILES and sum(file.size for file in files) + size <= MAX_TRANSIT_BYTES
+
+    def _evict_oldest(self, idle_s: float) -> bool:
+        partials = [partial for partial, _ in self._entries.copy().values()]
+        for partial in sorted(partials, key=lambda partial: partial.last_use_time):
+            if time.monotonic() - partial.last_use_time < idle_s:
+                break
+            # The caller may hold another file's lock, so waiting for this one could deadlock.
+            if partial.lock.acquire(blocking=False):
+                try:
+                    self.delete_partial(partial.file)
+                finally:
+                    partial.lock.release()
+                return True
+        return False

@@ -1,0 +1,66 @@
+"""One attempt to ingest a file. Its temporary name is unique, so its clean-up cannot affect a retry."""
+
+import contextlib
+import os
+import secrets
+import threading
+
+from polaris_relay.model import durable
+from polaris_relay.model.custody_messages import Urgency
+from polaris_relay.model.errors import CorruptDataError
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.storage.chunk_store import ChunkStore
+from polaris_relay.storage.digests import Buffer, FileHasher
+
+
+class Upload:
+    """Methods block. `close` waits for a call that a cancelled task left running in another thread."""
+
+    def __init__(self, store: ChunkStore, file: FileKey) -> None:
+        self._store = store
+        self._file = file
+        self._path = store.layout.partial_directory / f"{secrets.token_hex(16)}{durable.TEMPORARY_SUFFIX}"
+        self._hasher = FileHasher()
+        self._offset = 0
+        self._descriptor: int | None = None
+        """Stays None if the store already holds the file: the body is then only checked."""
+        self._resources = contextlib.ExitStack()
+        self._mutex = threading.Lock()
+
+    def write_part(self, part: Buffer) -> None:
+        """Append whole blocks."""
+        with self._mutex:
+            self._append_part(part)
+
+    def finish_file(self, last_part: Buffer) -> None:
+        """Append `last_part`, check the digest and make the file durable under its final name."""
+        with self._mutex, self._resources:
+            self._append_part(last_part)
+            actual = self._hasher.get_digests()
+            if not actual.matches_file(self._file):
+                raise CorruptDataError(
+                    f"checksum mismatch: file={self._file} expected={self._file.digest.hex()} "
+                    f"actual={actual.digest.hex()} expected_size={self._file.size} actual_size={actual.size}"
+                )
+            if self._descriptor is not None:
+                durable.sync_file(self._descriptor)
+                self._store.install_upload(self._file, self._path, actual.block_digests)
+
+    def close(self) -> None:
+        with self._mutex:
+            self._resources.close()
+
+    def _append_part(self, part: Buffer) -> None:
+        if self._offset == 0 and self._store.is_upload_needed(self._file):
+            self._descriptor = self._create_file()
+        self._hasher.add_part(part)
+        if self._descriptor is not None:
+            durable.write_at_offset(self._descriptor, part, self._offset)
+        self._offset += len(part)
+
+    def _create_file(self) -> int:
+        self._resources.enter_context(self._store.space.admit_file(self._file, Urgency.FRESH))
+        durable.create_directory(self._path.parent)
+        self._resources.callback(self._path.unlink, missing_ok=True)
+        flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
+        return self._resources.enter_context(durable.open_descriptor(self._path, flags))

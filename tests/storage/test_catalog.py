@@ -1,0 +1,86 @@
+import sqlite3
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.model.errors import ConfigError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.storage.catalog import SqliteCatalog
+from polaris_relay.storage.database import DatabaseLostError, open_database
+from tests.storage.samples import IMAGE_KEY, SampleFile, create_manifest
+
+MANIFEST = create_manifest([SampleFile(size=10)])
+
+
+def create_catalog(directory, kind, exposures):
+    catalog = SqliteCatalog(directory)
+    for counter, exposure in enumerate(exposures):
+        sequence, key = SequenceNumber(1, counter), ObjectKey(kind, f"object-{counter}")
+        catalog.put_manifest(replace(MANIFEST, sequence=sequence, object_key=key, exposure=exposure))
+    return catalog
+
+
+def list_counters(rows):
+    return [row.sequence.counter for row in rows]
+
+
+def test_only_committed_writes_survive_a_restart(tmp_path):
+    catalog = SqliteCatalog(tmp_path)
+    catalog.put_manifest(MANIFEST)
+    for key in ("a/1", "a/2", "b/1"):
+        catalog.put_state(key, key.encode())
+    catalog.commit()
+    catalog.delete_state("a/1")
+    assert catalog.list_state("a/") == {"a/2": b"a/2"}
+    catalog.close()
+    catalog = SqliteCatalog(tmp_path)
+    assert list(catalog.list_state("a/")) == ["a/1", "a/2"]
+    assert catalog.get_manifest(MANIFEST.sequence) == MANIFEST
+    assert catalog.list_sequences(IMAGE_KEY) == [MANIFEST.sequence]
+
+
+def test_objects_are_listed_by_readout_time_and_summed_by_sequence(tmp_path):
+    catalog = create_catalog(tmp_path, ObjectKind.IMAGE, [Exposure(time) for time in (30, 10, 20, 40)])
+    assert list_counters(catalog.list_objects(ObjectKind.IMAGE, None, None, 3)) == [3, 0, 2]
+    assert list_counters(catalog.list_objects(ObjectKind.IMAGE, 20, 30, None)) == [0, 2]
+    assert catalog.list_objects(ObjectKind.REFERENCE, None, None, None) == []
+    assert catalog.sum_bytes(SequenceSet.from_numbers(SequenceNumber(1, n) for n in (0, 2, 3, 9))) == 30
+
+
+def test_references_match_field_and_band_exactly(tmp_path):
+    labels = [("f1", "r"), ("f1", "g"), (None, "r"), ("f1", "r")]
+    catalog = create_catalog(tmp_path, ObjectKind.REFERENCE, [Exposure(0, *pair) for pair in labels])
+    assert list_counters(catalog.find_references("f1", "r")) == [3, 0]
+    assert list_counters(catalog.find_references(None, "r")) == [2]
+
+
+def test_corrupt_row_reads_as_absent(tmp_path):
+    catalog = create_catalog(tmp_path, ObjectKind.IMAGE, [Exposure(0)])
+    catalog.commit()
+    catalog.close()
+    connection = sqlite3.connect(tmp_path / "catalog.sqlite")
+    connection.executescript("UPDATE manifests SET record = x'0102'")
+    connection.close()
+    assert SqliteCatalog(tmp_path).get_manifest(MANIFEST.sequence) is None
+
+
+def test_corrupt_file_is_moved_aside(tmp_path):
+    (tmp_path / "catalog.sqlite").write_bytes(b"x" * 5000)
+    assert SqliteCatalog(tmp_path).list_state("") == {}
+    assert (tmp_path / "catalog.sqlite.corrupt").read_bytes() == b"x" * 5000
+
+
+def test_commit_to_a_deleted_file_is_not_reported_as_durable(tmp_path):
+    catalog = create_catalog(tmp_path, ObjectKind.IMAGE, [Exposure(0)])
+    (tmp_path / "catalog.sqlite").unlink()
+    with pytest.raises(DatabaseLostError):
+        catalog.commit()
+    assert SqliteCatalog(tmp_path).get_manifest(MANIFEST.sequence) is None
+
+
+def test_other_schema_version_is_refused(tmp_path):
+    open_database(tmp_path / "database", "CREATE TABLE a (b)", 2).close()
+    with pytest.raises(ConfigError, match="version=2 expected=1"):
+        open_database(tmp_path / "database", "CREATE TABLE a (b)", 1)

@@ -1,0 +1,161 @@
+"""Bit rot, and files or catalogs that are deleted while the store is open or closed."""
+
+import shutil
+
+import pytest
+
+from polaris_relay.model.identifiers import BLOCK_BYTES
+from polaris_relay.storage.digests import is_chunk_valid
+from polaris_relay.storage.layout import StoreLayout
+from polaris_relay.storage.shares import Share
+from tests.storage.samples import (
+    SampleFile,
+    flip_bit,
+    list_held_blocks,
+    read_content,
+    store_image,
+    wait_until,
+)
+
+
+def delete_catalog(directory):
+    for path in directory.glob("catalog.sqlite*"):
+        path.unlink(missing_ok=True)
+
+
+def overwrite_catalog(directory):
+    for path in directory.glob("catalog.sqlite*"):
+        path.write_bytes(b"\xa5" * path.stat().st_size)
+
+
+async def test_corrupt_file_is_quarantined_and_replaced(open_store, tmp_path):
+    store = await open_store()
+    samples, manifest = await store_image(store)
+    path = await store.get_path(samples[1].key)
+    flip_bit(path, 70_000)
+    corrupt_content = path.read_bytes()
+    assert await store.confirm_share(manifest, True) == Share([0, 2], [1])
+    assert not store.intact
+    assert [path.read_bytes() for path in (tmp_path / "quarantine").iterdir()] == [corrupt_content]
+    await store.write_chunk(*samples[1].create_chunk())
+    assert await store.confirm_share(manifest, True) == Share([0, 1, 2], [])
+    assert path.read_bytes() == samples[1].content
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_corrupt_bytes_are_never_sent_with_matching_digests(open_store, is_restarted):
+    store = await open_store()
+    samples, _ = await store_image(store)
+    flip_bit(await store.get_path(samples[0].key), 5)
+    if is_restarted:
+        store = await open_store()
+    chunk, _ = samples[0].create_chunk(0, 1)
+    data = await store.read_chunk(chunk)
+    assert data is None or not is_chunk_valid(chunk, data)
+    assert not await store.verify_file(chunk.file)
+    assert not store.intact
+
+
+async def test_only_corrupt_blocks_of_a_partial_file_are_dropped(open_store, tmp_path):
+    store, sample = await open_store(), SampleFile()
+    await store.write_chunk(*sample.create_chunk(0, 3))
+    flip_bit(StoreLayout(tmp_path).get_partial_path(sample.key), BLOCK_BYTES)
+    assert not await store.verify_file(sample.key)
+    assert await list_held_blocks(store, sample) == [0, 2]
+    await store.write_chunk(*sample.create_chunk())
+    assert await read_content(store, sample) == sample.content
+
+
+async def test_corrupt_block_digest_costs_only_its_block(open_store, tmp_path):
+    store, sample = await open_store(), SampleFile()
+    await store.write_chunk(*sample.create_chunk(0, 3))
+    flip_bit(StoreLayout(tmp_path).get_partial_path(sample.key), 4 * BLOCK_BYTES)
+    store = await open_store()
+    assert await list_held_blocks(store, sample) == [1, 2]
+    assert (await store.write_chunk(*sample.create_chunk())).is_complete
+    assert await store.verify_file(sample.key)
+
+
+async def test_changed_modification_time_does_not_condemn_a_file(open_store):
+    store = await open_store()
+    samples, manifest = await store_image(store)
+    (await store.get_path(samples[0].key)).write_bytes(samples[0].content)
+    assert await read_content(store, samples[0]) == samples[0].content
+    assert manifest.sequence in store.intact
+
+
+async def test_truncated_file_is_not_reported_as_held(open_store):
+    store = await open_store()
+    samples, _ = await store_image(store)
+    (await store.get_path(samples[0].key)).write_bytes(b"")
+    assert await list_held_blocks(store, samples[0]) == []
+    assert not store.intact
+
+
+async def test_file_deleted_while_running_is_detected_without_a_query(open_store):
+    store = await open_store()
+    samples, manifest = await store_image(store)
+    (await store.get_path(samples[2].key)).unlink()
+    await wait_until(lambda: not store.intact)
+    assert await store.confirm_share(manifest, True) == Share([0, 1], [])
+
+
+async def test_files_deleted_while_stopped_are_not_reported_after_start(open_store, tmp_path):
+    store = await open_store()
+    await store_image(store)
+    await store.close()
+    shutil.rmtree(tmp_path / "images")
+    assert not (await open_store()).intact
+
+
+async def test_store_recovers_when_its_directory_is_removed_while_running(open_store, tmp_path):
+    store = await open_store(tmp_path / "data")
+    await store_image(store)
+    (tmp_path / "data").rename(tmp_path / "removed")
+    await wait_until(lambda: not store.manifests)
+    _, manifest = await store_image(store)
+    assert manifest.sequence in (await open_store(tmp_path / "data")).intact
+
+
+@pytest.mark.parametrize("damage_catalog", [delete_catalog, overwrite_catalog])
+@pytest.mark.parametrize("is_running", [False, True])
+async def test_lost_catalog_is_rebuilt_from_files(open_store, tmp_path, damage_catalog, is_running):
+    store = await open_store(capacity_bytes=10**6)
+    _, manifest = await store_image(store)
+    if is_running:
+        damage_catalog(tmp_path)
+        await wait_until(lambda: store.manifests and not store.intact)
+    else:
+        await store.close()
+        damage_catalog(tmp_path)
+        store = await open_store(capacity_bytes=10**6)
+    assert list(store.manifests) == [manifest.sequence] and not store.intact
+    assert await store.get_manifest(manifest.sequence) == manifest
+    assert await store.confirm_share(manifest, False) == Share([0, 1, 2], [])
+    assert store.free_bytes == 10**6 - manifest.total_bytes
+    assert manifest.sequence in (await open_store()).intact
+
+
+async def test_repair_restores_the_primary_path_after_corruption_and_catalog_loss(open_store, tmp_path):
+    store = await open_store()
+    samples, manifest = await store_image(store)
+    path = await store.get_path(samples[0].key)
+    await store.close()
+    flip_bit(path, 0)
+    corrupt_content = path.read_bytes()
+    delete_catalog(tmp_path)
+    store = await open_store()
+    assert (await store.confirm_share(manifest, False)).held == [1, 2]
+    await store_image(store)
+    assert path.read_bytes() == samples[0].content
+    assert [path.read_bytes() for path in tmp_path.glob("alternates/**/*.fits")] == [corrupt_content]
+
+
+async def test_corrupt_manifest_is_withdrawn_and_stored_again(open_store, tmp_path):
+    store = await open_store()
+    _, manifest = await store_image(store)
+    flip_bit(StoreLayout(tmp_path).get_manifest_path(manifest.sequence), 30)
+    assert await store.get_manifest(manifest.sequence) is None
+    assert not store.manifests and not store.intact
+    await store.confirm_share(manifest, False)
+    assert await store.get_manifest(manifest.sequence) == manifest

@@ -1,0 +1,114 @@
+"""Recovery from a kill or a power loss before each system call that changes the disk."""
+
+import os
+import shutil
+import stat
+from pathlib import Path
+
+import pytest
+
+from polaris_relay.model.ranges import EMPTY_RANGES
+from polaris_relay.storage.chunk_store import ChunkStore
+from polaris_relay.storage.shares import confirm_share
+from polaris_relay.storage.upload import Upload
+from tests.storage.samples import SampleFile, create_manifest, read_content
+
+SAMPLES = [SampleFile("chunked", 140_000), SampleFile("whole", 1000), SampleFile("ingested", 1000)]
+MANIFEST = create_manifest(SAMPLES)
+
+
+class CrashRecorder:
+    """Writes the disk state that a crash would leave, with what the store had acknowledged by then.
+
+    `names` and `contents` say whether the "current" or only the "synced" state of each survives.
+    """
+
+    def __init__(self, root: Path, names: str, contents: str) -> None:
+        self.root = root
+        self.acknowledged = {}
+        self.snapshots = []
+        self._names, self._contents = names, contents
+        self._synced = {}
+        self._descriptors = []
+
+    def wrap_system_call(self, name):
+        original = getattr(os, name)
+
+        def call(*arguments, **options):
+            self.take_snapshot()
+            result = original(*arguments, **options)
+            if name.endswith("sync"):
+                self._record_sync(arguments[0])
+            return result
+
+        return call
+
+    def take_snapshot(self):
+        destination = self.root.with_name(f"snapshot-{len(self.snapshots)}")
+        self._copy_directory(self.root, self.root.stat().st_ino, destination)
+        self.snapshots.append((destination, dict(self.acknowledged)))
+
+    def close(self):
+        for descriptor in self._descriptors:
+            os.close(descriptor)
+
+    def _record_sync(self, descriptor):
+        self._descriptors.append(os.dup(descriptor))  # Prevents reuse of the inode number.
+        path = Path(f"/proc/self/fd/{descriptor}")
+        self._synced[path.stat().st_ino] = self._list_entries(path) if path.is_dir() else path.read_bytes()
+
+    def _list_entries(self, directory):
+        return {path.name: path.stat() for path in directory.iterdir()}
+
+    def _copy_directory(self, source, inode, destination):
+        destination.mkdir()
+        entries = self._list_entries(source) if self._names == "current" else self._synced.get(inode, {})
+        for name, status in entries.items():
+            if stat.S_ISDIR(status.st_mode):
+                self._copy_directory(source / name, status.st_ino, destination / name)
+            elif self._contents == "current":
+                shutil.copy2(source / name, destination / name)
+            else:
+                (destination / name).write_bytes(self._synced.get(status.st_ino, b""))
+
+
+def run_workload(recorder):
+    store = ChunkStore(recorder.root, None)
+    chunked, whole, ingested = SAMPLES
+    chunks = [*(chunked.create_chunk(index, index + 1) for index in (2, 0, 1)), whole.create_chunk()]
+    for chunk, data in chunks:
+        recorder.acknowledged[chunk.file] = store.write_chunk(chunk, data).blocks
+    Upload(store, ingested.key).finish_file(ingested.content)
+    recorder.acknowledged[ingested.key] = ingested.key.all_blocks
+    recorder.acknowledged[MANIFEST.sequence] = confirm_share(store, MANIFEST, False)
+    recorder.take_snapshot()
+    store.close()
+
+
+@pytest.mark.skipif(not Path("/proc/self/fd").exists(), reason="the recorder reads descriptors through /proc")
+@pytest.mark.parametrize(
+    ("names", "contents"), [("current", "current"), ("current", "synced"), ("synced", "synced")]
+)
+async def test_acknowledged_data_survives_a_crash_at_any_point(open_store, tmp_path, names, contents):
+    recorder = CrashRecorder(tmp_path / "data", names, contents)
+    recorder.root.mkdir()
+    with pytest.MonkeyPatch.context() as patch:
+        for name in ("pwrite", "ftruncate", "rename", "replace", "unlink", "fsync", "fdatasync"):
+            patch.setattr(os, name, recorder.wrap_system_call(name))
+        run_workload(recorder)
+    recorder.close()
+    assert len(recorder.snapshots) > 30
+
+    for directory, acknowledged in recorder.snapshots:
+        store = await open_store(directory)
+        if MANIFEST.sequence in acknowledged:
+            assert MANIFEST.sequence in store.manifests
+            assert await store.get_manifest(MANIFEST.sequence) == MANIFEST
+        for sample in SAMPLES:
+            (custody,) = await store.get_custody([sample.key])
+            assert not acknowledged.get(sample.key, EMPTY_RANGES) - custody.blocks, directory.name
+            for start_block, stop_block in (sample.key.all_blocks - custody.blocks).ranges:
+                await store.write_chunk(*sample.create_chunk(start_block, stop_block))
+            assert await read_content(store, sample) == sample.content, directory.name
+        await store.close()
+        shutil.rmtree(directory)
