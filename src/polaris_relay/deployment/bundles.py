@@ -40,7 +40,7 @@ def write_bundles(config: ClusterConfig, output_directory: Path) -> None:
 
 
 def _write_host_bundle(config: ClusterConfig, directory: Path, node_names: list[str]) -> None:
-    _write_bundle(config, directory, node_names, TOKEN_PUBLIC_KEY_FILE)
+    _write_bundle(config, directory, node_names)
     (directory / "systemd").mkdir(exist_ok=True)
     for name in node_names:
         (directory / "systemd" / f"polaris-{name}.service").write_text(format_unit(config, name))
@@ -56,7 +56,7 @@ def _write_bundle(config: ClusterConfig, directory: Path, holder_names: list[str
     credentials_directory = directory / "credentials"
     credentials_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     holder_files = [f"{name}.{suffix}" for name in holder_names for suffix in ("pem", "key")]
-    for file_name in ("ca.pem", *holder_files, *other_files):
+    for file_name in ("ca.pem", TOKEN_PUBLIC_KEY_FILE, *holder_files, *other_files):
         write_private_file(
             credentials_directory / file_name, get_credential_path(config, file_name).read_bytes()
         )

@@ -19,7 +19,7 @@ from polaris_relay.deployment.authority import (
     is_certificate_for,
 )
 from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.config_file import get_link_address
+from polaris_relay.model.config_file import LOOPBACK_HOSTS, get_link_address
 from polaris_relay.model.credentials import (
     CA_NAME,
     CLIENT_NAMES,
@@ -33,13 +33,12 @@ from polaris_relay.model.credentials import (
     get_credential_path,
     get_key_path,
 )
+from polaris_relay.model.durable import sync_directory
 from polaris_relay.model.errors import ConfigError, ConflictError, InvalidInputError
 from polaris_relay.model.tokens import issue_token
 from polaris_relay.model.toml_tables import suggest_choice
-from polaris_relay.storage.durable import sync_directory
 
 _PEM = serialization.Encoding.PEM
-_LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
 
 def create_credentials(config: ClusterConfig) -> None:
@@ -135,9 +134,7 @@ def _list_hosts(config: ClusterConfig, name: str) -> list[str]:
         return []
     node = config.nodes[name]
     link_hosts = [get_link_address(config, name, link_name)[0] for link_name in node.link_addresses]
-    return list(
-        dict.fromkeys([name, node.host, node.public_host or node.host, *link_hosts, *_LOOPBACK_HOSTS])
-    )
+    return list(dict.fromkeys([name, node.host, node.public_host or node.host, *link_hosts, *LOOPBACK_HOSTS]))
 
 
 def _read_authority(config: ClusterConfig) -> CertifiedKey:

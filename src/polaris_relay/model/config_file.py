@@ -15,6 +15,7 @@ from polaris_relay.model.credentials import CA_NAME, CLIENT_NAMES
 from polaris_relay.model.errors import ConfigError
 from polaris_relay.model.toml_tables import load_toml, suggest_choice
 
+LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 _LABEL = r"[A-Za-z0-9]([A-Za-z0-9-]{0,61}[A-Za-z0-9])?"
 _NAME_PATTERN = re.compile(_LABEL)
 """A name is a DNS label, because a node's certificate lists the node's name as a host name."""

@@ -1,0 +1,48 @@
+"""`polaris dashboard`: serves the operator dashboard."""
+
+import asyncio
+import contextlib
+import ssl
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from polaris_relay.cli.options import ConfigOption, create_app
+from polaris_relay.dashboard.server import serve_dashboard
+from polaris_relay.model.config_file import load_config
+from polaris_relay.model.errors import InvalidInputError
+
+app = create_app()
+
+
+@app.command()
+def run_dashboard(
+    config_path: ConfigOption,
+    host: Annotated[str, typer.Option(help="Any address but loopback requires TLS.")] = "127.0.0.1",
+    port: Annotated[int, typer.Option(min=0, max=65535, help="0 selects a free port.")] = 8300,
+    certificate: Annotated[Path | None, typer.Option(help="PEM certificate chain for HTTPS.")] = None,
+    key: Annotated[Path | None, typer.Option(help="PEM private key of --certificate.")] = None,
+) -> None:
+    """Serve the live dashboard until interrupted, and print its URL with the access token."""
+    config = load_config(config_path)
+    tls_context = _create_tls_context(certificate, key) if certificate else None
+
+    async def serve_forever() -> None:
+        async with serve_dashboard(config, host=host, port=port, tls_context=tls_context) as url:
+            typer.echo(f"Dashboard: {url}")
+            await asyncio.Event().wait()
+
+    with contextlib.suppress(KeyboardInterrupt):
+        asyncio.run(serve_forever())
+
+
+def _create_tls_context(certificate: Path, key: Path | None) -> ssl.SSLContext:
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(certificate, key)
+    except OSError as error:
+        raise InvalidInputError(
+            f"cannot load --certificate {certificate} with --key {key}: {error}"
+        ) from error
+    return context

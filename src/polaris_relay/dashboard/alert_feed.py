@@ -1,0 +1,104 @@
+"""The dashboard's own subscription: measures alert latency and keeps the latest alerts with their cutouts."""
+
+import asyncio
+import contextlib
+import heapq
+from collections import OrderedDict, deque
+from typing import Final
+
+from polaris_relay.client.alert_batch import AlertBatch
+from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
+from polaris_relay.dashboard.snapshot import AlertView, Delivery, DeliveryTotals
+from polaris_relay.model.alerts import Alert
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.errors import PolarisError
+
+CUTOUT_KINDS: Final = ("science", "reference", "difference")
+_SHOWN_BATCH_COUNT = 2
+_SHOWN_ALERT_COUNT = 6
+_MAX_DELIVERIES = 5000
+_CUTOUT_POLL_INTERVAL_S = 0.5
+_CUTOUT_TIMEOUT_S = 15.0
+_RESUBSCRIBE_DELAY_S = 5.0
+
+
+class AlertFeed:
+    def __init__(self, config: ClusterConfig) -> None:
+        self.totals = DeliveryTotals()
+        self.deliveries: OrderedDict[str, Delivery] = OrderedDict()
+        """By image ID."""
+        self.error: str | None = None
+        """Why the subscription failed, such as a revoked token. Cleared by the next batch."""
+        self._config = config
+        self._batches: deque[AlertBatch] = deque(maxlen=_SHOWN_BATCH_COUNT)
+        self._alerts: list[Alert] = []
+        self._cutouts: dict[str, dict[str, bytes]] = {}
+        """PNG files by alert ID and kind."""
+
+    def list_alerts(self) -> list[AlertView]:
+        return [AlertView(alert, alert.alert_id in self._cutouts) for alert in self._alerts]
+
+    def get_cutout(self, alert_id: str, kind: str) -> bytes | None:
+        return self._cutouts.get(alert_id, {}).get(kind)
+
+    async def run_subscription(self) -> None:
+        while True:
+            try:
+                subscriber = AsyncSubscriber(*get_gateway_access(self._config))
+                async with subscriber, asyncio.TaskGroup() as tasks:
+                    tasks.create_task(self._refresh_alerts(subscriber))
+                    async for batch in subscriber:
+                        self._record_batch(batch)
+            except* PolarisError as errors:
+                self.error = str(errors.exceptions[0])
+            await asyncio.sleep(_RESUBSCRIBE_DELAY_S)
+
+    def _record_batch(self, batch: AlertBatch) -> None:
+        delivery = Delivery(batch.image_id, batch.lag_s, batch.late, batch.processing_site)
+        self.deliveries[batch.image_id] = delivery
+        if len(self.deliveries) > _MAX_DELIVERIES:
+            self.deliveries.popitem(last=False)
+        self.totals = DeliveryTotals(
+            batch_count=self.totals.batch_count + 1,
+            late_count=self.totals.late_count + batch.late,
+            alert_count=self.totals.alert_count + batch.alert_count,
+            max_latency_s=max(self.totals.max_latency_s, delivery.latency_s),
+            latest=delivery,
+        )
+        self.error = None
+        if batch.alert_count:
+            self._batches.appendleft(batch)
+
+    async def _refresh_alerts(self, subscriber: AsyncSubscriber) -> None:
+        """Fetch cutouts ahead of the browser, whose few connections must not wait on a slow link."""
+        while True:
+            if not self._batches:
+                await self._load_latest_batch(subscriber)
+            self._alerts = await asyncio.to_thread(_select_alerts, list(self._batches))
+            alert_ids = {alert.alert_id for alert in self._alerts}
+            self._cutouts = {key: files for key, files in self._cutouts.items() if key in alert_ids}
+            missing_ids = alert_ids - self._cutouts.keys()
+            await asyncio.gather(*(self._load_cutouts(subscriber, alert_id) for alert_id in missing_ids))
+            await asyncio.sleep(_CUTOUT_POLL_INTERVAL_S)
+
+    async def _load_latest_batch(self, subscriber: AsyncSubscriber) -> None:
+        with contextlib.suppress(PolarisError):
+            images = [image for image in await subscriber.list_images(limit=10) if image.alert_count]
+            batch = await subscriber.fetch_batch(images[0].image_id) if images else None
+            if batch is not None and not self._batches:
+                self._batches.append(batch)
+
+    async def _load_cutouts(self, subscriber: AsyncSubscriber, alert_id: str) -> None:
+        with contextlib.suppress(PolarisError, TimeoutError):
+            async with asyncio.timeout(_CUTOUT_TIMEOUT_S):
+                files = [await subscriber.fetch_cutout(alert_id, kind, "png") for kind in CUTOUT_KINDS]
+            self._cutouts[alert_id] = dict(zip(CUTOUT_KINDS, files, strict=True))
+
+
+def _select_alerts(batches: list[AlertBatch]) -> list[Alert]:
+    """Return the most significant alerts of each of `batches`."""
+    return [
+        alert
+        for batch in batches
+        for alert in heapq.nlargest(_SHOWN_ALERT_COUNT // len(batches), batch.alerts, key=lambda a: a.snr)
+    ]

@@ -1,0 +1,13 @@
+"""The interface behind the dashboard's fault buttons. Only the testbed implements it."""
+
+from typing import Protocol
+
+
+class FaultController(Protocol):
+    def is_link_up(self, name: str) -> bool: ...
+
+    def is_site_up(self, site: str) -> bool: ...
+
+    async def set_link_up(self, name: str, is_up: bool) -> None: ...
+
+    async def set_site_up(self, site: str, is_up: bool) -> None: ...
