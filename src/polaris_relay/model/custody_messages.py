@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 
+from polaris_relay.model.api import LinkStatus
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey
@@ -12,6 +13,8 @@ from polaris_relay.model.manifest import DetectorTask, Manifest, Stamp
 from polaris_relay.model.network import Message, Priority
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+
+MAX_MANIFESTS_PER_REQUEST = 128
 
 
 class Urgency(enum.IntEnum):
@@ -49,7 +52,7 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True):
     def __post_init__(self) -> None:
         if not 0 <= self.start_block < self.stop_block <= self.file.block_count:
             raise InvalidInputError(
-                f"chunk is outside file {self.file}: start_block={self.start_block} stop_block={self.stop_block}"
+                f"chunk is outside {self.file}: start_block={self.start_block} stop_block={self.stop_block}"
             )
 
     @property
@@ -128,6 +131,13 @@ class RelayReport(Message, frozen=True):
     pipeline_ids: list[str]
 
 
+class RelayTelemetry(Message, frozen=True):
+    """Relay to its ledger, for status and metrics only."""
+
+    links: list[LinkStatus]
+    counters: dict[str, int]
+
+
 class FilesStored(Message, frozen=True):
     """Relay to its ledger: these files have just become complete and durable."""
 
@@ -139,6 +149,8 @@ class ShareQuery(Message, frozen=True):
 
     query_id: int
     manifest: Manifest
+    acknowledged: tuple[bytes, int]
+    """Incarnation and version of the ledger's newest RelayReport. A query must not mask an unseen loss."""
     verify: bool = False
     """Read the files from disk again, and quarantine those that fail their digest."""
 
@@ -191,6 +203,8 @@ class Inventory(msgspec.Struct, frozen=True):
     distributed: SequenceSet = EMPTY_SEQUENCES
     """References that both processing sites have reported at some time."""
     pipeline_ids: tuple[str, ...] = ()
+    is_full: bool = False
+    """The site has no space for bulk files, so it cannot pass them on."""
 
 
 class InventoryUpdate(Message, frozen=True):

@@ -43,6 +43,12 @@ def validate_file_name(name: str) -> None:
         )
 
 
+def parse_digest(text: str) -> bytes:
+    if not re.fullmatch(r"[0-9a-fA-F]{64}", text):
+        raise InvalidInputError(f"invalid digest {text[:80]!r}: expected 64 hexadecimal digits")
+    return bytes.fromhex(text)
+
+
 class ObjectKind(enum.StrEnum):
     IMAGE = "image"
     REFERENCE = "reference"

@@ -1,0 +1,60 @@
+"""What a relay's state machines ask their driver to do.
+
+The driver may run instructions concurrently and finish them in any order. It passes each result to the
+instruction's `callback`, with the current time. An instruction that fails gets no callback, except RunTask.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from polaris_relay.model.batch import DetectorResult
+from polaris_relay.model.custody_messages import FileCustody
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.manifest import DetectorTask, Manifest
+from polaris_relay.model.sequence import SequenceNumber
+
+
+@dataclass(frozen=True)
+class LookUpCustody:
+    files: list[FileKey]
+    callback: Callable[[list[FileCustody], float], None]
+
+
+@dataclass(frozen=True)
+class VerifyFile:
+    """Read the file from disk again. The result is False if it is damaged or absent."""
+
+    file: FileKey
+    callback: Callable[[bool, float], None]
+
+
+@dataclass(frozen=True)
+class ConfirmShare:
+    """The results are the indexes of the held entries and of the corrupt entries."""
+
+    manifest: Manifest
+    verify: bool
+    callback: Callable[[list[int], list[int], float], None]
+
+
+@dataclass(frozen=True)
+class LoadManifest:
+    sequence: SequenceNumber
+    callback: Callable[[Manifest | None, float], None]
+
+
+@dataclass(frozen=True)
+class DeleteFiles:
+    files: list[FileKey]
+
+
+@dataclass(frozen=True)
+class RunTask:
+    """The result is the pipeline's, or the input file that is unusable, or None after any other failure."""
+
+    task: DetectorTask
+    order: tuple[int, float]
+    callback: Callable[[DetectorResult | FileKey | None, float], None]
+
+
+Instruction = LookUpCustody | VerifyFile | ConfirmShare | LoadManifest | DeleteFiles | RunTask

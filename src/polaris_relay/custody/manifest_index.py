@@ -1,0 +1,61 @@
+"""The manifests that a ledger holds."""
+
+from cachetools import FIFOCache
+
+from polaris_relay.custody.durable_sets import DurableSets
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.storage.catalog import Catalog
+
+MAX_CACHED_MANIFESTS = 256
+
+
+class ManifestIndex:
+    def __init__(self, catalog: Catalog, sets: DurableSets) -> None:
+        self._catalog = catalog
+        self._sets = sets
+        self._cache: FIFOCache[SequenceNumber, Manifest] = FIFOCache(MAX_CACHED_MANIFESTS)
+        self._new_manifests: list[Manifest] = []
+
+    @property
+    def sequences(self) -> SequenceSet:
+        return self._sets["manifests"]
+
+    @property
+    def images(self) -> SequenceSet:
+        """Manifests that need a batch."""
+        return self._sets["images"]
+
+    @property
+    def references(self) -> SequenceSet:
+        return self._sets["references"]
+
+    def add_manifest(self, manifest: Manifest) -> None:
+        sequence = manifest.sequence
+        if sequence not in self.sequences:
+            self._catalog.put_manifest(manifest)
+            self._sets.set_membership("manifests", sequence, True)
+            self._sets.set_membership("images", sequence, manifest.needs_batch)
+            self._sets.set_membership(
+                "references", sequence, manifest.object_key.kind is ObjectKind.REFERENCE
+            )
+            self._cache[sequence] = manifest
+            self._new_manifests.append(manifest)
+
+    def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
+        """A manifest whose row is corrupt leaves `sequences`, so reconciliation fetches it again."""
+        manifest = self._cache.get(sequence) or self._catalog.get_manifest(sequence)
+        if manifest is None:
+            self._sets.set_membership("manifests", sequence, False)
+        else:
+            self._cache[sequence] = manifest
+        return manifest
+
+    def list_manifests(self, key: ObjectKey) -> list[Manifest]:
+        manifests = map(self.get_manifest, self._catalog.list_sequences(key))
+        return [manifest for manifest in manifests if manifest is not None]
+
+    def take_new_manifests(self) -> list[Manifest]:
+        manifests, self._new_manifests = self._new_manifests, []
+        return manifests

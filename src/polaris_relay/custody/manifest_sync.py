@@ -1,0 +1,66 @@
+"""Replicates manifests: the summit pushes each new one, and every ledger requests those that it lacks."""
+
+import itertools
+from collections.abc import Callable
+
+from polaris_relay.custody.site_state import SiteState
+from polaris_relay.model.custody_messages import MAX_MANIFESTS_PER_REQUEST, ManifestDelivery, ManifestRequest
+from polaris_relay.model.manifest import Manifest, Stamp
+from polaris_relay.model.network import Priority
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+from polaris_relay.transport.routing import estimate_transfer_s
+
+REQUEST_TIMEOUT_S = 1.0
+"""Time without a delivery after which the request goes to the next source."""
+_TYPICAL_REPLY_BYTES = 1_000_000
+
+
+class ManifestSync:
+    def __init__(self, state: SiteState, get_stamp: Callable[[Manifest], Stamp | None]) -> None:
+        self._state = state
+        self._get_stamp = get_stamp
+        self._requested = EMPTY_SEQUENCES
+        self._request_expiry_time = 0.0
+        self._timeout_count = 0
+
+    def send_manifest(self, site: str, manifest: Manifest, now: float) -> None:
+        """The only way in which a manifest leaves a site, so the summit's stamp precedes every copy."""
+        state = self._state
+        age_s = state.timeline.get_monotonic_age(manifest.object_key, now)
+        stamp = self._get_stamp(manifest) if manifest.needs_batch else None
+        priority = Priority.ALERT if state.is_fresh(manifest, now) else Priority.BULK
+        state.outbox.send(state.config.get_ledger(site), ManifestDelivery(manifest, age_s, stamp), priority)
+
+    def handle_request(self, site: str, request: ManifestRequest, now: float) -> None:
+        for sequence in itertools.islice(reversed(request.sequences), MAX_MANIFESTS_PER_REQUEST):
+            if (manifest := self._state.manifests.get_manifest(sequence)) is not None:
+                self.send_manifest(site, manifest, now)
+
+    def handle_tick(self, now: float) -> None:
+        outstanding = self._requested - self._state.manifests.sequences
+        if outstanding != self._requested:
+            self._requested, self._request_expiry_time = outstanding, now + REQUEST_TIMEOUT_S
+        if outstanding and now < self._request_expiry_time:
+            return
+        self._timeout_count = self._timeout_count + 1 if outstanding else 0
+        self._requested = EMPTY_SEQUENCES
+        if offers := self._list_offers():
+            source, offered = offers[self._timeout_count % len(offers)]
+            # References come first, because ingest and processing wait for them. Then the newest images.
+            ordered = itertools.chain(reversed(offered & self._state.distributed), reversed(offered))
+            self._requested = SequenceSet.from_numbers(itertools.islice(ordered, MAX_MANIFESTS_PER_REQUEST))
+            self._request_expiry_time = now + REQUEST_TIMEOUT_S
+            self._state.outbox.send(source, ManifestRequest(self._requested))
+
+    def _list_offers(self) -> list[tuple[str, SequenceSet]]:
+        """Return each node that holds unknown manifests, with those manifests, nearest node first."""
+        state = self._state
+
+        def estimate_distance(site: str) -> float:
+            transfer_s = estimate_transfer_s(state.config, state.view, site, state.site, _TYPICAL_REPLY_BYTES)
+            return float("inf") if transfer_s is None else transfer_s
+
+        holders = [(relay, report.manifests) for relay, report in state.holdings.reports.items()]
+        for site in sorted(state.inventories.reachable_sites, key=estimate_distance):
+            holders.append((state.config.get_ledger(site), state.inventories.get_inventory(site).manifests))
+        return [(node, offered) for node, held in holders if (offered := held - state.manifests.sequences)]

@@ -1,0 +1,168 @@
+"""The sans-I/O core of a relay.
+
+The driver verifies and syncs a chunk before it calls `handle_chunk_stored`, so a custody signal, a
+forwarded chunk and a pipeline run all follow the sync. After any `handle_` call or instruction callback,
+the driver calls `take_instructions`, sends the outbox and offers `list_pending_peers` to the transport.
+"""
+
+import random
+
+from polaris_relay.custody.instructions import Instruction, LookUpCustody
+from polaris_relay.custody.sender import FileSender
+from polaris_relay.custody.share_reporter import ShareReporter, StoreState
+from polaris_relay.custody.task_scheduler import TaskScheduler
+from polaris_relay.custody.urgency import UrgencyTracker
+from polaris_relay.model.config import ClusterConfig, SiteRole
+from polaris_relay.model.custody_messages import (
+    Chunk,
+    CustodyQuery,
+    CustodySignal,
+    FileCustody,
+    FileRequest,
+    FilesStored,
+    Forwarding,
+    ImageResolved,
+    ManifestRequest,
+    ProcessRequest,
+    ReleaseFiles,
+    ShareQuery,
+    Urgency,
+)
+from polaris_relay.model.identifiers import FileKey, ObjectKind
+from polaris_relay.model.network import Envelope, NetworkView, Outbox, Priority
+from polaris_relay.model.ranges import EMPTY_RANGES
+
+
+class RelayCore:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        node_name: str,
+        store: StoreState,
+        pipeline_ids: list[str],
+        outbox: Outbox,
+        rng: random.Random,
+    ) -> None:
+        self._config = config
+        self._site = config.nodes[node_name].site
+        self._ledger = config.get_ledger(self._site)
+        role = config.sites[self._site].role
+        self._processes_on_arrival = role is SiteRole.PRIMARY or (
+            role is SiteRole.STANDBY and config.cluster.standby_mode == "hot"
+        )
+        self._outbox = outbox
+        self._instructions: list[Instruction] = []
+        self._urgencies = UrgencyTracker(config.cluster.deadline_s)
+        self._sender = FileSender(config, node_name, self._urgencies, outbox, self._instructions, rng)
+        self._tasks = TaskScheduler(config, node_name, self._urgencies, outbox, self._instructions)
+        self._reporter = ShareReporter(
+            self._ledger, rng.randbytes(16), store, pipeline_ids, outbox, self._instructions
+        )
+        self._is_ledger_live = False
+        self._unsent_signals: dict[str, list[FileCustody]] = {}
+        self._unreported_files: dict[FileKey, None] = {}
+
+    def handle_file_ingested(self, file: FileKey, forwarding: Forwarding, readout: float, now: float) -> None:
+        """Start moving a file that the camera uploaded and that is now durable."""
+        urgency = Urgency.FRESH if file.object_key.kind is ObjectKind.IMAGE else Urgency.REFERENCE
+        self._unreported_files[file] = None
+        self._sender.push_file(
+            FileCustody(file, file.all_blocks), forwarding, urgency, readout, self._site, now
+        )
+
+    def handle_chunk_stored(
+        self, peer: str, chunk: Chunk, custody: FileCustody, sent_time: float, now: float
+    ) -> None:
+        """Signal, forward and process. `custody` is the store's answer to the write of `chunk`."""
+        self._unsent_signals.setdefault(peer, []).append(custody)
+        if custody.is_complete and custody.is_durable:
+            self._unreported_files[chunk.file] = None
+        if custody.refusal is not None or chunk.forwarding is None:
+            return
+        key = chunk.file.object_key
+        urgency, readout = self._urgencies.rank_object(key, chunk.urgency, sent_time - chunk.age_s, now)
+        self._sender.push_file(
+            custody, chunk.forwarding, urgency, readout, self._config.nodes[peer].site, now
+        )
+        task = chunk.forwarding.task
+        if task and custody.is_complete and self._processes_on_arrival and urgency <= Urgency.UNPROCESSED:
+            self._tasks.start_task(task, readout, now)
+
+    def handle_chunk_lost(self, peer: str, chunk: Chunk) -> None:
+        if queue := self._sender.queues.get(peer):
+            queue.handle_chunk_lost(chunk)
+
+    def handle_chunk_unreadable(self, chunk: Chunk) -> None:
+        self._sender.drop_file(chunk.file)
+
+    def handle_message(self, envelope: Envelope, now: float) -> None:
+        match envelope.message:
+            case CustodySignal() as signal:
+                self._sender.handle_signal(envelope.source, signal, now)
+            case CustodyQuery() as query:
+                self._answer_query(envelope.source, query)
+            case FileRequest() as request:
+                self._sender.handle_request(request, envelope.sent_time)
+            case _ if envelope.source == self._ledger:
+                self._handle_ledger_message(envelope, now)
+
+    def handle_view(self, view: NetworkView, now: float) -> None:
+        self._sender.handle_view(view, now)
+        was_ledger_live, self._is_ledger_live = self._is_ledger_live, self._ledger in view.live_peers
+        if self._is_ledger_live and not was_ledger_live:
+            self._reporter.send_report(now)
+
+    def handle_tick(self, now: float) -> None:
+        self._sender.handle_tick(now)
+        self._reporter.handle_tick(now)
+
+    def get_pending_priority(self, peer: str) -> Priority | None:
+        queue = self._sender.queues.get(peer)
+        return None if queue is None else queue.get_pending_priority()
+
+    def list_pending_peers(self) -> list[str]:
+        return [peer for peer in self._sender.queues if self.get_pending_priority(peer) is not None]
+
+    def take_chunk(self, peer: str, max_bytes: int, priority: Priority, now: float) -> Chunk | None:
+        queue = self._sender.queues.get(peer)
+        return None if queue is None else queue.take_chunk(max_bytes, priority, now)
+
+    def take_instructions(self, now: float) -> list[Instruction]:
+        """Move the coalesced messages to the outbox, and return the instructions to execute."""
+        for peer, files in self._unsent_signals.items():
+            self._outbox.send(peer, CustodySignal(files))
+        self._unsent_signals.clear()
+        if self._unreported_files:
+            self._outbox.send(self._ledger, FilesStored(list(self._unreported_files)))
+            self._unreported_files.clear()
+        self._sender.send_queries(now)
+        self._tasks.send_results()
+        instructions = self._instructions.copy()
+        self._instructions.clear()
+        return instructions
+
+    def _handle_ledger_message(self, envelope: Envelope, now: float) -> None:
+        match envelope.message:
+            case ProcessRequest() as request:
+                self._tasks.handle_request(request, envelope.sent_time)
+            case ImageResolved(object_key):
+                self._urgencies.mark_resolved(object_key)
+                self._sender.demote_object(object_key, Urgency.BACKLOG)
+            case ShareQuery() as query:
+                self._reporter.handle_query(query, now)
+            case ReleaseFiles() as release:
+                self._reporter.handle_release(release)
+            case ManifestRequest() as manifest_request:
+                self._reporter.handle_manifest_request(manifest_request)
+
+    def _answer_query(self, peer: str, query: CustodyQuery) -> None:
+        def send_signal(held: list[FileCustody], now: float) -> None:
+            files = [
+                custody
+                if custody.is_durable or query.accepts_transit
+                else FileCustody(custody.file, EMPTY_RANGES)
+                for custody in held
+            ]
+            self._outbox.send(peer, CustodySignal(files, query.query_id))
+
+        self._instructions.append(LookUpCustody(query.files, send_signal))

@@ -1,0 +1,202 @@
+"""Decides which peer gets which file: new files are pushed down the routing tree, others are requested.
+
+Nothing here is durable. A push that is dropped (a restart, an expiry, a dead peer) costs time only,
+because the ledger of a site that lacks a file requests it.
+"""
+
+import random
+from dataclasses import dataclass, field
+from functools import partial
+
+from polaris_relay.custody.instructions import Instruction, LookUpCustody, VerifyFile
+from polaris_relay.custody.placement import Placement
+from polaris_relay.custody.transfer_queue import Transfer, TransferQueue
+from polaris_relay.custody.urgency import UrgencyTracker
+from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
+from polaris_relay.model.custody_messages import (
+    CustodySignal,
+    FileCustody,
+    FileRequest,
+    Forwarding,
+    Refusal,
+    Urgency,
+)
+from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.network import NetworkView, Outbox
+from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
+from polaris_relay.transport.routing import find_tree_path, list_tree_neighbors
+
+MAX_PUSHED_FILES = 16_384
+PUSH_LIFETIME_S = 600.0
+SUBSTITUTION_DELAY_S = 5.0
+"""How long the topology must be stable before a request for an unreachable relay goes to its sibling."""
+
+
+@dataclass(slots=True)
+class _Push:
+    forwarding: Forwarding
+    urgency: Urgency
+    readout: float
+    expiry_time: float
+    finished_sites: set[str]
+    """The site that the file came from, and the sites that have taken custody."""
+    available: RangeSet = EMPTY_RANGES
+    peers_by_site: dict[str, str] = field(default_factory=dict)
+
+
+class FileSender:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        node_name: str,
+        urgencies: UrgencyTracker,
+        outbox: Outbox,
+        instructions: list[Instruction],
+        rng: random.Random,
+    ) -> None:
+        self._config = config
+        self._site = config.nodes[node_name].site
+        self._placement = Placement(config)
+        self._urgencies = urgencies
+        self._outbox = outbox
+        self._instructions = instructions
+        self._create_query_id = partial(rng.getrandbits, 63)
+        self.queues: dict[str, TransferQueue] = {}
+        """One queue for each live peer relay."""
+        self._pushes: dict[FileKey, _Push] = {}
+        self._downstream_sites: list[str] = []
+        self._topology_time = 0.0
+        self._suspect_files: dict[FileKey, None] = {}
+
+    def push_file(
+        self,
+        custody: FileCustody,
+        forwarding: Forwarding,
+        urgency: Urgency,
+        readout: float,
+        origin_site: str,
+        now: float,
+    ) -> None:
+        """Forward the blocks in `custody` to every downstream site."""
+        push = self._pushes.get(custody.file)
+        is_new = push is None
+        if push is None:
+            push = _Push(forwarding, urgency, readout, now + PUSH_LIFETIME_S, {origin_site})
+            self._pushes[custody.file] = push
+        push.available |= custody.blocks
+        self._route_push(custody.file, push, now, is_new=is_new)
+
+    def demote_object(self, object_key: ObjectKey, urgency: Urgency) -> None:
+        for queue in self.queues.values():
+            queue.demote_object(object_key, urgency)
+
+    def drop_file(self, file: FileKey) -> None:
+        """Stop sending a file that this relay no longer holds."""
+        self._pushes.pop(file, None)
+        for queue in self.queues.values():
+            queue.remove_transfer(file)
+
+    def handle_request(self, request: FileRequest, sent_time: float) -> None:
+        for target, files in request.files_by_target.items():
+            if target in self._config.nodes:
+                callback = partial(self._send_requested, target, request.urgency, sent_time - request.age_s)
+                self._instructions.append(LookUpCustody(files, callback))
+
+    def handle_signal(self, peer: str, signal: CustodySignal, now: float) -> None:
+        if (queue := self.queues.get(peer)) is None:
+            return
+        for custody in signal.files:
+            if queue.handle_custody(custody, signal.query_id, now):
+                self._finish_push(custody.file, self._config.nodes[peer].site)
+            elif custody.refusal is Refusal.CHECKSUM_MISMATCH:
+                self._suspect_files[custody.file] = None
+
+    def handle_view(self, view: NetworkView, now: float) -> None:
+        peers = sorted(peer for peer in view.live_peers if self._config.nodes[peer].role is NodeRole.RELAY)
+        downstream_sites = self._list_downstream_sites(view)
+        if peers == list(self.queues) and downstream_sites == self._downstream_sites:
+            return
+        self.queues = {peer: self.queues.get(peer) or TransferQueue(self._create_query_id) for peer in peers}
+        self._downstream_sites = downstream_sites
+        self._topology_time = now
+        for file, push in self._pushes.items():
+            self._route_push(file, push, now, is_new=False)
+
+    def handle_tick(self, now: float) -> None:
+        for object_key in self._urgencies.take_expired(now):
+            self.demote_object(object_key, Urgency.UNPROCESSED)
+        for queue in self.queues.values():
+            queue.handle_tick(now)
+        # A refusal can come from the receiver's bad disk, so only a local check condemns the local copy.
+        for file in self._suspect_files:
+            self._instructions.append(VerifyFile(file, partial(self._handle_verification, file)))
+        self._suspect_files.clear()
+        while self._pushes:
+            file, push = next(iter(self._pushes.items()))
+            if push.expiry_time > now and len(self._pushes) <= MAX_PUSHED_FILES:
+                break
+            self.drop_file(file)
+
+    def send_queries(self, now: float) -> None:
+        for peer, queue in self.queues.items():
+            for query in queue.take_queries(now):
+                self._outbox.send(peer, query)
+
+    def _list_downstream_sites(self, view: NetworkView) -> list[str]:
+        source_site = self._config.get_site(SiteRole.SOURCE)
+        upstream_sites = find_tree_path(self._config, view.live_links, self._site, source_site) or []
+        neighbors = list_tree_neighbors(self._config, view.live_links, self._site)
+        return [site for site in neighbors if site not in upstream_sites]
+
+    def _route_push(self, file: FileKey, push: _Push, now: float, *, is_new: bool) -> None:
+        previous_peers = push.peers_by_site
+        push.peers_by_site = {}
+        for site in self._downstream_sites:
+            if site not in push.finished_sites:
+                peer = self._choose_peer(file, push, site, previous_peers.get(site))
+                if peer is not None:
+                    push.peers_by_site[site] = peer
+        for site, peer in previous_peers.items():
+            if peer in self.queues and push.peers_by_site.get(site) != peer:
+                self.queues[peer].remove_transfer(file)
+        for peer in push.peers_by_site.values():
+            urgency, readout = self._urgencies.rank_object(file.object_key, push.urgency, push.readout, now)
+            # A fresh file that has only just arrived cannot be downstream, which saves the query's round trip.
+            acknowledged = EMPTY_RANGES if is_new and urgency is Urgency.FRESH else None
+            transfer = Transfer(file, urgency, readout, push.available, push.forwarding, acknowledged)
+            self.queues[peer].add_transfer(transfer)
+
+    def _choose_peer(self, file: FileKey, push: _Push, site: str, current_peer: str | None) -> str | None:
+        if current_peer in self.queues:
+            transfer = self.queues[current_peer].get_transfer(file)
+            if transfer is not None and transfer.has_started:
+                return current_peer
+        return self._placement.choose_relay(site, push.forwarding.placement_index, self.queues)
+
+    def _finish_push(self, file: FileKey, site: str) -> None:
+        if (push := self._pushes.get(file)) is not None:
+            push.finished_sites.add(site)
+            if site != self._site and push.finished_sites.issuperset(self._downstream_sites):
+                del self._pushes[file]
+
+    def _send_requested(
+        self, target: str, claimed: Urgency, claimed_readout: float, held: list[FileCustody], now: float
+    ) -> None:
+        if (queue := self._find_request_queue(target, now)) is None:
+            return
+        for custody in held:
+            if custody.is_complete:
+                key = custody.file.object_key
+                urgency, readout = self._urgencies.rank_object(key, claimed, claimed_readout, now)
+                queue.add_transfer(Transfer(custody.file, urgency, readout, custody.blocks))
+
+    def _find_request_queue(self, target: str, now: float) -> TransferQueue | None:
+        site = self._config.nodes[target].site
+        if target in self.queues or site == self._site or now < self._topology_time + SUBSTITUTION_DELAY_S:
+            return self.queues.get(target)
+        substitute = self._placement.choose_relay(site, 0, self.queues)
+        return None if substitute is None else self.queues[substitute]
+
+    def _handle_verification(self, file: FileKey, is_intact: bool, now: float) -> None:
+        if not is_intact:
+            self.drop_file(file)

@@ -1,0 +1,109 @@
+"""What one ledger knows about its own site and the others. Its policies share this state."""
+
+import random
+from collections.abc import Callable
+from functools import reduce
+from operator import and_, or_
+
+from polaris_relay.custody.durable_sets import DurableSets
+from polaris_relay.custody.holdings import SiteHoldings
+from polaris_relay.custody.inventories import InventoryExchange
+from polaris_relay.custody.manifest_index import ManifestIndex
+from polaris_relay.custody.placement import Placement
+from polaris_relay.custody.survey import Surveyor
+from polaris_relay.custody.timeline import Timeline
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.custody_messages import Inventory
+from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.network import NetworkView, Outbox
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.storage.catalog import Catalog
+
+BULK_SPACE_MULTIPLE = 1.25
+EVICTION_SPACE_MULTIPLE = 2.0
+REFILL_SPACE_MULTIPLE = 4.0
+"""Free space, in multiples of a relay's reserve, below which bulk stops, eviction runs and refill stops."""
+SAVED_COPY_COUNT = 2
+
+
+class SiteState:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        site: str,
+        incarnation: bytes,
+        catalog: Catalog,
+        outbox: Outbox,
+        rng: random.Random,
+        get_wall_time: Callable[[], float],
+        now: float,
+    ) -> None:
+        self.config = config
+        self.site = site
+        self.role = config.sites[site].role
+        self.incarnation = incarnation
+        self.catalog = catalog
+        self.outbox = outbox
+        self.rng = rng
+        self.get_wall_time = get_wall_time
+        self.start_time = now
+        self.view = NetworkView()
+        self.placement = Placement(config)
+        self.timeline = Timeline(get_wall_time)
+        self.sets = DurableSets(catalog)
+        self.manifests = ManifestIndex(catalog, self.sets)
+        self.holdings = SiteHoldings(config, site, self.sets, now)
+        self.surveyor = Surveyor(self.holdings, outbox, rng)
+        self.inventories = InventoryExchange(config, site, incarnation, outbox)
+        self.unresolved = EMPTY_SEQUENCES
+        """Manifests of images for which this ledger knows no committed batch."""
+        self.fresh_manifests: dict[SequenceNumber, Manifest] = {}
+        """The unresolved images that can still meet their deadline."""
+
+    @property
+    def distributed(self) -> SequenceSet:
+        return self.sets["distributed"]
+
+    def list_reachable_inventories(self) -> list[Inventory]:
+        return [self.inventories.get_inventory(site) for site in self.inventories.reachable_sites]
+
+    def find_unknown_manifests(self) -> SequenceSet:
+        """Return the manifests that a reachable ledger or a local relay holds, and this ledger does not."""
+        remote = [inventory.manifests for inventory in self.list_reachable_inventories()]
+        local = [report.manifests for report in self.holdings.reports.values()]
+        return reduce(or_, remote + local, EMPTY_SEQUENCES) - self.manifests.sequences
+
+    def estimate_age(self, manifest: Manifest, now: float) -> float:
+        return self.timeline.estimate_age(manifest.object_key, manifest.exposure, now)
+
+    def is_fresh(self, manifest: Manifest, now: float) -> bool:
+        return self.estimate_age(manifest, now) < self.config.cluster.deadline_s
+
+    def is_saved(self, sequence: SequenceNumber) -> bool:
+        """Whether the last inventories of two sites have a receipt for `sequence`."""
+        inventories = map(self.inventories.get_inventory, self.config.sites)
+        return sum(sequence in inventory.receipts for inventory in inventories) >= SAVED_COPY_COUNT
+
+    def publish_inventory(self, now: float) -> None:
+        reports = self.holdings.reports.values()
+        pipeline_ids = set.intersection(*(set(report.pipeline_ids) for report in reports)) if reports else ()
+        inventory = Inventory(
+            manifests=self.manifests.sequences,
+            receipts=self.holdings.receipts,
+            unavailable=self.holdings.find_unavailable(now),
+            evicted=self.holdings.evicted,
+            distributed=self._update_distributed(),
+            pipeline_ids=tuple(sorted(pipeline_ids)),
+            is_full=not self.holdings.has_free_space(BULK_SPACE_MULTIPLE),
+        )
+        self.inventories.publish_inventory(inventory, now)
+
+    def _update_distributed(self) -> SequenceSet:
+        for inventory in self.list_reachable_inventories():
+            self.sets["distributed"] |= inventory.distributed
+        if pending := self.manifests.references - self.distributed:
+            receipts = (
+                self.inventories.get_inventory(site).receipts for site in self.config.processing_sites
+            )
+            self.sets["distributed"] |= reduce(and_, receipts, pending)
+        return self.distributed

@@ -1,0 +1,99 @@
+"""Asks a site's relays which files of a manifest they hold.
+
+Receipts, repair, scrubbing, rebalancing and eviction all start from a survey. A survey ends when every
+answering relay has replied, and a reply counts only while the relay has reported no loss after it.
+"""
+
+import random
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from polaris_relay.custody.holdings import Shares, SiteHoldings, list_missing_indexes
+from polaris_relay.model.custody_messages import RelayReport, ShareQuery, ShareReply
+from polaris_relay.model.manifest import FileEntry, Manifest
+from polaris_relay.model.network import Outbox
+
+QUERY_INTERVAL_S = 1.0
+
+
+@dataclass(frozen=True)
+class SurveyResult:
+    manifest: Manifest
+    query_id: int
+    shares: Shares
+    corrupt_indexes: list[int]
+
+    @property
+    def missing_entries(self) -> list[FileEntry]:
+        return [self.manifest.entries[index] for index in list_missing_indexes(self.manifest, self.shares)]
+
+
+SurveyCallback = Callable[[SurveyResult, float], None]
+
+
+@dataclass
+class _Survey:
+    manifest: Manifest
+    verify: bool
+    callback: SurveyCallback
+    shares: Shares = field(default_factory=dict)
+    corrupt_indexes: set[int] = field(default_factory=set)
+    next_query_times: dict[str, float] = field(default_factory=dict)
+
+
+class Surveyor:
+    def __init__(self, holdings: SiteHoldings, outbox: Outbox, rng: random.Random) -> None:
+        self._holdings = holdings
+        self._outbox = outbox
+        self._rng = rng
+        self._surveys: dict[int, _Survey] = {}
+
+    def start_survey(self, manifest: Manifest, callback: SurveyCallback, *, verify: bool = False) -> None:
+        """`callback` runs exactly once, after the holdings have recorded the result."""
+        self._surveys[self._rng.getrandbits(63)] = _Survey(manifest, verify, callback)
+
+    def handle_report(self, relay: str, report: RelayReport) -> None:
+        previous = self._holdings.reports.get(relay)
+        self._holdings.handle_report(relay, report)
+        if self._holdings.reports.get(relay) is not report:
+            return
+        has_restarted = previous is None or previous.incarnation != report.incarnation
+        for survey in self._surveys.values():
+            if has_restarted or (survey.shares.get(relay) and survey.manifest.sequence not in report.intact):
+                survey.shares.pop(relay, None)
+                survey.next_query_times.pop(relay, None)
+
+    def handle_reply(self, relay: str, reply: ShareReply) -> None:
+        known = self._holdings.reports.get(relay)
+        if known is None or known.incarnation != reply.report.incarnation:
+            return
+        self.handle_report(relay, reply.report)
+        if (survey := self._surveys.get(reply.query_id)) is None:
+            return
+        survey.corrupt_indexes.update(reply.corrupt)
+        sequence = survey.manifest.sequence
+        is_confirmed = sequence in reply.report.intact and sequence in self._holdings.reports[relay].intact
+        if is_confirmed or not reply.held:
+            survey.shares[relay] = reply.held
+        elif reply.corrupt:
+            survey.next_query_times.pop(relay, None)
+
+    def advance_surveys(self, now: float) -> None:
+        """Finish the surveys that have all their replies, and send the queries that are due."""
+        reports = self._holdings.reports
+        for query_id, survey in list(self._surveys.items()):
+            if reports.keys() <= survey.shares.keys():
+                del self._surveys[query_id]
+                shares = {relay: survey.shares[relay] for relay in reports}
+                self._holdings.record_survey(survey.manifest, shares)
+                survey.callback(
+                    SurveyResult(survey.manifest, query_id, shares, sorted(survey.corrupt_indexes)), now
+                )
+        for query_id, survey in self._surveys.items():
+            for relay, report in reports.items():
+                if relay not in survey.shares and survey.next_query_times.get(relay, now) <= now:
+                    survey.next_query_times[relay] = now + QUERY_INTERVAL_S
+                    acknowledged = (report.incarnation, report.version)
+                    self._outbox.send(
+                        relay, ShareQuery(query_id, survey.manifest, acknowledged, survey.verify)
+                    )

@@ -1,0 +1,48 @@
+"""The monotonic age of recent objects at one ledger, and when each reached each stage."""
+
+import logging
+from collections.abc import Callable
+
+from cachetools import FIFOCache
+
+from polaris_relay.custody.urgency import MAX_TRACKED_OBJECTS
+from polaris_relay.model.api import StageEvent
+from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.model.manifest import Exposure
+
+logger = logging.getLogger(__name__)
+
+
+class Timeline:
+    def __init__(self, get_wall_time: Callable[[], float]) -> None:
+        self._get_wall_time = get_wall_time
+        self._readouts: FIFOCache[ObjectKey, float] = FIFOCache(MAX_TRACKED_OBJECTS)
+        self._stage_times: FIFOCache[ObjectKey, dict[str, float]] = FIFOCache(MAX_TRACKED_OBJECTS)
+
+    def record_readout(self, key: ObjectKey, readout: float) -> None:
+        self._readouts.setdefault(key, readout)
+
+    def get_monotonic_age(self, key: ObjectKey, now: float) -> float | None:
+        return now - self._readouts[key] if key in self._readouts else None
+
+    def estimate_age(self, key: ObjectKey, exposure: Exposure, now: float) -> float:
+        """Return the monotonic age if it is known, else the age by the wall clock."""
+        age_s = self.get_monotonic_age(key, now)
+        return max(0.0, self._get_wall_time() - exposure.readout_time) if age_s is None else age_s
+
+    def record_stage(self, key: ObjectKey, stage: str, now: float) -> None:
+        """Record the first time that the object reaches `stage`."""
+        stage_times = self._stage_times.setdefault(key, {})
+        if stage not in stage_times:
+            stage_times[stage] = now
+            logger.info("%s reached stage %s", key, stage, extra={"image_id": key.object_id})
+
+    def record_file_arrival(self, key: ObjectKey, now: float) -> None:
+        self.record_stage(key, "first_file", now)
+        if "receipt" not in self._stage_times[key]:
+            self._stage_times[key]["last_file"] = now
+
+    def list_events(self, key: ObjectKey, exposure: Exposure, now: float) -> list[StageEvent]:
+        readout = now - self.estimate_age(key, exposure, now)
+        events = [StageEvent(stage, time - readout) for stage, time in self._stage_times.get(key, {}).items()]
+        return sorted(events, key=lambda event: event.age_s)

@@ -1,0 +1,229 @@
+"""The files that one relay is sending to one peer, in order of urgency.
+
+Invariants:
+- A block is sent only if the peer is not known to hold it and it is not in flight.
+- After any doubt (a lost chunk, a refusal, a timeout), the peer is queried before a block is sent again.
+- A transfer ends only with a custody signal for the whole file, or when the caller removes it.
+"""
+
+import heapq
+import itertools
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from polaris_relay.model.custody_messages import (
+    Chunk,
+    CustodyQuery,
+    FileCustody,
+    Forwarding,
+    Urgency,
+)
+from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey
+from polaris_relay.model.network import Priority
+from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
+
+QUERY_TIMEOUT_S = 2.0
+SIGNAL_TIMEOUT_S = 15.0
+"""The transport reports lost chunks at once, so this timeout only covers lost custody signals."""
+MIN_BACKOFF_S = 0.25
+MAX_BACKOFF_S = 16.0
+MAX_FILES_PER_QUERY = 256
+QUERY_WINDOW_FILES = 2048
+"""Files queried ahead of sending. It bounds the control traffic that a reconnection causes."""
+
+
+@dataclass(eq=False, slots=True)
+class Transfer:
+    file: FileKey
+    urgency: Urgency
+    readout: float
+    """Time of readout on the local monotonic clock."""
+    available: RangeSet
+    """Blocks that this relay holds."""
+    forwarding: Forwarding | None = None
+    acknowledged: RangeSet | None = None
+    """Blocks that the peer holds. None until a query answers it."""
+    in_flight: RangeSet = EMPTY_RANGES
+    query_id: int | None = None
+    backoff_s: float = MIN_BACKOFF_S
+    arrival_index: int = 0
+
+    @property
+    def order(self) -> tuple[int, float, int]:
+        return self.urgency, self.readout, self.arrival_index
+
+    @property
+    def unsent(self) -> RangeSet:
+        if self.acknowledged is None:
+            return EMPTY_RANGES
+        return self.available - self.acknowledged - self.in_flight
+
+    @property
+    def has_started(self) -> bool:
+        return bool(self.acknowledged or self.in_flight)
+
+
+class _TransferHeap:
+    """A priority queue with removal. Stale entries are skipped when they reach the top."""
+
+    def __init__(self) -> None:
+        self._heap: list[tuple[int, float, int]] = []
+        self._members: dict[int, Transfer] = {}
+
+    def __len__(self) -> int:
+        return len(self._members)
+
+    def set_membership(self, transfer: Transfer, is_member: bool) -> None:
+        if not is_member:
+            self._members.pop(transfer.arrival_index, None)
+        elif transfer.arrival_index not in self._members:
+            self._members[transfer.arrival_index] = transfer
+            heapq.heappush(self._heap, transfer.order)
+
+    def get_first(self) -> Transfer | None:
+        while self._heap:
+            transfer = self._members.get(self._heap[0][-1])
+            if transfer is not None and transfer.order == self._heap[0]:
+                return transfer
+            heapq.heappop(self._heap)
+        return None
+
+
+class TransferQueue:
+    def __init__(self, create_query_id: Callable[[], int]) -> None:
+        self._create_query_id = create_query_id
+        self._transfers: dict[ObjectKey, dict[FileKey, Transfer]] = {}
+        self._sendable = _TransferHeap()
+        self._unqueried = _TransferHeap()
+        self._timers: dict[Transfer, float] = {}
+        """When to query again: the end of a backoff, or the timeout of a query or a custody signal."""
+        self._arrival_indexes = itertools.count()
+
+    def get_transfer(self, file: FileKey) -> Transfer | None:
+        return self._transfers.get(file.object_key, {}).get(file)
+
+    def add_transfer(self, transfer: Transfer) -> None:
+        """Queue `transfer`, or merge it into the transfer of the same file."""
+        existing = self.get_transfer(transfer.file)
+        if existing is None:
+            transfer.arrival_index = next(self._arrival_indexes)
+            self._transfers.setdefault(transfer.file.object_key, {})[transfer.file] = transfer
+            self._update_queues(transfer)
+        else:
+            existing.available |= transfer.available
+            existing.forwarding = existing.forwarding or transfer.forwarding
+            self._set_urgency(existing, min(existing.urgency, transfer.urgency))
+
+    def remove_transfer(self, file: FileKey) -> None:
+        transfers = self._transfers.get(file.object_key, {})
+        if (transfer := transfers.pop(file, None)) is None:
+            return
+        if not transfers:
+            del self._transfers[file.object_key]
+        self._timers.pop(transfer, None)
+        self._leave_queues(transfer)
+
+    def demote_object(self, object_key: ObjectKey, urgency: Urgency) -> None:
+        for transfer in self._transfers.get(object_key, {}).values():
+            self._set_urgency(transfer, max(transfer.urgency, urgency))
+
+    def get_pending_priority(self) -> Priority | None:
+        transfer = self._sendable.get_first()
+        return None if transfer is None else transfer.urgency.priority
+
+    def take_chunk(self, max_bytes: int, priority: Priority, now: float) -> Chunk | None:
+        transfer = self._sendable.get_first()
+        if transfer is None or transfer.urgency.priority is not priority:
+            return None
+        start, stop = transfer.unsent.boundaries[:2]
+        stop = min(stop, start + max(1, max_bytes // BLOCK_BYTES))
+        chunk = Chunk(
+            transfer.file, start, stop, transfer.urgency, now - transfer.readout, transfer.forwarding
+        )
+        transfer.in_flight |= chunk.blocks
+        self._timers[transfer] = now + SIGNAL_TIMEOUT_S
+        self._update_queues(transfer)
+        return chunk
+
+    def handle_chunk_lost(self, chunk: Chunk) -> None:
+        if (transfer := self.get_transfer(chunk.file)) is not None:
+            transfer.in_flight -= chunk.blocks
+            self._require_query(transfer)
+
+    def handle_custody(self, custody: FileCustody, query_id: int | None, now: float) -> bool:
+        """Apply one entry of a custody signal. Returns True if it completes a transfer."""
+        transfer = self.get_transfer(custody.file)
+        if transfer is None:
+            return False
+        if custody.is_complete:
+            self.remove_transfer(custody.file)
+            return True
+        if custody.refusal is not None:
+            self._back_off(transfer, now)
+        elif query_id is not None and query_id == transfer.query_id:
+            transfer.query_id = None
+            self._acknowledge_blocks(transfer, custody.blocks, now)
+        elif transfer.acknowledged is not None:
+            self._acknowledge_blocks(transfer, transfer.acknowledged | custody.blocks, now)
+        return False
+
+    def handle_tick(self, now: float) -> None:
+        for transfer in [transfer for transfer, due_time in self._timers.items() if due_time <= now]:
+            transfer.in_flight = EMPTY_RANGES
+            self._require_query(transfer)
+
+    def take_queries(self, now: float) -> Iterator[CustodyQuery]:
+        while (first := self._unqueried.get_first()) is not None and self._is_query_due(first):
+            query = CustodyQuery(self._create_query_id(), [], first.urgency <= Urgency.UNPROCESSED)
+            transfer: Transfer | None = first
+            while transfer and transfer.urgency is first.urgency and len(query.files) < MAX_FILES_PER_QUERY:
+                query.files.append(transfer.file)
+                transfer.query_id = query.query_id
+                self._timers[transfer] = now + QUERY_TIMEOUT_S
+                self._update_queues(transfer)
+                transfer = self._unqueried.get_first()
+            yield query
+
+    def _is_query_due(self, transfer: Transfer) -> bool:
+        if transfer.urgency is Urgency.FRESH or len(self._sendable) + len(self._timers) < QUERY_WINDOW_FILES:
+            return True
+        first_sendable = self._sendable.get_first()
+        return first_sendable is not None and transfer.order < first_sendable.order
+
+    def _acknowledge_blocks(self, transfer: Transfer, blocks: RangeSet, now: float) -> None:
+        transfer.acknowledged = blocks
+        transfer.in_flight -= blocks
+        if transfer.unsent and not transfer.in_flight:
+            self._timers.pop(transfer, None)
+        else:
+            self._timers[transfer] = now + SIGNAL_TIMEOUT_S
+        self._update_queues(transfer)
+
+    def _back_off(self, transfer: Transfer, now: float) -> None:
+        if transfer.acknowledged is None and transfer.query_id is None:
+            return
+        transfer.acknowledged, transfer.query_id, transfer.in_flight = None, None, EMPTY_RANGES
+        self._timers[transfer] = now + transfer.backoff_s
+        transfer.backoff_s = min(2 * transfer.backoff_s, MAX_BACKOFF_S)
+        self._update_queues(transfer)
+
+    def _require_query(self, transfer: Transfer) -> None:
+        transfer.acknowledged = transfer.query_id = None
+        self._timers.pop(transfer, None)
+        self._update_queues(transfer)
+
+    def _set_urgency(self, transfer: Transfer, urgency: Urgency) -> None:
+        if urgency is not transfer.urgency:
+            self._leave_queues(transfer)
+            transfer.urgency = urgency
+        self._update_queues(transfer)
+
+    def _leave_queues(self, transfer: Transfer) -> None:
+        self._sendable.set_membership(transfer, False)
+        self._unqueried.set_membership(transfer, False)
+
+    def _update_queues(self, transfer: Transfer) -> None:
+        self._sendable.set_membership(transfer, bool(transfer.unsent))
+        self._unqueried.set_membership(
+            transfer, transfer.acknowledged is None and transfer not in self._timers
+        )

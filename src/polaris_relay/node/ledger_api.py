@@ -1,0 +1,127 @@
+"""HTTP routes of a ledger. docs/http-api.md describes them."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from aiohttp import web
+
+from polaris_relay.custody.pinning import activate_pipeline
+from polaris_relay.custody.sealing import Sealer
+from polaris_relay.custody.verification import Verification
+from polaris_relay.model.api import (
+    Declaration,
+    Milestone,
+    PipelineActivation,
+    SiteStatus,
+    SummitIdentity,
+    VerifyProblem,
+    VerifyReport,
+    VerifyRequest,
+)
+from polaris_relay.model.credentials import CredentialRole
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.node import ledger_status
+from polaris_relay.node.http_server import (
+    OBJECT_KIND_PATTERN,
+    create_json_response,
+    get_object_key,
+    get_query_number,
+    read_json_body,
+    require_role,
+)
+from polaris_relay.node.ledger_core import LedgerCore
+from polaris_relay.node.ledger_driver import LedgerDriver
+
+MAX_WAIT_S = 60.0
+DEFAULT_LIST_LIMIT = 1000
+MAX_LIST_LIMIT = 10_000
+
+
+def _require_sealer(core: LedgerCore) -> Sealer:
+    if core.sealer is None:
+        raise InvalidInputError(f"this route is served by the source site's ledger, not by {core.state.site}")
+    return core.sealer
+
+
+class LedgerApi:
+    def __init__(self, driver: LedgerDriver, collect_status: Callable[[], Awaitable[SiteStatus]]) -> None:
+        self._driver = driver
+        self._collect_status = collect_status
+
+    def list_routes(self) -> list[web.RouteDef]:
+        ingest, objects_path = CredentialRole.INGEST, f"/v1/objects/{OBJECT_KIND_PATTERN}"
+        return [
+            web.get("/v1/incarnation", require_role(self._get_incarnation, ingest)),
+            web.post("/v1/declarations", require_role(self._declare_object, ingest)),
+            web.get(objects_path + "/{id}", require_role(self._get_object, ingest)),
+            web.get(objects_path, require_role(self._list_objects, CredentialRole.GATEWAY)),
+            web.get("/v1/status", require_role(self._get_status)),
+            web.post("/v1/verify", require_role(self._verify_site)),
+            web.put("/v1/pipeline", require_role(self._activate_pipeline)),
+        ]
+
+    async def _get_incarnation(self, request: web.Request) -> web.Response:
+        incarnation = await self._driver.call_core(lambda core, now: core.state.incarnation)
+        return create_json_response(SummitIdentity(incarnation))
+
+    async def _declare_object(self, request: web.Request) -> web.Response:
+        declaration = await read_json_body(request, Declaration)
+        plan = await self._driver.call_core(
+            lambda core, now: _require_sealer(core).declare_object(declaration, now), is_write=True
+        )
+        return create_json_response(plan)
+
+    async def _get_object(self, request: web.Request) -> web.Response:
+        key, timeout_s = get_object_key(request), get_query_number(request, "timeout_s", MAX_WAIT_S)
+        if (wait := request.query.get("wait")) is not None:
+            if wait not in list(Milestone):
+                raise InvalidInputError(f"invalid wait={wait[:40]!r}: expected one of {', '.join(Milestone)}")
+            await self._driver.wait_until(
+                lambda core: ledger_status.has_reached(core, key, Milestone(wait)),
+                MAX_WAIT_S if timeout_s is None else timeout_s,
+            )
+        status = await self._driver.call_core(
+            lambda core, now: ledger_status.get_object_status(core, key, now)
+        )
+        return create_json_response(status)
+
+    async def _list_objects(self, request: web.Request) -> web.Response:
+        kind = ObjectKind(request.match_info["kind"])
+        since, until = get_query_number(request, "since"), get_query_number(request, "until")
+        limit = int(get_query_number(request, "limit", MAX_LIST_LIMIT) or DEFAULT_LIST_LIMIT)
+        summaries = await self._driver.call_core(
+            lambda core, now: ledger_status.list_objects(core, kind, since, until, limit)
+        )
+        return create_json_response(summaries)
+
+    async def _get_status(self, request: web.Request) -> web.Response:
+        return create_json_response(await self._collect_status())
+
+    async def _verify_site(self, request: web.Request) -> web.Response:
+        verify_request = await read_json_body(request, VerifyRequest)
+        loop = asyncio.get_running_loop()
+        reports: asyncio.Queue[VerifyReport] = asyncio.Queue()
+
+        def start_verification(core: LedgerCore, now: float) -> None:
+            def send_report(verification: Verification, now: float) -> None:
+                if not core.state.inventories.reachable_sites:
+                    # Without a peer's inventory, this site cannot tell which objects it has never heard of.
+                    verification.report.problems.append(VerifyProblem("site/every other", "unreachable"))
+                loop.call_soon_threadsafe(reports.put_nowait, verification.report)
+
+            sequences = ledger_status.select_for_verification(core, verify_request)
+            core.verifier.start_verification(sequences, send_report, now)
+
+        await self._driver.call_core(start_verification)
+        return create_json_response(await reports.get())
+
+    async def _activate_pipeline(self, request: web.Request) -> web.Response:
+        activation = await read_json_body(request, PipelineActivation)
+
+        def activate(core: LedgerCore, now: float) -> None:
+            _require_sealer(core)
+            activate_pipeline(core.state, activation.pipeline_id)
+
+        await self._driver.call_core(activate, is_write=True)
+        return create_json_response(activation)

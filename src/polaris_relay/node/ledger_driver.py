@@ -1,0 +1,153 @@
+"""Runs a LedgerCore on its own thread, so that a slow fsync never delays the heartbeats of the event loop."""
+
+import asyncio
+import logging
+import queue
+import random
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.errors import PolarisError, RetryableError
+from polaris_relay.model.network import Outbox, Outgoing
+from polaris_relay.node.ledger_core import LedgerCore
+from polaris_relay.node.metrics import record_commit_latency
+from polaris_relay.node.watchdog import monitor_progress
+from polaris_relay.storage.batch_store import FileBatchStore
+from polaris_relay.storage.catalog import SqliteCatalog
+from polaris_relay.storage.register_store import FileRegisterStore
+from polaris_relay.storage.reserve import SpaceReserve
+
+logger = logging.getLogger(__name__)
+
+TICK_INTERVAL_S = 0.05
+MAX_EVENTS_PER_STEP = 512
+RESERVE_BYTES = 64 * 1024**2
+"""Room for the votes and batches of about 80 images after something else fills the disk."""
+
+T = TypeVar("T")
+Event = Callable[[LedgerCore, float], object]
+
+
+class LedgerDriver:
+    """Only the driver's thread touches the core and the stores."""
+
+    def __init__(self, config: ClusterConfig, node_name: str, send: Callable[[list[Outgoing]], None]) -> None:
+        directory = Path(config.nodes[node_name].data_directory)
+        self._loop = asyncio.get_running_loop()
+        self._send = send
+        self._reserve = SpaceReserve(directory, RESERVE_BYTES)
+        self._reserve.maintain()
+        self._catalog = SqliteCatalog(directory)
+        self._registers = FileRegisterStore(directory)
+        self._batches = FileBatchStore(directory)
+        self._outbox = Outbox()
+        stores = (self._catalog, self._registers, self._batches)
+        self._core = LedgerCore(
+            config, node_name, *stores, self._outbox, random.SystemRandom(), time.time, time.monotonic()
+        )
+        self._events: queue.SimpleQueue[Event] = queue.SimpleQueue()
+        self._replies: list[Callable[[RetryableError | None], None]] = []
+        self._conditions: dict[Future[None], Callable[[LedgerCore], bool]] = {}
+        self._is_stopping = False
+        self._commit_error: RetryableError | None = None
+        self._thread = threading.Thread(target=self._run_steps, name="ledger")
+        self.is_ready = False
+
+    def start(self) -> None:
+        self._thread.start()
+
+    async def close(self) -> None:
+        self._is_stopping = True
+        await asyncio.to_thread(self._thread.join)
+        self._catalog.close()
+        self._batches.close()
+
+    def post_event(self, event: Event) -> None:
+        self._events.put(event)
+
+    async def call_core(self, function: Callable[[LedgerCore, float], T], *, is_write: bool = False) -> T:
+        """Return the result of `function` after its step has committed. A write fails if the commit does."""
+        future: Future[T] = Future()
+
+        def send_reply(result: T, commit_error: RetryableError | None) -> None:
+            if is_write and commit_error is not None:
+                future.set_exception(commit_error)
+            else:
+                future.set_result(result)
+
+        def run_function(core: LedgerCore, now: float) -> None:
+            if future.set_running_or_notify_cancel():
+                try:
+                    self._replies.append(partial(send_reply, function(core, now)))
+                except PolarisError as error:
+                    future.set_exception(error)
+
+        self.post_event(run_function)
+        return await asyncio.wrap_future(future)
+
+    async def wait_until(self, condition: Callable[[LedgerCore], bool], timeout_s: float) -> None:
+        """Return when `condition` holds at the end of a step, or after `timeout_s`."""
+        future: Future[None] = Future()
+        self.post_event(lambda core, now: self._conditions.setdefault(future, condition))
+        waiter = asyncio.wrap_future(future)
+        try:
+            await asyncio.wait([waiter], timeout=timeout_s)
+        finally:
+            waiter.cancel()
+
+    def _run_steps(self) -> None:
+        next_tick_time = 0.0
+        with monitor_progress("ledger state machine") as report_progress:
+            while not self._is_stopping:
+                events = self._take_events(next_tick_time - time.monotonic())
+                if time.monotonic() >= next_tick_time:
+                    next_tick_time = time.monotonic() + TICK_INTERVAL_S
+                    self._reserve.maintain()
+                    events.append(LedgerCore.handle_tick)
+                for event in (*events, LedgerCore.finish_step):
+                    event(self._core, time.monotonic())
+                self._commit_stores()
+                self._release_outputs()
+                report_progress()
+
+    def _take_events(self, timeout_s: float) -> list[Event]:
+        events: list[Event] = []
+        try:
+            events.append(self._events.get(timeout=max(timeout_s, 0)))
+            while len(events) < MAX_EVENTS_PER_STEP:
+                events.append(self._events.get_nowait())
+        except queue.Empty:
+            pass
+        return events
+
+    def _commit_stores(self) -> None:
+        try:
+            # Batches come first, because a committed batch replaces its register.
+            for store in (self._batches, self._registers, self._catalog):
+                store.commit()
+            self._commit_error = None
+        except RetryableError as error:
+            if self._commit_error is None:
+                logger.error("the ledger sends nothing until its disk accepts writes again: %s", error)
+            self._commit_error = error
+
+    def _release_outputs(self) -> None:
+        messages = self._outbox.take_messages()
+        if messages and self._commit_error is None:
+            self._loop.call_soon_threadsafe(self._send, messages)
+        while self._replies:
+            self._replies.pop()(self._commit_error)
+        for future, condition in list(self._conditions.items()):
+            if future.cancelled() or condition(self._core):
+                del self._conditions[future]
+                if future.set_running_or_notify_cancel():
+                    future.set_result(None)
+        while self._core.commit_latencies:
+            record_commit_latency(self._core.commit_latencies.pop())
+        self.is_ready = self._commit_error is None and self._core.is_ready(time.monotonic())

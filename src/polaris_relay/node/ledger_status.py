@@ -1,0 +1,193 @@
+"""Answers operators' questions from the state of a LedgerCore."""
+
+from collections.abc import Callable
+
+from polaris_relay.custody.pinning import get_active_pipeline
+from polaris_relay.custody.site_state import SiteState
+from polaris_relay.model.api import (
+    CopyState,
+    Milestone,
+    NodeStatus,
+    ObjectStatus,
+    ObjectSummary,
+    SiteStatus,
+    VerifyRequest,
+)
+from polaris_relay.model.config import NodeRole, SiteRole
+from polaris_relay.model.errors import NotFoundError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.node.ledger_core import LedgerCore
+from polaris_relay.storage.catalog import CatalogRow
+from polaris_relay.transport.routing import list_neighbors
+
+
+def list_milestones(state: SiteState, sequences: list[SequenceNumber]) -> list[Milestone]:
+    conditions: dict[Milestone, Callable[[SequenceNumber], bool]] = {
+        Milestone.HELD: lambda sequence: sequence in state.holdings.receipts or state.is_saved(sequence),
+        Milestone.SAVED: state.is_saved,
+        Milestone.DISTRIBUTED: lambda sequence: _is_distributed(state, sequence),
+    }
+    return [
+        milestone for milestone, is_met in conditions.items() if sequences and all(map(is_met, sequences))
+    ]
+
+
+def has_reached(core: LedgerCore, key: ObjectKey, milestone: Milestone) -> bool:
+    is_open = core.sealer is not None and key in core.sealer.submissions
+    return not is_open and milestone in list_milestones(core.state, core.state.catalog.list_sequences(key))
+
+
+def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectStatus:
+    state = core.state
+    manifests = state.manifests.list_manifests(key)
+    submission = core.sealer.submissions.get(key) if core.sealer else None
+    if submission is not None:
+        exposure = submission.exposure
+        reason: str | None = (
+            f"{len(submission.files)} of {len(submission.assignments)} files have been uploaded"
+        )
+    elif manifests:
+        exposure = manifests[0].exposure
+        reason = next(filter(None, (_explain_wait(core, manifest.sequence) for manifest in manifests)), None)
+    else:
+        raise NotFoundError(f"site {state.site} knows no {key.kind} {key.object_id!r}")
+    sequences = [manifest.sequence for manifest in manifests]
+    return ObjectStatus(
+        site=state.site,
+        summary=_summarize_object(core, key, exposure, sequences, sum(m.total_bytes for m in manifests)),
+        milestones=[] if submission else list_milestones(state, sequences),
+        manifests=manifests,
+        events=state.timeline.list_events(key, exposure, now),
+        waiting_reason=reason,
+    )
+
+
+def list_objects(
+    core: LedgerCore, kind: ObjectKind, since: float | None, until: float | None, limit: int
+) -> list[ObjectSummary]:
+    rows_by_key: dict[ObjectKey, list[CatalogRow]] = {}
+    for row in core.state.catalog.list_objects(kind, since, until, limit):
+        rows_by_key.setdefault(row.object_key, []).append(row)
+    return [
+        _summarize_object(
+            core, key, rows[0].exposure, [row.sequence for row in rows], sum(row.total_bytes for row in rows)
+        )
+        for key, rows in rows_by_key.items()
+    ]
+
+
+def get_site_status(core: LedgerCore) -> SiteStatus:
+    """Return the status without link figures and node counters, which the driver adds."""
+    state = core.state
+    inventory = state.inventories.get_inventory(state.site)
+    backlog = inventory.manifests - inventory.receipts - inventory.unavailable - inventory.evicted
+    newest_headers = core.batches.list_headers(None, None, 1)
+    visible_sites = [state.site, *state.inventories.reachable_sites]
+    return SiteStatus(
+        site=state.site,
+        wall_time=state.get_wall_time(),
+        is_recovered=core.publisher.is_recovered,
+        unreachable_sites=[site for site in state.config.sites if site not in visible_sites],
+        nodes=[
+            _get_node_status(core, name)
+            for name, node in state.config.nodes.items()
+            if node.site == state.site
+        ],
+        links=[],
+        image_count=len(state.manifests.images - state.sets["superseded"]),
+        held_count=len((inventory.receipts & state.manifests.images) - state.sets["superseded"]),
+        evicted_count=len(inventory.evicted),
+        misplaced_count=len(state.holdings.misplaced),
+        backlog_count=len(backlog) + len(state.find_unknown_manifests()),
+        backlog_bytes=state.catalog.sum_bytes(backlog),
+        batch_count=len(core.batches.sequences),
+        unprocessed_count=len(state.unresolved),
+        publishing_site=newest_headers[0].summary.processing_site if newest_headers else None,
+        pipeline_ids=list(inventory.pipeline_ids),
+        active_pipeline_id=get_active_pipeline(state) if state.role is SiteRole.SOURCE else None,
+    )
+
+
+def select_for_verification(core: LedgerCore, request: VerifyRequest) -> SequenceSet:
+    """Manifests that only other ledgers hold are included, because each is a gap at this site."""
+    state = core.state
+    if request.image_id is not None:
+        if not (sequences := state.catalog.list_sequences(ObjectKey(ObjectKind.IMAGE, request.image_id))):
+            raise NotFoundError(f"site {state.site} knows no image {request.image_id!r}")
+        return SequenceSet.from_numbers(sequences)
+    if request.since is None:
+        return state.manifests.sequences | state.find_unknown_manifests()
+    rows = (row for kind in ObjectKind for row in state.catalog.list_objects(kind, request.since, None, None))
+    return SequenceSet.from_numbers(row.sequence for row in rows) | state.find_unknown_manifests()
+
+
+def _is_distributed(state: SiteState, sequence: SequenceNumber) -> bool:
+    if sequence in state.manifests.references:
+        return sequence in state.distributed
+    return all(
+        sequence in state.inventories.get_inventory(site).receipts for site in state.config.processing_sites
+    )
+
+
+def _get_node_status(core: LedgerCore, name: str) -> NodeStatus:
+    state = core.state
+    status = NodeStatus(name, state.config.nodes[name].role, is_up=name in state.view.live_peers)
+    if status.role is NodeRole.LEDGER:
+        status.is_up, status.counters = True, dict(core.publisher.counters)
+    elif status.role is NodeRole.RELAY:
+        status.object_count = len(state.holdings.get_share(name))
+        if report := state.holdings.reports.get(name):
+            status.free_bytes, status.capacity_bytes = report.free_bytes, report.capacity_bytes
+    return status
+
+
+def _summarize_object(
+    core: LedgerCore, key: ObjectKey, exposure: Exposure, sequences: list[SequenceNumber], total_bytes: int
+) -> ObjectSummary:
+    return ObjectSummary(
+        object_key=key,
+        exposure=exposure,
+        total_bytes=total_bytes,
+        copies={site: _get_copy_state(core.state, site, sequences) for site in core.state.config.sites},
+        saved=bool(sequences) and all(map(core.state.is_saved, sequences)),
+        batch=core.batches.get_summary(key.object_id) if key.kind is ObjectKind.IMAGE else None,
+    )
+
+
+def _get_copy_state(state: SiteState, site: str, sequences: list[SequenceNumber]) -> CopyState:
+    if site != state.site and site not in state.inventories.reachable_sites:
+        return CopyState.UNKNOWN
+    inventory = state.inventories.get_inventory(site)
+    lacking = SequenceSet.from_numbers(
+        sequence for sequence in sequences if sequence not in inventory.receipts
+    )
+    if not sequences or lacking - inventory.unavailable - inventory.evicted:
+        return CopyState.MISSING
+    if lacking & inventory.evicted:
+        return CopyState.EVICTED
+    return CopyState.UNKNOWN if lacking else CopyState.HELD
+
+
+def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
+    state = core.state
+    inventory = state.inventories.get_inventory(state.site)
+    if (acquisition := core.acquirer.acquisitions.get(sequence)) and acquisition.missing:
+        progress = f"{len(acquisition.missing)} of {len(acquisition.manifest.entries)} files are missing"
+        if inventory.is_full:
+            return f"{progress}, and the disk is full"
+        if not list_neighbors(state.config, state.view.live_links, state.site):
+            return f"{progress}, and no link is up"
+        return f"{progress}, queued as {acquisition.urgency.name.lower()} from {acquisition.source or 'upstream'}"
+    if sequence in inventory.unavailable:
+        return "a relay that holds some of its files is not answering"
+    if sequence in inventory.evicted:
+        return "evicted; it is fetched again when space returns"
+    if sequence not in inventory.receipts:
+        return "queued behind older or more urgent objects"
+    if sequence not in state.unresolved:
+        return None
+    if not core.publisher.is_recovered:
+        return "no batch yet; this ledger has restarted and has not yet heard from both other voters"
+    return "no batch yet; waiting for processing, or for a quorum of two voters"

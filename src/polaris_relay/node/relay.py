@@ -1,0 +1,41 @@
+"""The relay process."""
+
+import asyncio
+import contextlib
+import os
+from pathlib import Path
+
+from polaris_relay.model.config import ClusterConfig, SiteRole
+from polaris_relay.node.http_server import create_application, serve_application
+from polaris_relay.node.monitoring import add_monitoring_routes
+from polaris_relay.node.relay_api import RelayApi
+from polaris_relay.node.relay_driver import RelayDriver
+from polaris_relay.pipeline.pool import WorkerPool
+from polaris_relay.storage.file_store import FileStore
+
+
+async def run_relay(config: ClusterConfig, node_name: str) -> None:
+    node = config.nodes[node_name]
+    capacity_bytes = None if node.capacity_gb is None else int(node.capacity_gb * 1e9)
+    async with contextlib.AsyncExitStack() as stack:
+        store = await FileStore.open(Path(node.data_directory), capacity_bytes)
+        stack.push_async_callback(store.close)
+        pool = None
+        if node.site in config.processing_sites:
+            pool = WorkerPool(node.worker_count or os.cpu_count() or 1, config.pipelines)
+            await pool.start()
+            stack.push_async_callback(pool.close)
+        driver = RelayDriver(
+            config, node_name, store, pool, await stack.enter_async_context(asyncio.TaskGroup())
+        )
+        await driver.mesh.start()
+        stack.push_async_callback(driver.mesh.close)
+        driver.start()
+        app = create_application()
+        is_source = config.sites[node.site].role is SiteRole.SOURCE
+        app.add_routes(RelayApi(driver, store).list_routes(accepts_uploads=is_source))
+        add_monitoring_routes(
+            app, is_ready=lambda: bool(driver.mesh.view.live_peers), collect=driver.collect_status
+        )
+        await stack.enter_async_context(serve_application(app, config, node_name))
+        await asyncio.Event().wait()

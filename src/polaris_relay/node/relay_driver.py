@@ -1,0 +1,174 @@
+"""Connects a RelayCore to its file store, its pipeline workers and the mesh."""
+
+import asyncio
+import logging
+import random
+import time
+from collections import Counter
+
+from polaris_relay.custody.instructions import (
+    ConfirmShare,
+    DeleteFiles,
+    Instruction,
+    LoadManifest,
+    LookUpCustody,
+    RunTask,
+    VerifyFile,
+)
+from polaris_relay.custody.relay_core import RelayCore
+from polaris_relay.model.api import NodeStatus
+from polaris_relay.model.batch import DetectorResult
+from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.custody_messages import Chunk, ChunkData, Forwarding, RelayTelemetry
+from polaris_relay.model.errors import PolarisError
+from polaris_relay.model.identifiers import FileKey, ObjectKind
+from polaris_relay.model.network import Envelope, NetworkView, Outbox, Priority
+from polaris_relay.node.cutout_service import CutoutService
+from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
+from polaris_relay.pipeline.registry import list_pipeline_ids
+from polaris_relay.storage.file_store import FileStore
+from polaris_relay.transport.mesh import Mesh
+
+logger = logging.getLogger(__name__)
+
+TICK_INTERVAL_S = 0.1
+TELEMETRY_INTERVAL_S = 0.5
+
+
+class RelayDriver:
+    """Also the mesh's ChunkHandler. An unexpected exception in a task of `tasks` ends the process."""
+
+    def __init__(
+        self,
+        config: ClusterConfig,
+        node_name: str,
+        store: FileStore,
+        pool: WorkerPool | None,
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        self._node_name = node_name
+        self._ledger = config.get_ledger(config.nodes[node_name].site)
+        self._store = store
+        self._pool = pool
+        self._tasks = tasks
+        self._outbox = Outbox()
+        pipeline_ids = list_pipeline_ids() if pool else []
+        self._core = RelayCore(config, node_name, store, pipeline_ids, self._outbox, random.SystemRandom())
+        self.mesh = Mesh(
+            config, node_name, on_message=self._handle_message, on_view=self._handle_view, chunk_handler=self
+        )
+        self._cutouts = CutoutService(store, pool, self.mesh.send) if pool else None
+        self._has_output = asyncio.Event()
+
+    def start(self) -> None:
+        for loop in (self._dispatch_outputs, self._send_ticks, self._send_telemetry):
+            self._tasks.create_task(loop())
+
+    async def collect_status(self) -> NodeStatus:
+        counters = Counter(self._store.counters)
+        counters.update(self.mesh.get_counters())
+        free_bytes, capacity_bytes = self._store.free_bytes, self._store.capacity_bytes
+        return NodeStatus(
+            self._node_name, NodeRole.RELAY, True, free_bytes, capacity_bytes, counters=dict(counters)
+        )
+
+    def handle_file_ingested(self, file: FileKey, forwarding: Forwarding, readout: float) -> None:
+        self._core.handle_file_ingested(file, forwarding, readout, time.monotonic())
+        self._has_output.set()
+
+    def get_pending_priority(self, peer: str) -> Priority | None:
+        return self._core.get_pending_priority(peer)
+
+    def take_chunk(self, peer: str, max_bytes: int, priority: Priority) -> Chunk | None:
+        return self._core.take_chunk(peer, max_bytes, priority, time.monotonic())
+
+    async def read_chunk(self, chunk: Chunk) -> ChunkData | None:
+        data = await self._store.read_chunk(chunk)
+        if data is None:
+            self._core.handle_chunk_unreadable(chunk)
+        return data
+
+    def handle_chunk_lost(self, peer: str, chunk: Chunk) -> None:
+        self._core.handle_chunk_lost(peer, chunk)
+        self._has_output.set()
+
+    async def receive_chunk(self, peer: str, chunk: Chunk, data: ChunkData, sent_time: float) -> None:
+        custody = await self._store.write_chunk(chunk, data)
+        self._core.handle_chunk_stored(peer, chunk, custody, sent_time, time.monotonic())
+        self._has_output.set()
+        if custody.is_complete and chunk.file.object_key.kind is ObjectKind.REFERENCE:
+            self._tasks.create_task(self._prepare_reference(chunk.file))
+
+    def _handle_message(self, envelope: Envelope) -> None:
+        self._core.handle_message(envelope, time.monotonic())
+        self._has_output.set()
+        if self._cutouts is not None:
+            self._cutouts.handle_message(envelope)
+
+    def _handle_view(self, view: NetworkView) -> None:
+        self._core.handle_view(view, time.monotonic())
+        self._has_output.set()
+
+    async def _send_ticks(self) -> None:
+        while True:
+            self._core.handle_tick(time.monotonic())
+            self._has_output.set()
+            await asyncio.sleep(TICK_INTERVAL_S)
+
+    async def _send_telemetry(self) -> None:
+        while True:
+            telemetry = RelayTelemetry(self.mesh.get_link_statuses(), (await self.collect_status()).counters)
+            self.mesh.send(self._ledger, telemetry, Priority.CONTROL)
+            await asyncio.sleep(TELEMETRY_INTERVAL_S)
+
+    async def _dispatch_outputs(self) -> None:
+        """Runs once per event loop iteration at most, which coalesces the signals of a group commit."""
+        while await self._has_output.wait():
+            self._has_output.clear()
+            for instruction in self._core.take_instructions(time.monotonic()):
+                self._tasks.create_task(self._run_instruction(instruction))
+            for outgoing in self._outbox.take_messages():
+                self.mesh.send(outgoing.destination, outgoing.message, outgoing.priority)
+            for peer in self._core.list_pending_peers():
+                self.mesh.notify_chunks(peer)
+
+    async def _run_instruction(self, instruction: Instruction) -> None:
+        try:
+            match instruction:
+                case LookUpCustody(files):
+                    instruction.callback(await self._store.get_custody(files), time.monotonic())
+                case VerifyFile(file):
+                    instruction.callback(await self._store.verify_file(file), time.monotonic())
+                case ConfirmShare(manifest, verify):
+                    share = await self._store.confirm_share(manifest, verify)
+                    instruction.callback(share.held, share.corrupt, time.monotonic())
+                case LoadManifest(sequence):
+                    instruction.callback(await self._store.get_manifest(sequence), time.monotonic())
+                case DeleteFiles(files):
+                    await self._store.delete_files(files)
+                case RunTask():
+                    instruction.callback(await self._run_task(instruction), time.monotonic())
+        except (PolarisError, OSError) as error:
+            logger.warning("%s failed: %s", type(instruction).__name__, error)
+        self._has_output.set()
+
+    async def _run_task(self, instruction: RunTask) -> DetectorResult | FileKey | None:
+        task = instruction.task
+        try:
+            if self._pool is None or (science_path := await self._store.get_path(task.science)) is None:
+                return task.science
+            if (reference_path := await self._store.get_path(task.reference)) is None:
+                return task.reference
+            try:
+                return await self._pool.run_task(task, science_path, reference_path, instruction.order)
+            except CorruptInputError as error:
+                await self._store.verify_file(error.file)
+                return error.file
+        except (PolarisError, OSError) as error:
+            image_id = task.science.object_key.object_id
+            logger.warning("cannot process %s: %s", task.science, error, extra={"image_id": image_id})
+            return None
+
+    async def _prepare_reference(self, file: FileKey) -> None:
+        if self._pool is not None and (path := await self._store.get_path(file)) is not None:
+            await self._pool.prepare_reference(file, path)
