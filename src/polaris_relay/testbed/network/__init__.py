@@ -1,0 +1,1 @@
+"""Link emulators for the local cluster: `netns` (packet level) and `proxy` (no privileges)."""
