@@ -1,5 +1,7 @@
 """`polaris ingest`."""
 
+import asyncio
+import functools
 import time
 from pathlib import Path
 from typing import Annotated
@@ -8,7 +10,10 @@ import typer
 
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import format_bytes, print_json, show_progress
-from polaris_relay.client.ingest import IngestClient
+from polaris_relay.client.declaration import create_declaration
+from polaris_relay.client.ingest import AsyncIngestClient, IngestClient
+from polaris_relay.client.scanner import WatchOptions
+from polaris_relay.client.watcher import DirectoryWatcher
 from polaris_relay.model.api import Milestone, ObjectStatus
 from polaris_relay.model.config_file import load_config
 from polaris_relay.model.identifiers import ObjectKind
@@ -16,7 +21,7 @@ from polaris_relay.model.times import parse_time
 
 app = create_app()
 
-PathsArgument = Annotated[list[Path], typer.Argument(metavar="PATH...", help="Files or directories.")]
+PATHS_ARGUMENT = typer.Argument(metavar="PATH...", help="Files or directories.")
 FieldOption = Annotated[str | None, typer.Option(help="Sky field. Default: the FITS headers.")]
 BandOption = Annotated[str | None, typer.Option(help="Filter band. Default: the FITS headers.")]
 WaitOption = Annotated[
@@ -67,9 +72,9 @@ def print_submission(status: ObjectStatus, as_json: bool) -> None:
 
 @app.command()
 def ingest_image(
-    paths: PathsArgument,
     config_path: ConfigOption,
-    image_id: Annotated[str, typer.Option(help="Unique ID of the image.")],
+    paths: Annotated[list[Path] | None, PATHS_ARGUMENT] = None,
+    image_id: Annotated[str | None, typer.Option(help="Unique ID of the image.")] = None,
     reference_id: Annotated[
         str | None, typer.Option(help="Default: the newest reference for the field and band.")
     ] = None,
@@ -88,9 +93,52 @@ def ingest_image(
     ] = False,
     timeout_s: TimeoutOption = None,
     journal_directory: JournalDirectoryOption = None,
+    watch_directory: Annotated[
+        Path | None,
+        typer.Option(
+            "--watch",
+            exists=True,
+            file_okay=False,
+            help="Submit each subdirectory or file that appears here.",
+        ),
+    ] = None,
+    settle_s: Annotated[
+        float,
+        typer.Option(
+            "--settle", min=0, metavar="SECONDS", help="With --watch: how long files must be unchanged."
+        ),
+    ] = 2.0,
+    file_count: Annotated[int, typer.Option(min=1, help="With --watch: files to expect in an image.")] = 1,
+    image_id_pattern: Annotated[
+        str, typer.Option(metavar="REGEX", help="With --watch: the part of a name that is the image ID.")
+    ] = ".+",
     as_json: JsonOption = False,
 ) -> None:
     """Submit the files as one image, and return when the summit holds it durably. Idempotent."""
+    if watch_directory is not None:
+        if paths or image_id or readout_time or timeout_s is not None or wait is not Milestone.HELD:
+            raise typer.BadParameter(
+                "--watch excludes PATH, --image-id, --readout-time, --wait and --timeout"
+            )
+        describe_files = functools.partial(
+            create_declaration,
+            reference_id=reference_id,
+            field=field,
+            band=band,
+            is_calibration=is_calibration,
+        )
+        options = WatchOptions(settle_s, file_count, image_id_pattern, resubmit)
+
+        async def run_watcher() -> None:
+            async with AsyncIngestClient(load_config(config_path), journal_directory) as client:
+                watcher = DirectoryWatcher(client, watch_directory, options, describe_files)
+                typer.echo(f"Watching {watch_directory}", err=True)
+                await watcher.submit_images(lambda status: print_submission(status, as_json))
+
+        asyncio.run(run_watcher())
+        return
+    if not paths or image_id is None:
+        raise typer.BadParameter("expected PATH... with --image-id ID, or --watch DIRECTORY")
     readout_unix_time = time.time() if readout_time is None else parse_time(readout_time, "--readout-time")
     with (
         IngestClient(load_config(config_path), journal_directory) as client,

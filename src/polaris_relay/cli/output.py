@@ -22,17 +22,27 @@ def _convert_bytes_to_hex(value: object) -> object:
     return value.hex() if isinstance(value, bytes) else value
 
 
-def _format_cell(value: object) -> str:
+def format_cell(value: object) -> str:
+    """Return `value` as text without control characters. None becomes "-"."""
     text = "-" if value is None else str(value)
     return text if text.isprintable() else repr(text)
 
 
-def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    """Print aligned columns, one line per row and never truncated. None is printed as "-"."""
-    lines = [list(headers), *([_format_cell(value) for value in row] for row in rows)]
+def format_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> list[str]:
+    """Return aligned columns, one line per row and never truncated."""
+    lines = [list(headers), *([format_cell(value) for value in row] for row in rows)]
     widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
-    header, *body = ("  ".join(map(str.ljust, line, widths)).rstrip() for line in lines)
+    return ["  ".join(map(str.ljust, line, widths)).rstrip() for line in lines]
+
+
+def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    header, *body = format_table(headers, rows)
     typer.echo("\n".join([typer.style(header, bold=True), *body]))
+
+
+def format_names(names: Sequence[str], max_count: int = 5) -> str:
+    remainder = f" and {len(names) - max_count:,} more" if len(names) > max_count else ""
+    return ", ".join(names[:max_count]) + remainder
 
 
 def format_bytes(size_bytes: float) -> str:

@@ -1,14 +1,15 @@
 """`polaris reference`."""
 
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from polaris_relay.cli.ingest import (
+    PATHS_ARGUMENT,
     BandOption,
     FieldOption,
     JournalDirectoryOption,
-    PathsArgument,
     TimeoutOption,
     WaitOption,
     print_submission,
@@ -28,7 +29,7 @@ app = create_app("Add and list reference images.")
 
 @app.command("add")
 def add_reference(
-    paths: PathsArgument,
+    paths: Annotated[list[Path], PATHS_ARGUMENT],
     config_path: ConfigOption,
     reference_id: Annotated[str, typer.Option(help="Unique ID. To replace a reference, add a new ID.")],
     field: FieldOption = None,

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Self
 import fastavro
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from polaris_relay.model.alerts import ALERT_SCHEMA, Alert, decode_alerts
 from polaris_relay.model.stream import BatchDelivery, BatchEnvelope
@@ -84,7 +85,9 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True):
             values = [getattr(alert, attribute) for alert in self.alerts]
             if isinstance(avro_type, list):
                 dtype = _DTYPES_BY_AVRO_TYPE[avro_type[1]]
-                data = np.array([dtype() if value is None else value for value in values], dtype)
+                data: NDArray[np.generic] = np.array(
+                    [dtype() if value is None else value for value in values], dtype
+                )
                 table[name] = MaskedColumn(data, mask=[value is None for value in values])
             else:
                 table[name] = Column(np.array(values, _DTYPES_BY_AVRO_TYPE[avro_type]))

@@ -101,7 +101,7 @@ class GatewayPool:
 
     @contextlib.contextmanager
     def convert_errors(self, url: str) -> Iterator[None]:
-        """Raise RetryableError for a network failure, and AuthenticationError if `ca_certificate` is wrong."""
+        """Raise RetryableError for a network failure, and AuthenticationError for a wrong CA."""
         try:
             yield
         except (aiohttp.ClientError, OSError) as error:

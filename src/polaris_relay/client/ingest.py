@@ -19,7 +19,8 @@ from polaris_relay.client.blocking import AsyncClient, BlockingClient, create_bl
 from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.client.declaration import InputPaths, create_declaration, list_input_files
 from polaris_relay.client.journal import IngestJournal, get_journal_path
-from polaris_relay.client.upload import UPLOADS_PER_RELAY, FileUploader, ProgressCallback
+from polaris_relay.client.progress import ProgressCallback
+from polaris_relay.client.upload import UPLOADS_PER_RELAY, FileUploader
 from polaris_relay.model.api import Declaration, Milestone, ObjectStatus, SummitIdentity, UploadPlan
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.credentials import get_key_path
@@ -125,9 +126,7 @@ class AsyncIngestClient(AsyncClient):
             band=band,
             is_calibration=is_calibration,
         )
-        return await self._submit_object(
-            declaration, files, Milestone(wait), resubmit, timeout_s, on_progress
-        )
+        return await self.submit_object(declaration, files, Milestone(wait), resubmit, timeout_s, on_progress)
 
     async def add_reference(
         self,
@@ -144,7 +143,7 @@ class AsyncIngestClient(AsyncClient):
         object_key = ObjectKey(ObjectKind.REFERENCE, reference_id)
         files = await asyncio.to_thread(list_input_files, paths)
         declaration = await asyncio.to_thread(create_declaration, object_key, files, field=field, band=band)
-        return await self._submit_object(declaration, files, Milestone(wait), False, timeout_s, on_progress)
+        return await self.submit_object(declaration, files, Milestone(wait), False, timeout_s, on_progress)
 
     async def declare_object(
         self, declaration: Declaration, *, resubmit: bool = False, timeout_s: float | None = None
@@ -182,15 +181,16 @@ class AsyncIngestClient(AsyncClient):
             lambda: self._poll_milestone(object_key, milestone), object_key, timeout_s
         )
 
-    async def _submit_object(
+    async def submit_object(
         self,
         declaration: Declaration,
         files: list[Path],
         milestone: Milestone,
-        resubmit: bool,
-        timeout_s: float | None,
-        on_progress: ProgressCallback | None,
+        resubmit: bool = False,
+        timeout_s: float | None = None,
+        on_progress: ProgressCallback | None = None,
     ) -> ObjectStatus:
+        """Declare, upload `files` (all or some of those declared), and wait for `milestone`."""
         object_key = declaration.object_key
 
         async def attempt_submission() -> ObjectStatus:
@@ -246,5 +246,6 @@ class IngestClient(BlockingClient[AsyncIngestClient]):
     ingest_image = create_blocking_method(AsyncIngestClient.ingest_image)
     add_reference = create_blocking_method(AsyncIngestClient.add_reference)
     declare_object = create_blocking_method(AsyncIngestClient.declare_object)
+    submit_object = create_blocking_method(AsyncIngestClient.submit_object)
     upload_files = create_blocking_method(AsyncIngestClient.upload_files)
     wait_for_milestone = create_blocking_method(AsyncIngestClient.wait_for_milestone)

@@ -10,7 +10,7 @@ import contextlib
 import os
 import sqlite3
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from blake3 import blake3
@@ -56,8 +56,7 @@ class IngestJournal:
                 """
                 PRAGMA synchronous = EXTRA;
                 CREATE TABLE IF NOT EXISTS tokens (image_id TEXT PRIMARY KEY, token BLOB) WITHOUT ROWID;
-                CREATE TABLE IF NOT EXISTS saved_images (image_id TEXT PRIMARY KEY, fingerprint TEXT)
-                    WITHOUT ROWID;
+                CREATE TABLE IF NOT EXISTS saved_files (fingerprint BLOB PRIMARY KEY) WITHOUT ROWID;
                 """
             )
 
@@ -77,15 +76,15 @@ class IngestJournal:
         with self._open_transaction() as database:
             database.execute("REPLACE INTO tokens VALUES (?, NULL)", (image_id,))
 
-    def record_saved(self, image_id: str, fingerprint: str) -> None:
-        """Record that the watched files with `fingerprint` are saved, so that a restart skips them."""
+    def record_saved_files(self, fingerprints: Iterable[bytes]) -> None:
+        """Record that the watched files with `fingerprints` are saved, so that a restart skips them."""
         with self._open_transaction() as database:
-            database.execute("REPLACE INTO saved_images VALUES (?, ?)", (image_id, fingerprint))
+            database.executemany("REPLACE INTO saved_files VALUES (?)", ((value,) for value in fingerprints))
 
-    def is_saved(self, image_id: str, fingerprint: str) -> bool:
-        query = "SELECT 1 FROM saved_images WHERE image_id = ? AND fingerprint = ?"
+    def is_file_saved(self, fingerprint: bytes) -> bool:
+        query = "SELECT 1 FROM saved_files WHERE fingerprint = ?"
         with self._open_transaction() as database:
-            return bool(database.execute(query, (image_id, fingerprint)).fetchall())
+            return bool(database.execute(query, (fingerprint,)).fetchall())
 
     @contextlib.contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:

@@ -18,6 +18,7 @@ from polaris_relay.model.api import (
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.errors import InvalidInputError, NotFoundError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.outages import LinkOutage
 from polaris_relay.model.toml_tables import suggest_choice
 
 MAX_LISTED_OBJECTS = 10_000
@@ -95,6 +96,11 @@ class AsyncOperatorClient(AsyncClient):
         query = {"since": since, "until": until, "limit": limit}
         request = Request("GET", f"/v1/objects/{kind}", query, timeout_s=_LISTING_TIMEOUT_S)
         return await self._send_slow_request(site, request, list[ObjectSummary])
+
+    async def list_outages(self, site: str) -> list[LinkOutage]:
+        """Return the recorded outages of the links that end at `site`."""
+        request = Request("GET", "/v1/outages")
+        return await self.connections.request_json(self._get_ledger(site), request, list[LinkOutage])
 
     async def verify_site(
         self, site: str, since: float | None = None, image_id: str | None = None

@@ -24,12 +24,12 @@ from polaris_relay.model import stream
 from polaris_relay.model.alerts import Packet, parse_alert_id
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.credentials import SUBSCRIBER_TOKEN_FILE, get_ca_path, get_credential_path
+from polaris_relay.model.durable import write_atomically
 from polaris_relay.model.errors import InvalidInputError, ProtocolError
 from polaris_relay.model.identifiers import validate_identifier
 from polaris_relay.model.stream import BatchDelivery, ImageListing
 from polaris_relay.model.stream_codec import StreamDecoder
 from polaris_relay.model.times import format_time, parse_time
-from polaris_relay.storage.durable import write_atomically
 
 T = TypeVar("T")
 
@@ -46,7 +46,7 @@ class StreamOptions(TypedDict, total=False):
     filter: str | None
     """A SQL WHERE expression over the alert fields, evaluated by the gateway."""
     start: str | datetime
-    """One of "latest" (the default), "earliest" or a readout time. It applies only when there is no cursor."""
+    """One of "latest" (the default), "earliest" or a readout time. A cursor overrides it."""
     cursor: str | None
     """An earlier `AlertBatch.cursor`. It takes precedence over the content of `cursor_file`."""
     cursor_file: str | Path | None
@@ -101,7 +101,7 @@ class AsyncSubscriber(AsyncClient):
         self._start = (
             str(start) if is_keyword else _format_query_time(start, "start (earliest, latest or a time)")
         )
-        self._follow = options.get("follow", True)
+        self.follow = options.get("follow", True)
         self._cursor_path = Path(path).expanduser() if (path := options.get("cursor_file")) else None
         self.cursor: str | None = None
         """Covers every handled batch. Each new iteration starts here."""
@@ -186,7 +186,7 @@ class AsyncSubscriber(AsyncClient):
                 if isinstance(event, BatchDelivery):
                     yield event
                 await self.commit_cursor()
-                if not self._follow and event_stream.is_current and event.pending_count == 0:
+                if not self.follow and event_stream.is_current and event.pending_count == 0:
                     return
 
 

@@ -4,53 +4,27 @@ import asyncio
 import logging
 import os
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
-from blake3 import blake3
-
 from polaris_relay.client.connections import ConnectionPool, Request
+from polaris_relay.client.local_files import compute_file_key, read_blocks
+from polaris_relay.client.progress import ProgressCallback, run_with_progress
 from polaris_relay.model.api import DIGEST_HEADER, TICKET_HEADER, Upload
-from polaris_relay.model.errors import ConflictError, InvalidInputError, RetryableError
+from polaris_relay.model.errors import ConflictError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 
 logger = logging.getLogger(__name__)
 
-ProgressCallback = Callable[[int, int], None]
-"""Receives the completed and the total number of files."""
 
 UPLOADS_PER_RELAY = 4
 """Enough to overlap one file's fsync with the next transfers, and few enough that files finish in turn."""
 _HASH_THREAD_COUNT = min(8, os.cpu_count() or 1)
-_READ_BYTES = 1024 * 1024
 _HEALTH_CHECK_INTERVAL_S = 0.5
 _STALL_TIMEOUT_S = 10.0
 """Limit on the wait for a relay that passes its health checks, plus the time to sync the file."""
 _MIN_SYNC_BYTES_PER_S = 20e6
-
-
-def _read_blocks(path: Path, size: int) -> Iterator[bytes]:
-    """Yield the content of `path`. Raises InvalidInputError if its size is not `size`."""
-    try:
-        with path.open("rb") as file:
-            for offset in range(0, size, _READ_BYTES):
-                block = file.read(min(_READ_BYTES, size - offset))
-                if (actual_size := os.fstat(file.fileno()).st_size) != size:
-                    raise InvalidInputError(
-                        f"{path} changed during ingest: expected_size={size} actual_size={actual_size}"
-                    )
-                yield block
-    except OSError as error:
-        raise InvalidInputError(f"cannot read {path}: {error.strerror}") from error
-
-
-def _compute_file_key(object_key: ObjectKey, path: Path) -> FileKey:
-    size = path.stat().st_size
-    hasher = blake3()
-    for block in _read_blocks(path, size):
-        hasher.update(block)
-    return FileKey(object_key, path.name, size, hasher.digest())
 
 
 class FileUploader:
@@ -68,7 +42,7 @@ class FileUploader:
         self._on_progress = on_progress
         self._hash_executor = ThreadPoolExecutor(_HASH_THREAD_COUNT, thread_name_prefix="polaris-hash")
         self._file_keys: dict[str, Future[FileKey]] = {
-            name: self._hash_executor.submit(_compute_file_key, object_key, path)
+            name: self._hash_executor.submit(compute_file_key, object_key, path)
             for name, path in self.paths_by_name.items()
         }
         self._semaphores: dict[str, asyncio.Semaphore] = defaultdict(
@@ -97,21 +71,15 @@ class FileUploader:
         await self.check_digests(upload.stored for upload in uploads if upload.stored is not None)
         self._relay_errors.clear()
         needed = {upload.name: upload for upload in uploads if upload.is_needed}
-        tasks = [
-            asyncio.create_task(self._upload_file(needed[name]))
-            for name in self.paths_by_name
-            if name in needed
-        ]
-        remaining_count = len(tasks)
-        try:
-            for completion in asyncio.as_completed(tasks):
-                remaining_count -= await completion
-                if self._on_progress is not None:
-                    self._on_progress(len(self.paths_by_name) - remaining_count, len(self.paths_by_name))
-        finally:
-            for task in tasks:
-                task.cancel()
-        if remaining_count:
+        failed_names = []
+
+        async def attempt_upload(name: str) -> None:
+            if not await self._upload_file(needed[name]):
+                failed_names.append(name)
+
+        transfers = (attempt_upload(name) for name in self.paths_by_name if name in needed)
+        await run_with_progress(transfers, len(self.paths_by_name), self._on_progress)
+        if failed_names:
             raise RetryableError("; ".join(map(str, self._relay_errors.values())))
 
     async def _get_file_key(self, name: str) -> FileKey:
@@ -142,7 +110,7 @@ class FileUploader:
                 TICKET_HEADER: ticket,
                 DIGEST_HEADER: file.digest.hex(),
             },
-            body=lambda: _read_blocks(self.paths_by_name[file.name], file.size),
+            body=lambda: read_blocks(self.paths_by_name[file.name], file.size),
             timeout_s=_STALL_TIMEOUT_S + file.size / _MIN_SYNC_BYTES_PER_S,
         )
         task = asyncio.create_task(self._connections.send_request(relay_name, request))

@@ -1,0 +1,107 @@
+"""Writes alert batches as a table, JSON Lines or an Avro container."""
+
+import enum
+import io
+import os
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, BinaryIO
+
+import msgspec
+
+from polaris_relay.cli.output import format_cell, format_table
+from polaris_relay.model.durable import write_atomically
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.identifiers import validate_identifier
+
+if TYPE_CHECKING:
+    from polaris_relay.client.alert_batch import AlertBatch
+
+DEFAULT_MAX_ROWS = 10
+
+
+class BatchFormat(enum.StrEnum):
+    TABLE = "table"
+    JSONL = "jsonl"
+    AVRO = "avro"
+
+    @property
+    def suffix(self) -> str:
+        return ".txt" if self is BatchFormat.TABLE else f".{self}"
+
+
+def create_batch_writer(
+    batch_format: BatchFormat, output: BinaryIO, max_rows: int = DEFAULT_MAX_ROWS
+) -> "Callable[[AlertBatch], object]":
+    """Return a function that appends one batch to `output`. A table shows at most `max_rows` alerts."""
+    if batch_format is BatchFormat.TABLE:
+        return lambda batch: output.write(f"{format_batch_table(batch, max_rows)}\n".encode())
+    if batch_format is BatchFormat.JSONL:
+        return lambda batch: output.write(msgspec.json.encode(batch.to_dict()) + b"\n")
+    return _create_avro_writer(output)
+
+
+def _create_avro_writer(output: BinaryIO) -> "Callable[[AlertBatch], None]":
+    from fastavro.write import Writer
+
+    from polaris_relay.model.alerts import ALERT_SCHEMA
+
+    if output.isatty() or (output.seekable() and output.seek(0, os.SEEK_END)):
+        raise InvalidInputError("--format avro needs a pipe, an empty file or --output DIRECTORY")
+    writer = Writer(output, ALERT_SCHEMA, codec="deflate")
+
+    def write_batch(batch: "AlertBatch") -> None:
+        for record in msgspec.to_builtins(batch.alerts):
+            writer.write(record)
+        writer.flush()
+
+    return write_batch
+
+
+def save_batch(batch: "AlertBatch", batch_format: BatchFormat, output_directory: Path) -> Path:
+    """Durably write every alert to a file named for the image, so that a repetition changes nothing."""
+    content = io.BytesIO()
+    create_batch_writer(batch_format, content, sys.maxsize)(batch)
+    validate_identifier(batch.image_id, "image ID")
+    path = output_directory / f"{batch.image_id}{batch_format.suffix}"
+    write_atomically(path, content.getvalue())
+    return path
+
+
+def format_batch_table(batch: "AlertBatch", max_rows: int) -> str:
+    """Return a summary line, the detectors with problems, and the `max_rows` most significant alerts."""
+    summary = [
+        batch.image_id,
+        f"{batch.alert_count:,} of {batch.total_alert_count:,} alerts",
+        f"readout {batch.readout_time}",
+        f"lag {batch.lag_s:.1f} s{' (late)' * batch.late}",
+        f"processed at {batch.processing_site}",
+        f"{batch.pending_count:,} more pending" if batch.pending_count else None,
+        batch.empty_reason,
+    ]
+    problems = batch.detector_problems
+    lines = [
+        format_cell(f"detector {problem.detector}: {problem.status}: {problem.reason or 'no details'}")
+        for problem in problems[:max_rows]
+    ]
+    if len(problems) > max_rows:
+        lines.append(f"... and {len(problems) - max_rows} detectors with problems")
+    if max_rows and batch.alert_count:
+        rows = (
+            (
+                alert.alert_id,
+                None if alert.ra is None else f"{alert.ra:.6f}",
+                None if alert.dec is None else f"{alert.dec:+.6f}",
+                f"{alert.x:.1f}",
+                f"{alert.y:.1f}",
+                alert.band,
+                f"{alert.psf_flux:+.5g}",
+                f"{alert.snr:.1f}",
+            )
+            for alert in sorted(batch.alerts, key=lambda alert: -alert.snr)[:max_rows]
+        )
+        lines += format_table(["alertId", "ra", "dec", "x", "y", "band", "psfFlux", "snr"], rows)
+        if batch.alert_count > max_rows:
+            lines.append(f"... and {batch.alert_count - max_rows:,} more (--max-rows, or --format jsonl)")
+    return "\n  ".join([format_cell("  ".join(filter(None, summary))), *lines])

@@ -1,0 +1,58 @@
+"""`polaris export`."""
+
+import importlib.util
+from typing import Annotated
+
+import typer
+
+from polaris_relay.cli import gateway_options as gateway
+from polaris_relay.cli.batch_formats import format_batch_table
+from polaris_relay.cli.options import OptionalConfigOption, create_app
+from polaris_relay.client.subscriber import Subscriber
+from polaris_relay.model.errors import InvalidInputError, PolarisError
+
+app = create_app("Copy the alert stream to another system.")
+
+
+def _parse_property(assignment: str) -> tuple[str, str]:
+    name, separator, value = assignment.partition("=")
+    if not separator:
+        raise InvalidInputError(f"invalid --property {name!r}: expected NAME=VALUE")
+    return name.strip(), value.strip()
+
+
+@app.command("kafka")
+def export_to_kafka(
+    bootstrap_servers: Annotated[str, typer.Option(metavar="HOST:PORT,...", help="Kafka brokers.")],
+    topic: Annotated[
+        str, typer.Option(help="Topic for alerts. Cursors go to TOPIC.cursor.")
+    ] = "polaris-alerts",
+    assignments: Annotated[
+        list[str] | None,
+        typer.Option("--property", "-X", metavar="NAME=VALUE", help="librdkafka property. May be repeated."),
+    ] = None,
+    schema_id: Annotated[
+        int | None, typer.Option(min=0, max=2**31 - 1, help="Prefix each value with this Schema Registry ID.")
+    ] = None,
+    config_path: OptionalConfigOption = None,
+    urls: gateway.UrlsOption = None,
+    token: gateway.TokenOption = None,
+    token_file: gateway.TokenFileOption = None,
+    ca_certificate: gateway.CaCertificateOption = None,
+    filter_expression: gateway.FilterOption = None,
+    start: gateway.StartOption = "earliest",
+    follow: Annotated[bool, typer.Option(help="Wait for new batches after the stored ones.")] = True,
+) -> None:
+    """Write one Avro message per alert, keyed by alert ID, with the cursor in the same transaction."""
+    if importlib.util.find_spec("confluent_kafka") is None:
+        raise PolarisError("the Kafka export needs confluent-kafka: pip install 'polaris-relay[kafka]'")
+    from polaris_relay.client.kafka_export import KafkaExporter
+
+    access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
+    properties = {"bootstrap.servers": bootstrap_servers} | dict(map(_parse_property, assignments or []))
+    KafkaExporter(topic, properties, schema_id).export_batches(
+        lambda cursor: Subscriber(
+            *access, filter=filter_expression, start=start, cursor=cursor, follow=follow
+        ),
+        lambda batch: typer.echo(format_batch_table(batch, max_rows=0)),
+    )

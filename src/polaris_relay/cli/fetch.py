@@ -1,0 +1,140 @@
+"""`polaris fetch`."""
+
+import re
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from polaris_relay.cli import gateway_options as gateway
+from polaris_relay.cli.batch_formats import BatchFormat, create_batch_writer, save_batch
+from polaris_relay.cli.operator_session import run_operator_query
+from polaris_relay.cli.options import JsonOption, OptionalConfigOption, create_app
+from polaris_relay.cli.output import format_bytes, print_json, show_progress
+from polaris_relay.client.download import download_object
+from polaris_relay.model.config_file import load_config
+from polaris_relay.model.durable import write_atomically
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+
+if TYPE_CHECKING:
+    from polaris_relay.client.subscriber import Subscriber
+
+app = create_app()
+
+
+def _fetch_files(
+    config_path: Path, object_key: ObjectKey, output_directory: Path, site: str | None, as_json: bool
+) -> None:
+    with show_progress(object_key.object_id) as update:
+        files = run_operator_query(
+            load_config(config_path),
+            lambda client: download_object(
+                client, object_key, output_directory, site=site, on_progress=update
+            ),
+        )
+    if as_json:
+        records = [
+            {"path": str(output_directory / file.name), "size": file.size, "digest": file.digest}
+            for file in files
+        ]
+        print_json({f"{object_key.kind}_id": object_key.object_id, "files": records})
+    else:
+        size = format_bytes(sum(file.size for file in files))
+        typer.echo(f"{output_directory}: {len(files)} verified file{'s' * (len(files) != 1)}, {size}")
+
+
+def _fetch_batch(
+    subscriber: "Subscriber", image_id: str, format_name: str, output_directory: Path | None
+) -> None:
+    if format_name not in list(BatchFormat):
+        raise InvalidInputError(
+            f"invalid --format {format_name!r} for a batch: expected table, jsonl or avro"
+        )
+    batch = subscriber.fetch_batch(image_id)
+    if output_directory is None:
+        create_batch_writer(BatchFormat(format_name), sys.stdout.buffer, sys.maxsize)(batch)
+        sys.stdout.flush()
+    else:
+        typer.echo(save_batch(batch, BatchFormat(format_name), output_directory))
+
+
+def _fetch_cutouts(
+    subscriber: "Subscriber", alert_id: str, format_name: str, output_directory: Path, as_json: bool
+) -> None:
+    if format_name not in ("fits", "png"):
+        raise InvalidInputError(f"invalid --format {format_name!r} for cutouts: expected fits or png")
+    paths = {}
+    for kind in ("science", "reference", "difference"):
+        content = subscriber.fetch_cutout(alert_id, kind, "png" if format_name == "png" else "fits")
+        path = output_directory / f"{re.sub(r'[^A-Za-z0-9._+-]', '_', alert_id)}.{kind}.{format_name}"
+        write_atomically(path, content)
+        paths[kind] = str(path)
+    if as_json:
+        print_json(paths)
+    else:
+        typer.echo("\n".join(paths.values()))
+
+
+@app.command()
+def fetch_data(
+    identifier: Annotated[
+        str, typer.Argument(metavar="ID", help="An image ID, or an alert ID (IMAGE_ID:DETECTOR:INDEX).")
+    ],
+    config_path: OptionalConfigOption = None,
+    output_directory: Annotated[
+        Path | None,
+        typer.Option(
+            "--output",
+            "-o",
+            file_okay=False,
+            help="Default: ./ID for files, . for cutouts, stdout for a batch.",
+        ),
+    ] = None,
+    is_batch: Annotated[
+        bool, typer.Option("--batch", help="Fetch the image's alerts, not its files.")
+    ] = False,
+    is_reference: Annotated[bool, typer.Option("--reference", help="ID is a reference ID.")] = False,
+    site: Annotated[str | None, typer.Option(help="Fetch files from this site only.")] = None,
+    format_name: Annotated[
+        str | None,
+        typer.Option(
+            "--format", help="A batch: table (default), jsonl or avro. Cutouts: fits (default) or png."
+        ),
+    ] = None,
+    filter_expression: gateway.FilterOption = None,
+    urls: gateway.UrlsOption = None,
+    token: gateway.TokenOption = None,
+    token_file: gateway.TokenFileOption = None,
+    ca_certificate: gateway.CaCertificateOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Download an image's verified files, its alert batch, or an alert's three cutouts.
+
+    Files need --config with the admin certificate. Batches and cutouts need only a subscriber token.
+    """
+    if filter_expression is not None and not is_batch:
+        raise InvalidInputError("--filter applies only with --batch")
+    if is_batch or ":" in identifier:
+        from polaris_relay.client.subscriber import Subscriber
+
+        if is_reference or site is not None:
+            raise InvalidInputError("--reference and --site apply only to files, not to batches or cutouts")
+        access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
+        with Subscriber(*access, filter=filter_expression) as subscriber:
+            if is_batch:
+                _fetch_batch(
+                    subscriber, identifier, "jsonl" if as_json else format_name or "table", output_directory
+                )
+            else:
+                _fetch_cutouts(
+                    subscriber, identifier, format_name or "fits", output_directory or Path(), as_json
+                )
+    elif config_path is None or format_name is not None:
+        raise InvalidInputError(
+            "an image's files need --config and take no --format; for its alerts, add --batch"
+        )
+    else:
+        object_key = ObjectKey(ObjectKind.REFERENCE if is_reference else ObjectKind.IMAGE, identifier)
+        _fetch_files(config_path, object_key, output_directory or Path(identifier), site, as_json)

@@ -1,0 +1,91 @@
+"""`polaris report`."""
+
+import time
+from datetime import timedelta
+
+import typer
+
+from polaris_relay.cli.operator_session import run_operator_query, warn_of_unreachable_sites
+from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
+from polaris_relay.cli.output import format_bytes, format_names, print_json, print_table
+from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption, parse_time_range
+from polaris_relay.client.report import NightReport, fetch_report
+from polaris_relay.model.api import CopyState
+from polaris_relay.model.config_file import load_config
+from polaris_relay.model.times import format_time
+
+app = create_app()
+
+
+def _print_totals(report: NightReport) -> None:
+    publishers = "".join(f", {count:,} from {site}" for site, count in report.batch_counts_by_site.items())
+    share, size = report.on_time_share, format_bytes(report.total_bytes)
+    lines = {
+        "Readout": f"{format_time(report.since)} to {format_time(report.until)}",
+        "Images": f"{report.image_count:,} ({size}), {report.saved_count:,} saved",
+        "Batches": f"{report.batch_count:,} with {report.alert_count:,} alerts{publishers}",
+        "On time": None if share is None else f"{share:.2%} published within {report.deadline_s:g} s",
+        "Latency": ", ".join(f"{name} {latency_s:.2f} s" for name, latency_s in report.latency_s.items()),
+        "Late": format_names(report.late_image_ids),
+        "No batch": format_names(report.pending_image_ids),
+    }
+    typer.echo("\n".join(f"{name:<10}{text}" for name, text in lines.items() if text))
+
+
+def _print_completeness(report: NightReport) -> None:
+    def format_held_share(counts: dict[CopyState, int]) -> str | None:
+        is_known = report.image_count > counts[CopyState.UNKNOWN]
+        return f"{counts[CopyState.HELD] / report.image_count:.2%}" if is_known else None
+
+    rows = (
+        (site, format_held_share(counts), *counts.values())
+        for site, counts in report.copy_counts_by_site.items()
+    )
+    print_table(["SITE", "COMPLETE", *map(str.upper, CopyState)], rows)
+
+
+def _print_outages(report: NightReport) -> None:
+    """Print one row per link, counting only the part of each outage within the report's range."""
+    rows = []
+    for link in sorted({outage.link for outage in report.outages}):
+        durations_s = {
+            outage: min(outage.end_time or time.time(), report.until) - max(outage.start_time, report.since)
+            for outage in report.outages
+            if outage.link == link
+        }
+        longest = max(durations_s, key=durations_s.__getitem__)
+        rows.append(
+            (
+                link,
+                len(durations_s),
+                timedelta(seconds=round(sum(durations_s.values()))),
+                f"{timedelta(seconds=round(durations_s[longest]))} from {format_time(longest.start_time)}",
+                "yes" if any(outage.end_time is None for outage in durations_s) else "no",
+            )
+        )
+    if rows:
+        print_table(["LINK", "OUTAGES", "DOWNTIME", "LONGEST", "STILL DOWN"], rows)
+    else:
+        typer.echo("No link outage was recorded.")
+
+
+@app.command()
+def show_report(
+    config_path: ConfigOption,
+    night: NightOption = None,
+    since: SinceOption = None,
+    until: UntilOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Summarize a night: images, the on-time share, link outages and the completeness of each site."""
+    time_range = parse_time_range(night, since, until)
+    report = run_operator_query(load_config(config_path), lambda client: fetch_report(client, *time_range))
+    warn_of_unreachable_sites(report.unreachable_sites)
+    if as_json:
+        print_json(report)
+        return
+    _print_totals(report)
+    typer.echo()
+    _print_completeness(report)
+    typer.echo()
+    _print_outages(report)

@@ -1,0 +1,116 @@
+"""`polaris subscribe`."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import stat
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from polaris_relay.cli import gateway_options as gateway
+from polaris_relay.cli.batch_formats import (
+    DEFAULT_MAX_ROWS,
+    BatchFormat,
+    create_batch_writer,
+    format_batch_table,
+    save_batch,
+)
+from polaris_relay.cli.options import OptionalConfigOption, create_app
+from polaris_relay.client.alert_batch import AlertBatch
+from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.model.errors import RetryableError
+
+app = create_app()
+
+
+def _create_stdout_handler(batch_format: BatchFormat, max_rows: int) -> Callable[[AlertBatch], None]:
+    output = sys.stdout.buffer
+    write_batch = create_batch_writer(batch_format, output, max_rows)
+    is_regular_file = stat.S_ISREG(os.fstat(output.fileno()).st_mode)
+
+    def handle_batch(batch: AlertBatch) -> None:
+        write_batch(batch)
+        output.flush()
+        if is_regular_file:
+            # The batch must be durable before the cursor file is.
+            os.fsync(output.fileno())
+
+    return handle_batch
+
+
+def _create_directory_handler(batch_format: BatchFormat, directory: Path) -> Callable[[AlertBatch], None]:
+    directory.mkdir(parents=True, exist_ok=True)
+
+    def handle_batch(batch: AlertBatch) -> None:
+        save_batch(batch, batch_format, directory)
+        typer.echo(format_batch_table(batch, max_rows=0))
+
+    return handle_batch
+
+
+async def _consume_batches(
+    subscriber: AsyncSubscriber,
+    handle_batch: Callable[[AlertBatch], None],
+    max_batch_count: int | None,
+    timeout_s: float | None,
+) -> None:
+    batch_count = 0
+    try:
+        async with subscriber, asyncio.timeout(timeout_s), contextlib.aclosing(aiter(subscriber)) as batches:
+            async for batch in batches:
+                handle_batch(batch)
+                await subscriber.commit_cursor()
+                batch_count += 1
+                if batch_count == max_batch_count:
+                    return
+    except TimeoutError:
+        if subscriber.gateway_url is None:
+            raise RetryableError(f"no gateway answered within {timeout_s:g} s") from None
+        if max_batch_count is not None or not subscriber.follow:
+            raise RetryableError(f"timed out after {timeout_s:g} s: batch_count={batch_count}") from None
+
+
+@app.command()
+def stream_batches(
+    config_path: OptionalConfigOption = None,
+    urls: gateway.UrlsOption = None,
+    token: gateway.TokenOption = None,
+    token_file: gateway.TokenFileOption = None,
+    ca_certificate: gateway.CaCertificateOption = None,
+    filter_expression: gateway.FilterOption = None,
+    start: gateway.StartOption = "latest",
+    cursor: Annotated[str | None, typer.Option(help="Resume after the batch with this cursor.")] = None,
+    cursor_file: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="Resume from this file; update it after each batch.")
+    ] = None,
+    batch_format: Annotated[BatchFormat, typer.Option("--format", help="Output format.")] = BatchFormat.TABLE,
+    as_json: Annotated[
+        bool, typer.Option("--json", help="Same as --format jsonl: one line a batch.")
+    ] = False,
+    output_directory: Annotated[
+        Path | None, typer.Option("--output", "-o", file_okay=False, help="Write one file per image here.")
+    ] = None,
+    max_rows: Annotated[int, typer.Option(min=0, help="Alerts per batch in a table.")] = DEFAULT_MAX_ROWS,
+    follow: Annotated[bool, typer.Option(help="Wait for new batches after the stored ones.")] = True,
+    count: Annotated[int | None, typer.Option(min=1, help="Exit after this many batches.")] = None,
+    timeout_s: Annotated[
+        float | None, typer.Option("--timeout", min=0, metavar="SECONDS", help="Exit after this time.")
+    ] = None,
+) -> None:
+    """Print each alert batch exactly once, reconnecting and changing gateway as needed."""
+    access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
+    subscriber = AsyncSubscriber(
+        *access, filter=filter_expression, start=start, cursor=cursor, cursor_file=cursor_file, follow=follow
+    )
+    batch_format = BatchFormat.JSONL if as_json else batch_format
+    if output_directory is None:
+        handle_batch = _create_stdout_handler(batch_format, max_rows)
+    else:
+        handle_batch = _create_directory_handler(batch_format, output_directory)
+    logging.basicConfig(level=logging.INFO, format="%(message)s")
+    asyncio.run(_consume_batches(subscriber, handle_batch, count, timeout_s))

@@ -1,0 +1,132 @@
+"""Downloads the files of an image or reference from any site's relays, and verifies them."""
+
+import asyncio
+import contextlib
+import http.client
+import logging
+import os
+import secrets
+from collections.abc import Iterator
+from pathlib import Path
+from urllib.parse import quote
+
+from blake3 import blake3
+
+from polaris_relay.client.connections import Request
+from polaris_relay.client.local_files import READ_BYTES, compute_file_key
+from polaris_relay.client.operator import AsyncOperatorClient, select_replies
+from polaris_relay.client.progress import ProgressCallback, run_with_progress
+from polaris_relay.model.api import CopyState
+from polaris_relay.model.config import NodeRole, SiteRole
+from polaris_relay.model.errors import (
+    ConflictError,
+    CorruptDataError,
+    NotFoundError,
+    PolarisError,
+    RetryableError,
+)
+from polaris_relay.model.identifiers import FileKey, ObjectKey
+
+logger = logging.getLogger(__name__)
+
+_CONCURRENT_DOWNLOADS = 4
+_SITE_PREFERENCE = [SiteRole.PRIMARY, SiteRole.ARCHIVE, SiteRole.STANDBY, SiteRole.SOURCE]
+"""The summit is last, because its disks and network are on the path of every alert."""
+
+
+async def download_object(
+    client: AsyncOperatorClient,
+    object_key: ObjectKey,
+    output_directory: Path,
+    *,
+    site: str | None = None,
+    on_progress: ProgressCallback | None = None,
+) -> list[FileKey]:
+    """Write the object's files to `output_directory`, from `site` or else from any site, and return them.
+
+    A file appears under its name only after it has matched its digest. An identical existing file is
+    kept, and a different one raises ConflictError.
+    """
+    results = await client.query_sites(
+        lambda name: client.get_object_status(name, object_key), [site] if site else None
+    )
+    statuses = select_replies(results)
+    manifests = [manifest for status in statuses.values() for manifest in status.manifests]
+    files = sorted({entry.file for manifest in manifests for entry in manifest.entries})
+    if not files:
+        raise RetryableError(f"{object_key} is not sealed yet")
+    holders = [name for name, status in statuses.items() if status.summary.copies.get(name) is CopyState.HELD]
+    config = client.config
+    sites = sorted(
+        results, key=lambda name: (name not in holders, _SITE_PREFERENCE.index(config.sites[name].role))
+    )
+    relay_names = [relay for name in sites for relay in config.list_nodes(name, NodeRole.RELAY)]
+    output_directory.mkdir(parents=True, exist_ok=True)
+    semaphore = asyncio.Semaphore(_CONCURRENT_DOWNLOADS)
+
+    async def ensure_file(file: FileKey) -> None:
+        path = output_directory / file.name
+        async with semaphore:
+            if not path.exists():
+                await _download_file(client, relay_names, file, path)
+            elif await asyncio.to_thread(compute_file_key, object_key, path) != file:
+                raise ConflictError(f"{path} exists and differs from {file}; choose another output directory")
+
+    await run_with_progress(map(ensure_file, files), len(files), on_progress)
+    return files
+
+
+async def _download_file(
+    client: AsyncOperatorClient, relay_names: list[str], file: FileKey, path: Path
+) -> None:
+    """Try each of `relay_names`, and move one that is unreachable to the end of that shared list."""
+    query = {"size": file.size, "digest": file.digest.hex()}
+    request = Request("GET", f"/v1/files/{file.object_key}/{quote(file.name, safe='')}", query)
+    for relay_name in list(relay_names):
+        try:
+            await client.connections.stream_reply(
+                relay_name, request, lambda reply: _save_reply(reply, file, path)
+            )
+            return
+        except NotFoundError:
+            continue
+        except CorruptDataError as error:
+            logger.warning("%s: %s; run `polaris verify`", relay_name, error)
+        except RetryableError:
+            relay_names.remove(relay_name)
+            relay_names.append(relay_name)
+    raise RetryableError(f"no reachable relay has an intact copy of {file}")
+
+
+def _save_reply(reply: http.client.HTTPResponse, file: FileKey, path: Path) -> None:
+    temporary_path = path.with_name(f".{secrets.token_hex(8)}.tmp")
+    hasher = blake3()
+    with _convert_write_errors(path):
+        output = temporary_path.open("xb")
+    try:
+        while block := reply.read(min(READ_BYTES, file.size + 1 - output.tell())):
+            hasher.update(block)
+            with _convert_write_errors(path):
+                output.write(block)
+                output.flush()
+        if hasher.digest() != file.digest:
+            raise CorruptDataError(
+                f"checksum mismatch: file={file} "
+                f"expected={file.digest.hex()[:16]} actual={hasher.hexdigest(8)}"
+            )
+        with _convert_write_errors(path):
+            os.fsync(output.fileno())
+            temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+        with contextlib.suppress(OSError):
+            output.close()
+
+
+@contextlib.contextmanager
+def _convert_write_errors(path: Path) -> Iterator[None]:
+    """Keep a local disk error from being taken for a failure of the relay's connection."""
+    try:
+        yield
+    except OSError as error:
+        raise PolarisError(f"cannot write {path}: {error.strerror}") from error

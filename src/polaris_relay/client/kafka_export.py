@@ -1,0 +1,121 @@
+"""Copies the alert stream to Kafka: one Avro message per alert, keyed by alert ID.
+
+Invariants:
+- The alerts of a batch and the cursor after it are written in one transaction, so a consumer with
+  isolation.level=read_committed sees each alert exactly once, wherever the exporter crashes.
+- The cursor is read only after `init_transactions`, which fences every earlier exporter of the topic and
+  resolves its open transaction.
+"""
+
+import contextlib
+import logging
+import time
+from collections.abc import Callable, Mapping
+from typing import Any
+
+from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient
+from confluent_kafka.cimpl import NewTopic
+
+from polaris_relay.client.alert_batch import AlertBatch
+from polaris_relay.client.subscriber import Subscriber
+from polaris_relay.model.alerts import ALERT_SCHEMA
+from polaris_relay.model.errors import PolarisError
+
+logger = logging.getLogger(__name__)
+
+_REQUEST_TIMEOUT_S = 10.0
+_COMMIT_TIMEOUT_S = 60.0
+_RETRY_DELAY_S = 1.0
+_CURSOR_TOPIC_CONFIG = {"cleanup.policy": "compact", "segment.ms": "86400000"}
+_TRANSIENT_ERROR_CODES = (KafkaError._TRANSPORT, KafkaError._TIMED_OUT, KafkaError._ALL_BROKERS_DOWN)
+
+
+class KafkaExporter:
+    """Writes alerts to `topic`, and cursors to partition 0 of the compacted topic `topic`.cursor."""
+
+    def __init__(self, topic: str, properties: Mapping[str, str], schema_id: int | None = None) -> None:
+        """`properties` go to librdkafka. `schema_id` selects the Confluent Schema Registry wire format."""
+        self._topic = topic
+        self._cursor_topic = f"{topic}.cursor"
+        self._exporter_id = f"polaris-export-{topic}"
+        self._properties: dict[str, Any] = {"log_level": 2, **properties}
+        self._value_prefix = b"" if schema_id is None else b"\x00" + schema_id.to_bytes(4, "big")
+
+    def export_batches(
+        self, open_subscriber: Callable[[str | None], Subscriber], on_commit: Callable[[AlertBatch], None]
+    ) -> None:
+        """Export the batches of `open_subscriber(cursor)` until that stream ends.
+
+        After a transient Kafka error it starts again from the committed cursor. Any other Kafka error,
+        such as being fenced by another exporter, raises PolarisError.
+        """
+        while True:
+            try:
+                producer = self._open_producer()
+                with open_subscriber(self._read_cursor()) as subscriber:
+                    for batch in subscriber:
+                        self._commit_batch(producer, batch)
+                        on_commit(batch)
+                return
+            except KafkaException as exception:
+                error: KafkaError = exception.args[0]
+                if not (
+                    error.retriable() or error.txn_requires_abort() or error.code() in _TRANSIENT_ERROR_CODES
+                ):
+                    raise PolarisError(f"Kafka: {error.str()}") from exception
+                logger.warning("Kafka: %s; resuming from the committed cursor", error.str())
+                time.sleep(_RETRY_DELAY_S)
+
+    def _open_producer(self) -> Producer:
+        admin = AdminClient(self._properties)
+        existing_topics = admin.list_topics(timeout=_REQUEST_TIMEOUT_S).topics
+        for topic in (NewTopic(self._topic), NewTopic(self._cursor_topic, 1, config=_CURSOR_TOPIC_CONFIG)):
+            if topic.topic not in existing_topics:
+                admin.create_topics([topic], request_timeout=_REQUEST_TIMEOUT_S)[topic.topic].result()
+        defaults = {"transactional.id": self._exporter_id, "compression.type": "lz4"}
+        producer = Producer(defaults | {"queue.buffering.max.messages": 0} | self._properties)
+        producer.init_transactions(_REQUEST_TIMEOUT_S)
+        return producer
+
+    def _read_cursor(self) -> str | None:
+        """Return the last committed cursor, or None if no batch has been exported."""
+        overrides = {
+            "group.id": self._exporter_id,
+            "isolation.level": "read_committed",
+            "enable.auto.commit": False,
+            "enable.partition.eof": True,
+            "fetch.wait.max.ms": 10,
+        }
+        cursor = None
+        with contextlib.closing(Consumer(self._properties | overrides)) as consumer:
+            partition = TopicPartition(self._cursor_topic, 0, OFFSET_BEGINNING)
+            consumer.assign([partition])
+            while True:
+                message = consumer.poll(_REQUEST_TIMEOUT_S)
+                if message is None:
+                    raise KafkaException(KafkaError(KafkaError._TIMED_OUT))
+                if (error := message.error()) is None:
+                    cursor = message.value()
+                elif error.code() == KafkaError._PARTITION_EOF:
+                    break
+                else:
+                    raise KafkaException(error)
+            if cursor is None and consumer.get_watermark_offsets(partition, _REQUEST_TIMEOUT_S)[0] > 0:
+                raise PolarisError(
+                    f"retention deleted the cursor from topic {self._cursor_topic}, which needs "
+                    "cleanup.policy=compact; delete that topic to export again from --start"
+                )
+        return cursor.decode(errors="replace") if cursor else None
+
+    def _commit_batch(self, producer: Producer, batch: AlertBatch) -> None:
+        headers: dict[str, str | bytes | None] = {
+            "schema": ALERT_SCHEMA["name"],
+            "image_id": batch.image_id,
+            "late": "true" if batch.late else "false",
+        }
+        producer.begin_transaction()
+        for alert_id, record in batch.split_records():
+            producer.produce(self._topic, self._value_prefix + record, alert_id.encode(), headers=headers)
+        producer.produce(self._cursor_topic, batch.cursor.encode(), b"cursor", partition=0)
+        producer.commit_transaction(_COMMIT_TIMEOUT_S)

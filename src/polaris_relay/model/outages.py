@@ -1,0 +1,30 @@
+"""Link outages, as ledgers record them and the night report shows them."""
+
+import math
+from collections.abc import Iterable
+
+import msgspec
+
+
+class LinkOutage(msgspec.Struct, frozen=True):
+    link: str
+    start_time: float
+    """Unix time in seconds."""
+    end_time: float | None
+    """None while the link is down."""
+
+
+def merge_outages(outages: Iterable[LinkOutage]) -> list[LinkOutage]:
+    """Join the overlapping outages of each link, such as those seen from its two ends. Oldest first."""
+    merged: list[LinkOutage] = []
+    for outage in sorted(outages, key=lambda outage: (outage.link, outage.start_time)):
+        if (
+            merged
+            and merged[-1].link == outage.link
+            and outage.start_time <= (merged[-1].end_time or math.inf)
+        ):
+            end_time = max(merged[-1].end_time, outage.end_time, key=lambda time: time or math.inf)
+            merged[-1] = msgspec.structs.replace(merged[-1], end_time=end_time)
+        else:
+            merged.append(outage)
+    return sorted(merged, key=lambda outage: outage.start_time)

@@ -1,0 +1,58 @@
+"""A ledger's durable history of the outages of its site's links, for the night report."""
+
+import msgspec
+
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.network import NetworkView
+from polaris_relay.model.outages import LinkOutage
+from polaris_relay.storage.catalog import Catalog
+
+_STATE_PREFIX = "outage/"
+_MAX_OUTAGE_COUNT = 10_000
+_STARTUP_GRACE_S = 30.0
+"""Time after a start in which a link that has not been seen yet does not count as down."""
+
+
+class OutageLog:
+    """Writes go to `catalog`, and become durable with its next commit."""
+
+    def __init__(self, config: ClusterConfig, site: str, catalog: Catalog, wall_time: float) -> None:
+        self._catalog = catalog
+        self._start_time = wall_time
+        self._link_names = [
+            name for name, link in config.links.items() if site in link.sites and link.role == "relay"
+        ]
+        self._unseen_links = set(self._link_names)
+        stored = catalog.list_state(_STATE_PREFIX)
+        self._outages = {key: msgspec.json.decode(stored[key], type=LinkOutage) for key in sorted(stored)}
+        self._open_keys = {
+            outage.link: key for key, outage in self._outages.items() if outage.end_time is None
+        }
+
+    def list_outages(self) -> list[LinkOutage]:
+        return list(self._outages.values())
+
+    def record_view(self, view: NetworkView, wall_time: float) -> None:
+        """Open and close outages to match `view`. Call this periodically, even if `view` is unchanged."""
+        for name in self._link_names:
+            if name in view.live_links:
+                self._unseen_links.discard(name)
+                if (key := self._open_keys.pop(name, None)) is not None:
+                    self._store_outage(key, msgspec.structs.replace(self._outages[key], end_time=wall_time))
+            elif name not in self._open_keys:
+                if name not in self._unseen_links:
+                    self._open_outage(name, wall_time)
+                elif wall_time > self._start_time + _STARTUP_GRACE_S:
+                    self._open_outage(name, self._start_time)
+
+    def _open_outage(self, link_name: str, start_time: float) -> None:
+        key = self._open_keys[link_name] = f"{_STATE_PREFIX}{start_time:016.3f}/{link_name}"
+        self._store_outage(key, LinkOutage(link_name, start_time, None))
+        if len(self._outages) > _MAX_OUTAGE_COUNT:
+            oldest_key = next(key for key, outage in self._outages.items() if outage.end_time is not None)
+            del self._outages[oldest_key]
+            self._catalog.delete_state(oldest_key)
+
+    def _store_outage(self, key: str, outage: LinkOutage) -> None:
+        self._outages[key] = outage
+        self._catalog.put_state(key, msgspec.json.encode(outage))
