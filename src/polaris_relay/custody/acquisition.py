@@ -12,8 +12,8 @@ from operator import and_, or_
 from polaris_relay.custody.site_state import BULK_SPACE_MULTIPLE, REFILL_SPACE_MULTIPLE, SiteState
 from polaris_relay.custody.source_selection import SourceSelector
 from polaris_relay.custody.survey import SurveyResult
-from polaris_relay.model.config import NodeRole
-from polaris_relay.model.custody_messages import FileRequest, Urgency
+from polaris_relay.model.config import NodeRole, SiteRole
+from polaris_relay.model.custody_messages import FileRequest, FilesLost, Urgency
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import FileEntry, Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
@@ -119,7 +119,7 @@ class Acquirer:
         held_elsewhere = reduce(
             and_, (peer.receipts | peer.unavailable | peer.evicted for peer in peers), needed
         )
-        # The files of an absent relay are fetched again at once only if processing or another site needs them.
+        # An absent relay's files are fetched again at once only if processing or another site needs them.
         needed -= (own.unavailable & held_elsewhere) - state.unresolved - state.manifests.references
         obtainable = (state.inventories.get_inventory(site).receipts for site in self._sources.routable_sites)
         needed -= self._deferred - reduce(or_, obtainable, EMPTY_SEQUENCES)
@@ -176,16 +176,37 @@ class Acquirer:
             acquisition.survey_time = acquisition.request_time
         elif self.acquisitions.get(manifest.sequence) is acquisition:
             self._request_missing(acquisition, now)
+            self._schedule_retry(acquisition, now)
 
-    def _request_missing(self, acquisition: Acquisition, now: float) -> None:
-        state, sequence = self._state, acquisition.manifest.sequence
-        acquisition.source = self._sources.choose_source(sequence, acquisition.failure_count)
+    def _schedule_retry(self, acquisition: Acquisition, now: float) -> None:
         acquisition.failure_count += 1
         is_fresh = acquisition.urgency is Urgency.FRESH
         backoff_s = min(2.0 ** min(acquisition.failure_count, 10), MAX_RETRY_S)
         acquisition.survey_time = now + (FRESH_RETRY_S if is_fresh or not acquisition.holders else backoff_s)
-        if not is_fresh and not acquisition.holders and acquisition.failure_count >= DEFERRAL_FAILURE_COUNT:
-            self._deferred = self._deferred.with_number(sequence)
+        if not acquisition.holders and acquisition.failure_count >= DEFERRAL_FAILURE_COUNT:
+            self._announce_loss(acquisition, now)
+            if not is_fresh:
+                self._deferred = self._deferred.with_number(acquisition.manifest.sequence)
+
+    def _announce_loss(self, acquisition: Acquisition, now: float) -> None:
+        """Give up the files that the summit lost before another site had them, as if they never came."""
+        state, manifest = self._state, acquisition.manifest
+        is_overdue = state.estimate_age(manifest, now) > state.config.cluster.seal_timeout_s
+        has_searched = state.holdings.has_all_relays and acquisition.source is not None
+        if (
+            state.role is SiteRole.SOURCE
+            and manifest.sequence in state.unresolved
+            and is_overdue
+            and has_searched
+        ):
+            for site in state.config.processing_sites:
+                state.outbox.send(
+                    state.config.get_ledger(site), FilesLost(manifest.sequence, list(acquisition.missing))
+                )
+
+    def _request_missing(self, acquisition: Acquisition, now: float) -> None:
+        state, sequence = self._state, acquisition.manifest.sequence
+        acquisition.source = self._sources.choose_source(sequence, acquisition.failure_count)
         has_space = acquisition.urgency <= Urgency.REFERENCE or state.holdings.has_free_space(
             BULK_SPACE_MULTIPLE
         )

@@ -18,6 +18,8 @@ from polaris_relay.model.sequence import SequenceNumber
 class LookUpCustody:
     files: list[FileKey]
     callback: Callable[[list[FileCustody], float], None]
+    accepts_transit: bool = True
+    """Whether blocks in the transit cache count."""
 
 
 @dataclass(frozen=True)

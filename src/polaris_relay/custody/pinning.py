@@ -45,7 +45,7 @@ def activate_pipeline(state: SiteState, pipeline_id: str) -> None:
             raise ConflictError(f"cannot activate pipeline {pipeline_id!r}: site {site} is not answering")
         if pipeline_id not in (installed := state.inventories.get_inventory(site).pipeline_ids):
             raise ConflictError(
-                f"cannot activate pipeline {pipeline_id!r}: it is not installed on every relay of site {site} "
+                f"cannot activate pipeline {pipeline_id!r}: not every relay of site {site} has it "
                 f"(installed: {', '.join(installed) or 'none'})"
             )
     state.catalog.put_state(_ACTIVE_PIPELINE_KEY, pipeline_id.encode())

@@ -30,7 +30,6 @@ from polaris_relay.model.custody_messages import (
 )
 from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.network import Envelope, NetworkView, Outbox, Priority
-from polaris_relay.model.ranges import EMPTY_RANGES
 
 
 class RelayCore:
@@ -157,12 +156,6 @@ class RelayCore:
 
     def _answer_query(self, peer: str, query: CustodyQuery) -> None:
         def send_signal(held: list[FileCustody], now: float) -> None:
-            files = [
-                custody
-                if custody.is_durable or query.accepts_transit
-                else FileCustody(custody.file, EMPTY_RANGES)
-                for custody in held
-            ]
-            self._outbox.send(peer, CustodySignal(files, query.query_id))
+            self._outbox.send(peer, CustodySignal(held, query.query_id))
 
-        self._instructions.append(LookUpCustody(query.files, send_signal))
+        self._instructions.append(LookUpCustody(query.files, send_signal, query.accepts_transit))

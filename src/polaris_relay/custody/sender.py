@@ -161,7 +161,7 @@ class FileSender:
                 self.queues[peer].remove_transfer(file)
         for peer in push.peers_by_site.values():
             urgency, readout = self._urgencies.rank_object(file.object_key, push.urgency, push.readout, now)
-            # A fresh file that has only just arrived cannot be downstream, which saves the query's round trip.
+            # A fresh file that has just arrived cannot be downstream, which saves the query's round trip.
             acknowledged = EMPTY_RANGES if is_new and urgency is Urgency.FRESH else None
             transfer = Transfer(file, urgency, readout, push.available, push.forwarding, acknowledged)
             self.queues[peer].add_transfer(transfer)

@@ -12,7 +12,7 @@ from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey
 from polaris_relay.model.manifest import DetectorTask, Manifest, Stamp
 from polaris_relay.model.network import Message, Priority
 from polaris_relay.model.ranges import RangeSet
-from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 
 MAX_MANIFESTS_PER_REQUEST = 128
 
@@ -229,6 +229,13 @@ class ManifestDelivery(Message, frozen=True):
     age_s: float | None = None
     """None when the sender has no monotonic age, as after a restart."""
     stamp: Stamp | None = None
+
+
+class FilesLost(Message, frozen=True):
+    """Summit ledger to processing ledgers: do not delay the batch for these files of an unsaved image."""
+
+    sequence: SequenceNumber
+    files: list[FileKey]
 
 
 class VerificationRequest(Message, frozen=True):

@@ -17,16 +17,20 @@ from polaris_relay.custody.manifest_sync import ManifestSync
 from polaris_relay.custody.rebalancing import Rebalancer
 from polaris_relay.custody.sealing import Sealer
 from polaris_relay.custody.site_state import SiteState
+from polaris_relay.custody.survey import SurveyResult
 from polaris_relay.custody.urgency import MAX_TRACKED_OBJECTS
 from polaris_relay.custody.verification import Scrubber, Verification, Verifier
 from polaris_relay.model.api import VerifyProblem, VerifyReport
+from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.custody_messages import (
+    FilesLost,
     FilesStored,
     ImageResolved,
     InventoryUpdate,
     ManifestDelivery,
     ManifestRequest,
+    ProcessResults,
     RelayReport,
     ShareReply,
     VerificationReply,
@@ -104,6 +108,8 @@ class LedgerCore:
                 self.verifier.start_verification(sequences & state.holdings.receipts, callback, now)
             case VerificationReply() as verification_reply:
                 self._evictor.handle_reply(source_site, verification_reply, now)
+            case FilesLost() as loss if manifest := state.manifests.get_manifest(loss.sequence):
+                state.surveyor.start_survey(manifest, partial(self._fail_lost_detectors, loss))
             case _:
                 self.publisher.handle_message(envelope, now)
 
@@ -150,6 +156,18 @@ class LedgerCore:
         self, ledger: str, request_id: int, verification: Verification, now: float
     ) -> None:
         self.state.outbox.send(ledger, VerificationReply(request_id, verification.verified))
+
+    def _fail_lost_detectors(self, loss: FilesLost, survey: SurveyResult, now: float) -> None:
+        if not self.state.holdings.has_all_relays:
+            return
+        lost_files = {entry.file for entry in survey.missing_entries}.intersection(loss.files)
+        results = [
+            (task, DetectorResult(task.detector, DetectorStatus.FAILED, "the only copy of the file was lost"))
+            for task in survey.manifest.list_tasks()
+            if task.science in lost_files
+        ]
+        ledger = self.state.config.get_ledger(self.state.site)
+        self.publisher.handle_message(Envelope(ledger, ProcessResults(results), now), now)
 
     def _update_state(self, now: float) -> None:
         state = self.state

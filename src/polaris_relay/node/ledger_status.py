@@ -179,7 +179,8 @@ def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
             return f"{progress}, and the disk is full"
         if not list_neighbors(state.config, state.view.live_links, state.site):
             return f"{progress}, and no link is up"
-        return f"{progress}, queued as {acquisition.urgency.name.lower()} from {acquisition.source or 'upstream'}"
+        source = acquisition.source or "upstream"
+        return f"{progress}, queued as {acquisition.urgency.name.lower()} from {source}"
     if sequence in inventory.unavailable:
         return "a relay that holds some of its files is not answering"
     if sequence in inventory.evicted:

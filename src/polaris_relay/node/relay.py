@@ -34,8 +34,6 @@ async def run_relay(config: ClusterConfig, node_name: str) -> None:
         app = create_application()
         is_source = config.sites[node.site].role is SiteRole.SOURCE
         app.add_routes(RelayApi(driver, store).list_routes(accepts_uploads=is_source))
-        add_monitoring_routes(
-            app, is_ready=lambda: bool(driver.mesh.view.live_peers), collect=driver.collect_status
-        )
+        add_monitoring_routes(app, is_ready=driver.is_ready, collect=driver.collect_status)
         await stack.enter_async_context(serve_application(app, config, node_name))
         await asyncio.Event().wait()

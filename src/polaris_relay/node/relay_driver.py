@@ -21,7 +21,7 @@ from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.custody_messages import Chunk, ChunkData, Forwarding, RelayTelemetry
 from polaris_relay.model.errors import PolarisError
-from polaris_relay.model.identifiers import FileKey, ObjectKind
+from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.network import Envelope, NetworkView, Outbox, Priority
 from polaris_relay.node.cutout_service import CutoutService
 from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
@@ -64,6 +64,9 @@ class RelayDriver:
         for loop in (self._dispatch_outputs, self._send_ticks, self._send_telemetry):
             self._tasks.create_task(loop())
 
+    def is_ready(self) -> bool:
+        return bool(self.mesh.view.live_peers) and (self._pool is None or self._pool.is_ready)
+
     async def collect_status(self) -> NodeStatus:
         counters = Counter(self._store.counters)
         counters.update(self.mesh.get_counters())
@@ -96,8 +99,6 @@ class RelayDriver:
         custody = await self._store.write_chunk(chunk, data)
         self._core.handle_chunk_stored(peer, chunk, custody, sent_time, time.monotonic())
         self._has_output.set()
-        if custody.is_complete and chunk.file.object_key.kind is ObjectKind.REFERENCE:
-            self._tasks.create_task(self._prepare_reference(chunk.file))
 
     def _handle_message(self, envelope: Envelope) -> None:
         self._core.handle_message(envelope, time.monotonic())
@@ -136,7 +137,8 @@ class RelayDriver:
         try:
             match instruction:
                 case LookUpCustody(files):
-                    instruction.callback(await self._store.get_custody(files), time.monotonic())
+                    held = await self._store.get_custody(files, accepts_transit=instruction.accepts_transit)
+                    instruction.callback(held, time.monotonic())
                 case VerifyFile(file):
                     instruction.callback(await self._store.verify_file(file), time.monotonic())
                 case ConfirmShare(manifest, verify):
@@ -168,7 +170,3 @@ class RelayDriver:
             image_id = task.science.object_key.object_id
             logger.warning("cannot process %s: %s", task.science, error, extra={"image_id": image_id})
             return None
-
-    async def _prepare_reference(self, file: FileKey) -> None:
-        if self._pool is not None and (path := await self._store.get_path(file)) is not None:
-            await self._pool.prepare_reference(file, path)
