@@ -1,0 +1,24 @@
+# Placement of detectors on relays
+
+An image is as slow as its fullest relay, so the 189 detectors must spread evenly. A site also grows over ten years,
+and a resize that moves most of a petabyte archive is not a procedure that anyone would run.
+
+| Relays | Even share | Fullest relay: rendezvous hash | index mod N | chosen | Moved when a relay is added: index mod N | chosen |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 | 47.2 | 59 | 48 | 48 | 149 | 38 |
+| 8 | 23.6 | 28 | 24 | 25 | 165 | 21 |
+| 12 | 15.8 | 20 | 16 | 17 | 165 | 12 |
+| 16 | 11.8 | 16 | 12 | 13 | 173 | 11 |
+
+Rendezvous hashing was the first idea. It moves little, but 189 keys are too few to average out: the fullest of 16
+relays had 35% more than its share. Any function of the detector's name alone has that problem, so the summit numbers
+the files of a reference, and a science file inherits the number of its reference file. That also puts the two files on
+one relay whatever they are called.
+
+With numbers, `index mod N` is perfectly even and moves nearly everything on a resize. The chosen function replays the
+growth of the site: relay k takes every k-th file of each earlier relay. It costs at most one more file on the fullest
+relay than `mod N` in the table, and moves only what the new relay takes. Second choices rotate over the other relays,
+so the load of a dead relay is shared.
+
+Limit: the function depends on the order of relays in the configuration. Appending or draining the last relay is cheap.
+Draining one in the middle renumbers those after it and moves their files too.
