@@ -2,16 +2,19 @@
 
 import functools
 import operator
+from typing import TypeVar
 
 import msgspec
 
-from polaris_relay.model import custody_messages, publication_messages
+from polaris_relay.model import custody_messages, gateway_messages, publication_messages
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.network import Message
 
+T = TypeVar("T")
+
 MAX_MESSAGE_BYTES = 64 * 1024**2
 
-_MESSAGE_MODULES = (custody_messages, publication_messages)
+_MESSAGE_MODULES = (custody_messages, gateway_messages, publication_messages)
 
 MESSAGE_TYPES: list[type[Message]] = [
     value
@@ -31,7 +34,12 @@ def encode_message(message: Message) -> bytes:
 
 def decode_message(data: bytes | bytearray | memoryview) -> Message:
     """Decode and validate `data`. Raises ProtocolError unless it is a message of MESSAGE_TYPES."""
+    return decode_untrusted(_decoder, data)
+
+
+def decode_untrusted(decoder: msgspec.msgpack.Decoder[T], data: bytes | bytearray | memoryview) -> T:
+    """Decode bytes that a peer sent, and report every failure as a ProtocolError."""
     try:
-        return _decoder.decode(data)
+        return decoder.decode(data)
     except (msgspec.DecodeError, ValueError, RecursionError, OverflowError) as error:
         raise ProtocolError(f"undecodable message: size={len(data)}: {str(error)[:300]}") from error
