@@ -1,0 +1,114 @@
+"""Rate estimation of one channel, and the transfer limits that follow from it. Sans-I/O.
+
+Invariant: an estimate falls only while the sender is saturating the channel, so it survives idle periods.
+journal/transport-streams.md has the measurements behind the constants.
+"""
+
+import math
+from collections import deque
+from typing import NamedTuple
+
+from polaris_relay.model.identifiers import BLOCK_BYTES
+from polaris_relay.transport.frames import MAX_PAYLOAD_BYTES
+
+MAX_STREAM_COUNT = 128
+LINK_STREAM_COUNT = 32
+"""Streams on a whole long link, unless their send buffers limit them. More overflow a 1 Gb/s queue."""
+_MIN_LINK_STREAM_COUNT = 4
+_MIN_STREAM_WINDOW_BYTES = 64 * 1024
+_MAX_STREAM_WINDOW_BYTES = 1024**2
+"""Loss recovery lets a stream use about 1.7 MB of the stock 4 MiB send buffer in each round trip."""
+_INITIAL_LINK_WINDOW_BYTES = 512 * 1024
+_CHUNK_DURATION_S = 0.1
+_UNSENT_DURATION_S = 0.04
+_WINDOW_RTT_COUNT = 4
+"""Head-of-line blocking delays an acknowledgement by two round trips. The rest lets the rate grow."""
+_SCHEDULING_DELAY_S = 0.15
+
+
+class TransferLimits(NamedTuple):
+    stream_count: int
+    chunk_bytes: int
+    window_bytes: int
+    """Soft limit on unacknowledged bytes."""
+    unsent_bytes: int
+    """Limit on the bytes that wait in the kernel for one stream."""
+
+
+def compute_limits(rate_bytes_per_s: float, rtt_s: float, partner_count: int) -> TransferLimits:
+    """Return the limits of one of the `partner_count` channels that share a link."""
+    pipe_bytes = rate_bytes_per_s * rtt_s
+    stream_count = math.ceil(
+        max(
+            _MIN_LINK_STREAM_COUNT / partner_count,
+            min(pipe_bytes / _MIN_STREAM_WINDOW_BYTES, LINK_STREAM_COUNT / partner_count),
+            min(pipe_bytes / _MAX_STREAM_WINDOW_BYTES, MAX_STREAM_COUNT),
+        )
+    )
+    stream_rate = rate_bytes_per_s / stream_count
+    block_count = int(min(stream_rate * _CHUNK_DURATION_S, MAX_PAYLOAD_BYTES) / BLOCK_BYTES)
+    return TransferLimits(
+        stream_count,
+        chunk_bytes=max(block_count, 1) * BLOCK_BYTES,
+        window_bytes=max(
+            int(rate_bytes_per_s * (_WINDOW_RTT_COUNT * rtt_s + _SCHEDULING_DELAY_S)), 2 * BLOCK_BYTES
+        ),
+        unsent_bytes=int(min(max(stream_rate * _UNSENT_DURATION_S, 16 * 1024), MAX_PAYLOAD_BYTES)),
+    )
+
+
+def compute_initial_rate(rtt_s: float, partner_count: int) -> float:
+    """Return the rate to assume until traffic has measured the channel."""
+    return _INITIAL_LINK_WINDOW_BYTES / max(rtt_s, 0.02) / partner_count
+
+
+class _Point(NamedTuple):
+    peer_time: float
+    received_bytes: int
+    peak_rate: float
+
+    def compute_rate(self, earlier: "_Point") -> float:
+        return (self.received_bytes - earlier.received_bytes) / (self.peer_time - earlier.peer_time)
+
+
+class CapacityEstimator:
+    """Rates come from the receiver's byte counter and clock, so delayed feedback does not distort them."""
+
+    def __init__(self) -> None:
+        self.peak_rate = 0.0
+        """Highest rate over two round trips since `capacity` was measured, in bytes per second."""
+        self.capacity: float | None = None
+        """Mean rate of the last saturated interval, in bytes per second."""
+        self._points: deque[_Point] = deque()
+        self._interval_start: _Point | None = None
+        self._is_first_interval = True
+
+    def start_session(self) -> None:
+        self._points.clear()
+        self.mark_idle()
+
+    def mark_idle(self) -> None:
+        """Record that the channel could have carried more than the sender had."""
+        self._interval_start, self._is_first_interval = None, True
+
+    def add_sample(self, peer_time: float, received_bytes: int, rtt_s: float) -> None:
+        point = _Point(peer_time, received_bytes, self.peak_rate)
+        self._points.append(point)
+        horizon = peer_time - max(2 * rtt_s, 0.02)
+        while len(self._points) > 1 and self._points[1].peer_time <= horizon:
+            self._points.popleft()
+        if self._points[0].peer_time <= horizon:
+            self.peak_rate = max(self.peak_rate, point.compute_rate(self._points[0]))
+        if self.capacity is not None:
+            # A retransmission releases a burst to the receiver, so a peak can be twice the capacity.
+            self.capacity = max(self.capacity, self.peak_rate / 2)
+        if self._interval_start is None:
+            self._interval_start = point
+        elif peer_time - self._interval_start.peer_time >= max(6 * rtt_s, 1.0):
+            self._finish_interval(self._interval_start, point)
+
+    def _finish_interval(self, start: _Point, end: _Point) -> None:
+        is_accelerating = self._is_first_interval or self.peak_rate > 1.5 * start.peak_rate
+        if not is_accelerating:
+            self.capacity = self.peak_rate = end.compute_rate(start)
+        self._interval_start, self._is_first_interval = end, False

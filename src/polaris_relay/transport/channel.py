@@ -1,0 +1,227 @@
+"""The streams to one peer over one link, and the transfers on them. Sans-I/O.
+
+Invariants:
+- The streams of a session fail together. A transfer is acknowledged, refused, or returned by `end_session`.
+- A transfer is written only to a stream with almost nothing unsent, in class order.
+- Control streams carry no transfers.
+"""
+
+import math
+from collections import Counter, deque
+
+from polaris_relay.model.config import Settings
+from polaris_relay.model.network import Priority
+from polaris_relay.transport.capacity import (
+    LINK_STREAM_COUNT,
+    MAX_STREAM_COUNT,
+    CapacityEstimator,
+    compute_initial_rate,
+    compute_limits,
+)
+from polaris_relay.transport.frames import ChunkHeader, Feedback, Frame, LinkReport, Padding
+from polaris_relay.transport.link_monitor import LinkMonitor
+from polaris_relay.transport.peering import ChannelSpec
+from polaris_relay.transport.transfer import Stream, Transfer
+
+LONG_RTT_S = 0.015
+"""Above this round trip, slow start and loss recovery take long enough to be worth avoiding."""
+_PROBE_DURATION_S = 3.5
+_REVERSE_PROBE_SHARE = 0.25
+"""Only batches travel upstream, and they need smaller windows than images."""
+_ACKNOWLEDGEMENT_REPEAT_COUNT = 3
+"""Consecutive feedback frames use different streams, so a repeat bypasses a stream that lost a packet."""
+
+
+class Channel:
+    def __init__(self, spec: ChannelSpec, settings: Settings) -> None:
+        self.spec = spec
+        self.monitor = LinkMonitor(settings.link_timeout_s)
+        self.estimator = CapacityEstimator()
+        self.limits = compute_limits(0.0, 0.0, spec.partner_count)
+        self.sent_bytes: Counter[str] = Counter()
+        """Payload by class name, and under "duplicate" and "probe"."""
+        self.ended_session_count = 0
+        self._settings = settings
+        self._transfer_count = 0
+        self._control_write_count = 0
+        self._clear_session()
+
+    def _clear_session(self) -> None:
+        self.session_id: int | None = None
+        self.control_streams: list[Stream] = []
+        self.data_streams: dict[Stream, int] = {}
+        """Unacknowledged bytes by stream."""
+        self.peer_feedback: Feedback | None = None
+        self.next_feedback_time = 0.0
+        self.transfers: dict[int, Transfer] = {}
+        """Loading, ready and written transfers by ID, oldest first."""
+        self.pending_bytes = [0] * len(Priority)
+        """Size of `transfers` by class."""
+        self._unwritten_counts = [0] * len(Priority)
+        self._ready_ids: list[deque[int]] = [deque() for _ in Priority]
+        self._received_bytes = 0
+        self._acknowledged_ids: deque[list[int]] = deque([[]], _ACKNOWLEDGEMENT_REPEAT_COUNT)
+        self._refused_ids: list[int] = []
+        self._sent_report: LinkReport | None = None
+        self._probe_end_time = math.inf
+        share = (1.0 if self.spec.is_upstream else _REVERSE_PROBE_SHARE) / self.spec.partner_count
+        self._probe_bytes = self._settings.link_probe_mb * 1e6 * share
+
+    @property
+    def rtt_s(self) -> float:
+        return self.monitor.rtt_s or 0.0
+
+    @property
+    def is_kept_warm(self) -> bool:
+        return self.spec.is_partner and self.rtt_s > LONG_RTT_S
+
+    @property
+    def downstream_capacity(self) -> float | None:
+        """Capacity in the direction in which images travel, in bytes per second."""
+        if self.spec.is_upstream:
+            return self.estimator.capacity
+        return self.peer_feedback.capacity_bytes_per_s if self.peer_feedback else None
+
+    def start_session(self, session_id: int, now: float) -> None:
+        self.session_id = session_id
+        self.monitor.start_session(now)
+        self.estimator.start_session()
+
+    def end_session(self) -> list[Transfer]:
+        """Close every stream, and return the transfers that were not acknowledged."""
+        transfers = list(self.transfers.values())
+        for stream in (*self.control_streams, *self.data_streams):
+            stream.close()
+        self.monitor.end_session()
+        self.ended_session_count += 1
+        self._clear_session()
+        return transfers
+
+    def count_required_streams(self, *, is_control: bool) -> int:
+        if is_control:
+            return 1 if self.spec.link is None else 4 if self.spec.is_partner else 2
+        warm_count = math.ceil(LINK_STREAM_COUNT / self.spec.partner_count) if self.is_kept_warm else 1
+        requested_count = self.peer_feedback.stream_count if self.peer_feedback else 0
+        used_count = self.limits.stream_count if self.transfers else 0
+        return min(max(warm_count, requested_count, used_count), MAX_STREAM_COUNT)
+
+    def update_limits(self, sibling_rate: float = 0.0) -> None:
+        """`sibling_rate` is the rate of another channel on the link, assumed until this one is measured."""
+        rate = self.estimator.peak_rate
+        if self.estimator.capacity is None:
+            rate = max(rate, sibling_rate or compute_initial_rate(self.rtt_s, self.spec.partner_count))
+        self.limits = compute_limits(rate, self.rtt_s, self.spec.partner_count)
+
+    def write_control(self, frame: Frame, copy_count: int = 1) -> bool:
+        """Write `frame` to up to `copy_count` control streams, in rotation. False if all are congested."""
+        streams = [stream for stream in self.control_streams if stream.is_writable]
+        for _ in streams[:copy_count]:
+            self._control_write_count += 1
+            streams[self._control_write_count % len(streams)].write_frame(frame)
+        return bool(streams)
+
+    def write_report(self, report: LinkReport) -> None:
+        """Send `report` if it has changed. Reports use one stream, so they arrive in order."""
+        if report != self._sent_report and self.control_streams:
+            self._sent_report = report
+            self.control_streams[0].write_frame(Frame(report))
+
+    def write_feedback(self, lowest_accepted: Priority, urgent_links: list[str], now: float) -> None:
+        feedback = Feedback(
+            send_time=now,
+            echo_time=self.monitor.get_echo_time(now),
+            received_bytes=self._received_bytes,
+            acknowledged_ids=[transfer_id for ids in self._acknowledged_ids for transfer_id in ids],
+            refused_ids=self._refused_ids,
+            lowest_accepted=lowest_accepted,
+            urgent_links=urgent_links if self.spec.link is None else [],
+            stream_count=self.count_required_streams(is_control=False),
+            capacity_bytes_per_s=self.estimator.capacity,
+        )
+        if self.write_control(Frame(feedback)):
+            self._acknowledged_ids.append([])
+            self._refused_ids = []
+            self.next_feedback_time = now + self.monitor.heartbeat_interval_s
+
+    def handle_bytes(self, byte_count: int, now: float) -> None:
+        self._received_bytes += byte_count
+        self.monitor.handle_bytes(now)
+
+    def record_receipt(self, transfer_id: int, *, is_accepted: bool) -> None:
+        (self._acknowledged_ids[-1] if is_accepted else self._refused_ids).append(transfer_id)
+
+    def handle_feedback(self, feedback: Feedback, now: float) -> None:
+        if self.monitor.handle_heartbeat(feedback.send_time, feedback.echo_time, now):
+            self.peer_feedback = feedback
+            self.estimator.add_sample(feedback.send_time, feedback.received_bytes, self.rtt_s)
+
+    def is_accepted(self, priority: Priority) -> bool:
+        """Return whether the peer currently takes transfers of class `priority`."""
+        feedback = self.peer_feedback
+        return bool(self.data_streams and feedback and priority <= feedback.lowest_accepted)
+
+    def has_capacity(self, priority: Priority) -> bool:
+        """Return whether a new transfer would be written promptly. Lower classes never count against it."""
+        return (
+            not any(self._ready_ids[: priority + 1])
+            and sum(self._unwritten_counts[: priority + 1]) < max(self.limits.stream_count, 8)
+            and sum(self.pending_bytes[: priority + 1]) < self.limits.window_bytes
+        )
+
+    def create_probe(self, now: float) -> Transfer | None:
+        """Return padding, until the session has had enough bytes or time to open its TCP windows."""
+        if not self.is_kept_warm or self._probe_bytes <= 0 or now >= self._probe_end_time:
+            return None
+        if len(self.data_streams) < LINK_STREAM_COUNT / self.spec.partner_count:
+            return None
+        self._probe_end_time = min(self._probe_end_time, now + _PROBE_DURATION_S)
+        return Transfer(Padding(), Priority.BULK, self.limits.chunk_bytes, bytes(self.limits.chunk_bytes))
+
+    def add_transfer(self, transfer: Transfer) -> int:
+        """Reserve window for `transfer`, and return its ID. IDs are unique across sessions."""
+        self._transfer_count += 1
+        self.transfers[self._transfer_count] = transfer
+        self.pending_bytes[transfer.priority] += transfer.size
+        self._unwritten_counts[transfer.priority] += 1
+        return self._transfer_count
+
+    def remove_transfer(self, transfer_id: int) -> Transfer:
+        """Release the window of a loading or written transfer."""
+        transfer = self.transfers.pop(transfer_id)
+        self.pending_bytes[transfer.priority] -= transfer.size
+        if transfer.stream is None:
+            self._unwritten_counts[transfer.priority] -= 1
+        else:
+            self.data_streams[transfer.stream] -= transfer.size
+        return transfer
+
+    def mark_ready(self, transfer_id: int, now: float) -> None:
+        self._ready_ids[self.transfers[transfer_id].priority].append(transfer_id)
+        self.write_transfers(now)
+
+    def write_transfers(self, now: float) -> None:
+        """Write each ready transfer to the writable stream with the fewest unacknowledged bytes."""
+        for ready_ids in self._ready_ids:
+            while ready_ids:
+                active_streams = list(self.data_streams)[: self.limits.stream_count]
+                streams = [stream for stream in active_streams if stream.is_writable]
+                if not streams:
+                    return
+                self._write_transfer(
+                    ready_ids.popleft(), min(streams, key=self.data_streams.__getitem__), now
+                )
+
+    def _write_transfer(self, transfer_id: int, stream: Stream, now: float) -> None:
+        transfer = self.transfers[transfer_id]
+        transfer.stream, transfer.write_time = stream, now
+        self._unwritten_counts[transfer.priority] -= 1
+        self.data_streams[stream] += transfer.size
+        self._probe_bytes -= transfer.size
+        stream.set_unsent_limit(self.limits.unsent_bytes)
+        stream.write_frame(Frame(transfer.header, transfer.payload, transfer_id))
+        if isinstance(transfer.header, Padding):
+            self.sent_bytes["probe"] += transfer.size
+        else:
+            self.sent_bytes["duplicate" if transfer.original else transfer.priority.name] += transfer.size
+        if isinstance(transfer.header, ChunkHeader | Padding):
+            transfer.payload = b""  # Only fragments are sent again from memory.

@@ -1,0 +1,77 @@
+"""A node's channels, the choice among them, and their figures by link. Sans-I/O."""
+
+from collections import Counter
+
+from polaris_relay.model.api import LinkStatus
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.network import LinkEstimate, Priority
+from polaris_relay.transport.channel import Channel
+from polaris_relay.transport.link_state import merge_estimates
+from polaris_relay.transport.peering import list_channel_specs
+
+_PREFERENCE_RATE_RATIO = 4
+"""How much faster a costlier link must have proved to be before urgent data moves to it."""
+
+
+class ChannelTable:
+    def __init__(self, config: ClusterConfig, node_name: str) -> None:
+        specs = list_channel_specs(config, node_name)
+        specs.sort(key=lambda spec: config.links[spec.link].cost if spec.link else 0)
+        self.channels = [Channel(spec, config.cluster) for spec in specs]
+        self.by_peer: dict[str, list[Channel]] = {}
+        """Cheapest link first."""
+        self.by_link: dict[str, list[Channel]] = {}
+        self.local = [channel for channel in self.channels if channel.spec.link is None]
+        for channel in self.channels:
+            self.by_peer.setdefault(channel.spec.peer, []).append(channel)
+            if channel.spec.link is not None:
+                self.by_link.setdefault(channel.spec.link, []).append(channel)
+
+    def list_live_channels(self, peer: str) -> list[Channel]:
+        """Return the live channels to `peer`, starting with the one that delivers urgent data soonest."""
+        channels = [channel for channel in self.by_peer.get(peer, ()) if channel.monitor.is_up]
+        for index in range(1, len(channels)):
+            capacity = channels[0].estimator.capacity
+            if (
+                capacity is not None
+                and channels[index].estimator.peak_rate > _PREFERENCE_RATE_RATIO * capacity
+            ):
+                channels.insert(0, channels.pop(index))
+        return channels
+
+    def estimate_links(self) -> dict[str, LinkEstimate]:
+        """Return this node's share of each link on which it has a live channel."""
+        estimates = {}
+        for link, channels in self.by_link.items():
+            live = [channel for channel in channels if channel.monitor.is_up]
+            if measured := [channel for channel in live if channel.spec.is_partner] or live[:1]:
+                shares = [
+                    LinkEstimate(channel.downstream_capacity, round(channel.rtt_s, 3)) for channel in measured
+                ]
+                estimates[link] = merge_estimates(shares)
+        return estimates
+
+    def list_statuses(self, congestion_control: str) -> list[LinkStatus]:
+        estimates = self.estimate_links()
+        statuses = []
+        for link, channels in self.by_link.items():
+            estimate, sent_bytes = estimates.get(link), sum_sent_bytes(channels)
+            # A link that no traffic has saturated reports the highest rate that it has carried.
+            peak_rate = sum(channel.estimator.peak_rate for channel in channels if channel.spec.is_partner)
+            statuses.append(
+                LinkStatus(
+                    name=link,
+                    is_up=estimate is not None,
+                    rtt_s=estimate.rtt_s if estimate else None,
+                    capacity_bytes_per_s=(estimate.rate_bytes_per_s or peak_rate or None)
+                    if estimate
+                    else None,
+                    sent_bytes={priority.name: sent_bytes[priority.name] for priority in Priority},
+                    congestion_control=congestion_control,
+                )
+            )
+        return statuses
+
+
+def sum_sent_bytes(channels: list[Channel]) -> Counter[str]:
+    return sum((channel.sent_bytes for channel in channels), Counter())

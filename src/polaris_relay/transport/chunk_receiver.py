@@ -1,0 +1,55 @@
+"""Passes received chunks to custody, with a bound on the bytes that are not yet durable."""
+
+from collections.abc import Callable
+
+from polaris_relay.model.custody_messages import Chunk, ChunkData
+from polaris_relay.model.errors import ProtocolError
+from polaris_relay.model.identifiers import BLOCK_BYTES
+from polaris_relay.model.network import Priority
+from polaris_relay.transport.chunk_handler import ChunkHandler
+from polaris_relay.transport.tasks import TaskSet
+
+BULK_LIMIT_BYTES = 96 * 1024**2
+FRESH_LIMIT_BYTES = 256 * 1024**2
+"""Soft limits: above them, senders are told to start no chunk of the class."""
+OVERSHOOT_BYTES = 160 * 1024**2
+"""Allowance for chunks already in flight. Past it a chunk is refused, and its sender reports it as lost."""
+
+
+class ChunkReceiver:
+    def __init__(
+        self, handler: ChunkHandler, tasks: TaskSet, on_backpressure_change: Callable[[], None]
+    ) -> None:
+        self.lowest_accepted = Priority.BULK
+        self._handler = handler
+        self._tasks = tasks
+        self._on_backpressure_change = on_backpressure_change
+        self._unfinished_bytes = 0
+
+    def accept_chunk(self, peer: str, chunk: Chunk, data: ChunkData, sent_time: float) -> bool:
+        """Start storing `chunk`, or return False if too many bytes are unfinished."""
+        if len(data.payload) != chunk.size:
+            raise ProtocolError(
+                f"chunk size mismatch: file={chunk.file} expected={chunk.size} actual={len(data.payload)}"
+            )
+        limit_bytes = FRESH_LIMIT_BYTES if chunk.urgency.priority is Priority.FRESH else BULK_LIMIT_BYTES
+        if self._unfinished_bytes >= limit_bytes + OVERSHOOT_BYTES:
+            return False
+        self._add_bytes(max(chunk.size, BLOCK_BYTES))
+        self._tasks.start_task(self._store_chunk(peer, chunk, data, sent_time))
+        return True
+
+    async def _store_chunk(self, peer: str, chunk: Chunk, data: ChunkData, sent_time: float) -> None:
+        try:
+            await self._handler.receive_chunk(peer, chunk, data, sent_time)
+        finally:
+            self._add_bytes(-max(chunk.size, BLOCK_BYTES))
+
+    def _add_bytes(self, byte_count: int) -> None:
+        self._unfinished_bytes += byte_count
+        exceeded_count = sum(
+            self._unfinished_bytes >= limit for limit in (BULK_LIMIT_BYTES, FRESH_LIMIT_BYTES)
+        )
+        if self.lowest_accepted != Priority.BULK - exceeded_count:
+            self.lowest_accepted = Priority(Priority.BULK - exceeded_count)
+            self._on_backpressure_change()

@@ -1,0 +1,190 @@
+"""Opens and authenticates streams.
+
+Invariant: no frame is parsed unless the certificate names a node that shares a channel with this one.
+"""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import socket
+import ssl
+import time
+from collections.abc import Callable
+
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.credentials import create_client_context, create_server_context, get_peer_identity
+from polaris_relay.model.errors import ProtocolError
+from polaris_relay.transport import sockets
+from polaris_relay.transport.capacity import MAX_STREAM_COUNT
+from polaris_relay.transport.channel import Channel
+from polaris_relay.transport.channel_table import ChannelTable
+from polaris_relay.transport.frames import FrameParser, Hello
+from polaris_relay.transport.peering import ChannelSpec
+from polaris_relay.transport.tasks import TaskSet
+
+logger = logging.getLogger(__name__)
+
+_DIAL_INTERVAL_S = 0.2
+"""Attempts overlap, because the kernel would repeat a lost SYN only after a second or more."""
+_POOL_CHECK_INTERVAL_S = 0.05
+_HANDSHAKE_TIMEOUT_S = 5.0
+_MAX_HANDSHAKE_COUNT = 1024
+_WARNING_INTERVAL_S = 10.0
+
+
+class Connector:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        node_name: str,
+        table: ChannelTable,
+        on_stream: Callable[[Channel, ssl.SSLSocket, Hello], None],
+    ) -> None:
+        self._config = config
+        self._node = config.nodes[node_name]
+        self._table = table
+        self._on_stream = on_stream
+        self._client_context = create_client_context(config, node_name)
+        self._server_context = create_server_context(config, node_name)
+        self._server_context.num_tickets = 0
+        self._tasks = TaskSet()
+        self._handshakes = TaskSet()
+        self._next_warning_time = 0.0
+
+    def start(self) -> None:
+        self._listener = sockets.create_listener(self._node.listen_host, self._node.port)
+        self._tasks.start_task(self._accept_connections())
+        for channel in self._table.channels:
+            if channel.spec.is_dialer:
+                self._tasks.start_task(self._dial_sessions(channel))
+
+    async def close(self) -> None:
+        if self._tasks:
+            await self._tasks.close()
+            await self._handshakes.close()
+            self._listener.close()
+
+    async def _accept_connections(self) -> None:
+        while True:
+            try:
+                connection = await sockets.accept_socket(self._listener)
+            except OSError as error:
+                self._log_refusal("listener", error)
+                await asyncio.sleep(_POOL_CHECK_INTERVAL_S)
+                continue
+            if len(self._handshakes) < _MAX_HANDSHAKE_COUNT:
+                self._handshakes.start_task(self._accept_stream(connection))
+            else:
+                connection.close()
+
+    async def _accept_stream(self, connection: socket.socket) -> None:
+        try:
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+                secured = await sockets.start_tls(connection, self._server_context, None)
+                with sockets.close_on_error(secured):
+                    peer = self._authenticate_peer(secured)
+                    hello = await _read_hello(secured)
+                    self._on_stream(self._find_channel(peer, hello), secured, hello)
+        except (OSError, ProtocolError) as error:
+            self._log_refusal("incoming", error)
+
+    def _authenticate_peer(self, connection: ssl.SSLSocket) -> str:
+        name, role = get_peer_identity(connection)
+        if name not in self._table.by_peer or role.value != self._config.nodes[name].role.value:
+            raise ProtocolError(f"the certificate is not that of a peer node: name={name} role={role}")
+        return name
+
+    def _find_channel(self, peer: str, hello: Hello) -> Channel:
+        for channel in self._table.by_peer[peer]:
+            if channel.spec.link == hello.link and not channel.spec.is_dialer:
+                if len(channel.control_streams) + len(channel.data_streams) >= 2 * MAX_STREAM_COUNT:
+                    raise ProtocolError(f"too many streams: peer={peer} limit={2 * MAX_STREAM_COUNT}")
+                return channel
+        raise ProtocolError(f"the peer does not dial this link: peer={peer} link={str(hello.link)[:100]!r}")
+
+    async def _dial_sessions(self, channel: Channel) -> None:
+        was_up = False
+        while True:
+            connection = await _connect_repeatedly(channel.spec, self._config.cluster.link_timeout_s)
+            was_up = await self._run_session(channel, connection, is_optimistic=was_up)
+            await asyncio.sleep(channel.monitor.redial_delay_s if was_up else _DIAL_INTERVAL_S)
+
+    async def _run_session(self, channel: Channel, connection: socket.socket, *, is_optimistic: bool) -> bool:
+        """Keep the stream pools filled until the session ends, and return whether it was ever up.
+
+        With `is_optimistic` the pools open before the peer has answered, which saves two round trips.
+        """
+        session_id, was_up = secrets.randbits(63), False
+        openings = {True: TaskSet(), False: TaskSet()}
+        hellos = {is_control: Hello(channel.spec.link, session_id, is_control) for is_control in openings}
+        openings[True].start_task(self._open_stream(channel, hellos[True], connection))
+        ended_count = channel.ended_session_count
+        try:
+            while channel.ended_session_count == ended_count and (openings[True] or channel.session_id):
+                was_up |= channel.monitor.is_up
+                for is_control, tasks in openings.items() if was_up or is_optimistic else ():
+                    open_count = len(channel.control_streams if is_control else channel.data_streams)
+                    for _ in range(
+                        channel.count_required_streams(is_control=is_control) - open_count - len(tasks)
+                    ):
+                        tasks.start_task(self._open_stream(channel, hellos[is_control], None))
+                is_optimistic = False
+                await asyncio.sleep(_POOL_CHECK_INTERVAL_S)
+        finally:
+            await asyncio.gather(*(tasks.close() for tasks in openings.values()))
+        return was_up
+
+    async def _open_stream(self, channel: Channel, hello: Hello, connection: socket.socket | None) -> None:
+        spec, ended_count = channel.spec, channel.ended_session_count
+        try:
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+                connection = connection or await sockets.connect_socket(spec.address, spec.source_host)
+                secured = await sockets.start_tls(connection, self._client_context, spec.peer)
+            with sockets.close_on_error(secured):
+                if (name := self._authenticate_peer(secured)) != spec.peer:
+                    raise ProtocolError(f"wrong node at {spec.address}: expected={spec.peer} actual={name}")
+                if channel.ended_session_count != ended_count:
+                    raise ConnectionError("the session ended during the handshake")
+                self._on_stream(channel, secured, hello)
+        except (OSError, ProtocolError) as error:
+            self._log_refusal(spec.peer, error)
+
+    def _log_refusal(self, endpoint: str, error: Exception) -> None:
+        """Warn of errors that need an operator, at a bounded rate. Failing links cause the others."""
+        is_transient = isinstance(error, ConnectionError | TimeoutError | ssl.SSLEOFError)
+        if not is_transient and time.monotonic() >= self._next_warning_time:
+            self._next_warning_time = time.monotonic() + _WARNING_INTERVAL_S
+            logger.warning("cannot open a stream: endpoint=%s: %s", endpoint, error)
+
+
+async def _read_hello(connection: ssl.SSLSocket) -> Hello:
+    parser, frame = FrameParser(), None
+    while frame is None:
+        frame = parser.consume_bytes(await sockets.receive_into(connection, parser.get_buffer()))
+    if not isinstance(frame.header, Hello):
+        raise ProtocolError(f"unexpected first frame: expected=Hello actual={type(frame.header).__name__}")
+    return frame.header
+
+
+async def _connect_repeatedly(spec: ChannelSpec, timeout_s: float) -> socket.socket:
+    """Start an attempt every _DIAL_INTERVAL_S, and return the first connection."""
+    result: asyncio.Future[socket.socket] = asyncio.get_running_loop().create_future()
+
+    async def attempt_connection() -> None:
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(timeout_s):
+                connection = await sockets.connect_socket(spec.address, spec.source_host)
+            if result.done():
+                connection.close()
+            else:
+                result.set_result(connection)
+
+    attempts = TaskSet()
+    try:
+        while not result.done():
+            attempts.start_task(attempt_connection())
+            await asyncio.wait([result], timeout=_DIAL_INTERVAL_S)
+    finally:
+        await attempts.close()
+    return result.result()

@@ -1,0 +1,135 @@
+"""Compression, fragmentation, erasure coding and reassembly of messages. Sans-I/O.
+
+Invariants:
+- Equal messages yield equal fragments, so the fragments of a retry complete an earlier attempt.
+- A message is delivered only if it matches its digest.
+"""
+
+import functools
+import sys
+from dataclasses import dataclass, field
+from typing import Any
+
+import zstandard
+from blake3 import blake3
+
+from polaris_relay.model.errors import ProtocolError
+from polaris_relay.model.wire import MAX_MESSAGE_BYTES
+from polaris_relay.transport.frames import Buffer, Fragment
+
+SMALL_MESSAGE_BYTES = 16_000
+"""A fragment of this size fits one TLS record with its header."""
+MAX_CODED_BYTES = 4 * 1024**2 if sys.platform == "linux" else 0
+"""pyeclib has wheels for Linux only."""
+_PLAIN_FRAGMENT_BYTES = 64 * 1024
+_MAX_CODED_COUNT = 48
+"""Coding time grows with the fragment count."""
+_MIN_COMPRESSED_BYTES = 512
+_MAX_PARTIAL_BYTES = 3 * MAX_MESSAGE_BYTES
+_MAX_PARTIAL_COUNT = 4096
+_PARTIAL_TIMEOUT_S = 120.0
+
+
+def compute_digest(body: bytes) -> bytes:
+    return blake3(body).digest(16)
+
+
+def compress_message(data: bytes) -> bytes | None:
+    """Return the compressed form of `data`, or None if that saves less than a tenth."""
+    if len(data) < _MIN_COMPRESSED_BYTES:
+        return None
+    compressed = zstandard.compress(data, 1)
+    return compressed if len(compressed) < 0.9 * len(data) else None
+
+
+def decompress_message(body: bytes) -> bytes:
+    try:
+        size = zstandard.frame_content_size(body)
+        if not 0 <= size <= MAX_MESSAGE_BYTES:
+            raise ProtocolError(f"decompressed size out of range: size={size} limit={MAX_MESSAGE_BYTES}")
+        return zstandard.decompress(body)
+    except zstandard.ZstdError as error:
+        raise ProtocolError(f"invalid compressed message: size={len(body)}: {error}") from error
+
+
+def split_body(body: bytes) -> list[Buffer]:
+    offsets = range(0, len(body), _PLAIN_FRAGMENT_BYTES)
+    return [memoryview(body)[offset : offset + _PLAIN_FRAGMENT_BYTES] for offset in offsets]
+
+
+def encode_with_parity(body: bytes) -> list[Buffer]:
+    """Return Reed-Solomon fragments of which any half restores `body`."""
+    return list(_create_coder(min(-(-len(body) // SMALL_MESSAGE_BYTES), _MAX_CODED_COUNT)).encode(body))
+
+
+@functools.cache
+def _create_coder(required_count: int) -> Any:
+    from pyeclib.ec_iface import ECDriver
+
+    return ECDriver(k=required_count, m=required_count, ec_type="isa_l_rs_cauchy")
+
+
+def _decode_with_parity(payloads: list[bytes]) -> bytes:
+    if not MAX_CODED_BYTES or len(payloads) > _MAX_CODED_COUNT or len(set(map(len, payloads))) != 1:
+        raise ProtocolError(f"unsupported erasure code: count={len(payloads)} platform={sys.platform}")
+    from pyeclib.ec_iface import ECDriverError
+
+    try:
+        return bytes(_create_coder(len(payloads)).decode(payloads))
+    except ECDriverError as error:
+        raise ProtocolError(f"invalid erasure-coded message: count={len(payloads)}: {error}") from error
+
+
+@dataclass
+class _PartialMessage:
+    payloads: dict[int, bytes] = field(default_factory=dict)
+    size: int = 0
+    update_time: float = 0.0
+
+
+_PartialKey = tuple[str, bytes, int, bool]
+
+
+class Reassembler:
+    """Holds incomplete messages. Past its limits it drops the least recently extended one."""
+
+    def __init__(self) -> None:
+        self._partials: dict[_PartialKey, _PartialMessage] = {}
+        self._total_bytes = 0
+
+    def add_fragment(self, fragment: Fragment, payload: Buffer, now: float) -> bytes | None:
+        """Return the encoded message if `fragment` completes it. Raises ProtocolError if it is invalid."""
+        key = (fragment.source, fragment.digest, fragment.required_count, fragment.is_erasure_coded)
+        partial = self._remove_partial(key)
+        if fragment.index not in partial.payloads:
+            partial.payloads[fragment.index] = bytes(payload)
+            partial.size += len(payload)
+        if partial.size > MAX_MESSAGE_BYTES:
+            raise ProtocolError(f"message too large: source={fragment.source} limit={MAX_MESSAGE_BYTES}")
+        if len(partial.payloads) == fragment.required_count:
+            return _restore_message(fragment, [part for _, part in sorted(partial.payloads.items())])
+        partial.update_time = now
+        self._partials[key] = partial
+        self._total_bytes += partial.size
+        self._evict_partials(now)
+        return None
+
+    def _remove_partial(self, key: _PartialKey) -> _PartialMessage:
+        partial = self._partials.pop(key, None) or _PartialMessage()
+        self._total_bytes -= partial.size
+        return partial
+
+    def _evict_partials(self, now: float) -> None:
+        while True:
+            key, oldest = next(iter(self._partials.items()))
+            is_full = self._total_bytes > _MAX_PARTIAL_BYTES or len(self._partials) > _MAX_PARTIAL_COUNT
+            if not is_full and now - oldest.update_time < _PARTIAL_TIMEOUT_S:
+                return
+            self._remove_partial(key)
+
+
+def _restore_message(fragment: Fragment, payloads: list[bytes]) -> bytes:
+    body = _decode_with_parity(payloads) if fragment.is_erasure_coded else b"".join(payloads)
+    if compute_digest(body) != fragment.digest:
+        raise ProtocolError(f"message digest mismatch: source={fragment.source} size={len(body)}")
+    return decompress_message(body) if fragment.is_compressed else body

@@ -1,0 +1,85 @@
+"""Liveness, round-trip time and clock offset of one channel. Sans-I/O.
+
+States: down -> up on the first heartbeat of a session; up -> down when the session ends.
+Invariant: only time during which this process was running counts as the peer's silence.
+"""
+
+import math
+from collections import deque
+
+_HEARTBEATS_PER_TIMEOUT = 8
+_FILTER_WINDOW_S = 20.0
+_MIN_REDIAL_DELAY_S = 0.05
+_MAX_REDIAL_DELAY_S = 3.2
+
+
+class _WindowedMinimum:
+    def __init__(self) -> None:
+        self._samples: deque[tuple[float, float]] = deque()
+        """(time, value), with both increasing."""
+
+    def add_sample(self, value: float, now: float) -> float:
+        """Return the minimum of the last _FILTER_WINDOW_S seconds."""
+        while self._samples and self._samples[-1][1] >= value:
+            self._samples.pop()
+        self._samples.append((now, value))
+        while self._samples[0][0] < now - _FILTER_WINDOW_S:
+            self._samples.popleft()
+        return self._samples[0][1]
+
+
+class LinkMonitor:
+    def __init__(self, timeout_s: float) -> None:
+        self.heartbeat_interval_s = timeout_s / _HEARTBEATS_PER_TIMEOUT
+        self.is_up = False
+        self.rtt_s: float | None = None
+        """Minimum of the recent samples. It survives the end of a session."""
+        self.redial_delay_s = _MIN_REDIAL_DELAY_S
+        """Flap damping: doubles with each consecutive session that worked for less than the timeout."""
+        self._timeout_s = timeout_s
+        self._rtt_filter = _WindowedMinimum()
+        self.start_session(0.0)
+
+    def start_session(self, now: float) -> None:
+        self._start_time = self._receive_time = self._check_time = now
+        self._silence_s = 0.0
+        self._peer_send_time = -math.inf
+        self._heartbeat_arrival_time = now
+        self._offset_filter = _WindowedMinimum()
+        self._clock_offset_s: float | None = None
+
+    def end_session(self) -> None:
+        if self.is_up:
+            was_stable = self._receive_time - self._start_time >= self._timeout_s
+            doubled_s = min(2 * self.redial_delay_s, _MAX_REDIAL_DELAY_S)
+            self.redial_delay_s = _MIN_REDIAL_DELAY_S if was_stable else doubled_s
+        self.is_up = False
+
+    def handle_bytes(self, now: float) -> None:
+        """Bytes on any stream show that the peer is alive, even if loss delays all its heartbeats."""
+        self._silence_s = 0.0
+        self._receive_time = self._check_time = now
+
+    def handle_heartbeat(self, send_time: float, echo_time: float | None, now: float) -> bool:
+        """Return False if a later heartbeat has overtaken this one on another stream."""
+        if send_time < self._peer_send_time:
+            return False
+        self.is_up = True
+        self._peer_send_time, self._heartbeat_arrival_time = send_time, now
+        if echo_time is not None:
+            self.rtt_s = self._rtt_filter.add_sample(max(now - echo_time, 0.0), now)
+        self._clock_offset_s = self._offset_filter.add_sample(now - send_time, now) - (self.rtt_s or 0.0) / 2
+        return True
+
+    def check_timeout(self, now: float) -> bool:
+        """Return whether the peer has been silent for the timeout. Call it on every tick."""
+        self._silence_s += min(now - self._check_time, self.heartbeat_interval_s)
+        self._check_time = now
+        return self._silence_s >= self._timeout_s
+
+    def get_echo_time(self, now: float) -> float | None:
+        return self._peer_send_time + now - self._heartbeat_arrival_time if self.is_up else None
+
+    def convert_peer_time(self, peer_time: float, now: float) -> float:
+        """Return the local time of a past reading of the peer's monotonic clock."""
+        return now if self._clock_offset_s is None else min(peer_time + self._clock_offset_s, now)

@@ -1,0 +1,290 @@
+"""A node's connection to the cluster: drives the sans-I/O transport classes with sockets and a clock.
+
+Every method runs on the event loop's thread, and times are readings of `time.monotonic()`. No callback runs
+inside `send` or `notify_chunks`, so callbacks may call both.
+"""
+
+import asyncio
+import functools
+import logging
+import random
+import ssl
+import time
+from collections.abc import Callable, Iterable
+
+from polaris_relay.model.api import LinkStatus
+from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.custody_messages import Chunk, ChunkData
+from polaris_relay.model.errors import ProtocolError
+from polaris_relay.model.network import Envelope, Message, NetworkView, Priority
+from polaris_relay.transport.channel import Channel
+from polaris_relay.transport.channel_table import ChannelTable, sum_sent_bytes
+from polaris_relay.transport.chunk_handler import ChunkHandler
+from polaris_relay.transport.chunk_receiver import ChunkReceiver
+from polaris_relay.transport.connector import Connector
+from polaris_relay.transport.frames import (
+    Buffer,
+    ChunkHeader,
+    Feedback,
+    Fragment,
+    Frame,
+    Hello,
+    LinkReport,
+    Padding,
+)
+from polaris_relay.transport.link_state import LinkStateTable
+from polaris_relay.transport.router import MessageRouter
+from polaris_relay.transport.scheduler import Scheduler
+from polaris_relay.transport.sockets import is_bbr_available
+from polaris_relay.transport.stream import TlsStream
+from polaris_relay.transport.tasks import TaskSet
+
+logger = logging.getLogger(__name__)
+
+_TICK_INTERVAL_S = 0.05
+_ESTIMATE_INTERVAL_S = 0.5
+_MAX_ACKNOWLEDGEMENT_DELAY_S = 0.01
+
+
+class Mesh:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        node_name: str,
+        *,
+        on_message: Callable[[Envelope], None],
+        on_view: Callable[[NetworkView], None],
+        chunk_handler: ChunkHandler | None = None,
+    ) -> None:
+        self.view = NetworkView()
+        self._config = config
+        self._node_name = node_name
+        self._on_message, self._on_view = on_message, on_view
+        self._handler = chunk_handler
+        self._tasks = TaskSet()
+        self._table = ChannelTable(config, node_name)
+        self._link_state = LinkStateTable(config, node_name)
+        self._router = MessageRouter(config, node_name, self._table, self._link_state, random.Random())
+        self._scheduler = Scheduler(self._table, self._router, chunk_handler, self._start_read)
+        self._connector = Connector(config, node_name, self._table, self._add_stream)
+        announce = functools.partial(self._write_feedback, self._table.channels)
+        self._receiver = (
+            None if chunk_handler is None else ChunkReceiver(chunk_handler, self._tasks, announce)
+        )
+        self._is_running = False
+        self._peers_to_schedule: dict[str, None] = {}
+        self._channels_to_acknowledge: set[Channel] = set()
+        self._urgent_links: list[str] = []
+        self._is_view_pending = False
+
+    async def start(self) -> None:
+        """Listen and start dialing. Returns before any peer is connected."""
+        if self._table.by_link and not is_bbr_available():
+            logger.warning(
+                "TCP BBR is unavailable: at 150 ms and 1% loss a link carries under 50 Mb/s instead of 900. "
+                "Run `modprobe tcp_bbr` and add bbr to net.ipv4.tcp_allowed_congestion_control."
+            )
+        self._loop = asyncio.get_running_loop()
+        self._connector.start()
+        self._is_running = True
+        self._tasks.start_task(self._run_ticks())
+
+    async def close(self) -> None:
+        self._is_running = False
+        await self._connector.close()
+        for channel in self._table.channels:
+            channel.end_session()
+        await self._tasks.close()
+
+    def send(self, destination_node: str, message: Message, priority: Priority = Priority.CONTROL) -> None:
+        """Send without blocking. The message is dropped if there is no route or its class's queue is full.
+
+        Raises InvalidInputError if the encoded message exceeds MAX_MESSAGE_BYTES.
+        """
+        if not self._is_running:
+            return
+        if destination_node == self._node_name:
+            self._loop.call_soon(self._on_message, Envelope(destination_node, message, time.monotonic()))
+            return
+        self._router.send_message(destination_node, message, priority, time.monotonic())
+        self._request_scheduling(self._router.queue.list_waiting_peers())
+
+    def notify_chunks(self, peer: str) -> None:
+        """Announce that the chunk handler has new chunks for `peer`."""
+        self._request_scheduling([peer])
+
+    def get_link_statuses(self) -> list[LinkStatus]:
+        return self._table.list_statuses("bbr" if is_bbr_available() else "system default")
+
+    def get_counters(self) -> dict[str, int]:
+        sent_bytes = sum_sent_bytes(self._table.channels)
+        return {
+            "tail_duplicate_bytes": sent_bytes["duplicate"],
+            "probe_bytes": sent_bytes["probe"],
+            "channel_failures": sum(channel.ended_session_count for channel in self._table.channels),
+            **self._router.counters,
+        }
+
+    def _is_relay(self, node_name: str) -> bool:
+        return self._config.nodes[node_name].role is NodeRole.RELAY
+
+    def _add_stream(self, channel: Channel, connection: ssl.SSLSocket, hello: Hello) -> None:
+        if channel.session_id not in (None, hello.session_id):
+            self._fail_channel(channel, ConnectionError("the peer started a new session"))
+        if channel.session_id is None:
+            channel.start_session(hello.session_id, time.monotonic())
+        stream = TlsStream(
+            connection,
+            on_received=functools.partial(self._handle_frames, channel),
+            on_writable=functools.partial(self.notify_chunks, channel.spec.peer),
+            on_error=functools.partial(self._fail_channel, channel),
+        )
+        if channel.spec.is_dialer:
+            stream.write_frame(Frame(hello))
+        if hello.is_control:
+            channel.control_streams.append(stream)
+            self._write_feedback([channel])
+        else:
+            channel.data_streams[stream] = 0
+            self.notify_chunks(channel.spec.peer)
+
+    def _fail_channel(self, channel: Channel, error: Exception) -> None:
+        """The one boundary at which link failures and protocol violations are handled."""
+        if channel.monitor.is_up or isinstance(error, ProtocolError):
+            logger.warning("channel down: peer=%s link=%s: %s", channel.spec.peer, channel.spec.link, error)
+        self._link_state.remove_report(channel.spec)
+        self._scheduler.end_session(channel)
+        self._refresh_view()
+
+    def _handle_frames(self, channel: Channel, byte_count: int, frames: list[Frame]) -> None:
+        now = time.monotonic()
+        if byte_count:
+            channel.handle_bytes(byte_count, now)
+        for frame in frames:
+            is_accepted = self._handle_frame(channel, frame, now)
+            if frame.transfer_id:
+                channel.record_receipt(frame.transfer_id, is_accepted=is_accepted)
+                self._request_acknowledgement(channel)
+        self._request_scheduling(self._router.queue.list_waiting_peers())
+
+    def _handle_frame(self, channel: Channel, frame: Frame, now: float) -> bool:
+        """Return False to refuse the frame. Raises ProtocolError if the peer may not send it."""
+        header, peer = frame.header, channel.spec.peer
+        if isinstance(header, Feedback):
+            self._handle_feedback(channel, header, now)
+        elif isinstance(header, Fragment):
+            self._handle_fragment(channel, header, frame.payload, now)
+        elif isinstance(header, ChunkHeader) and self._receiver and self._is_relay(peer):
+            sent_time = channel.monitor.convert_peer_time(header.sent_time, now)
+            return self._receiver.accept_chunk(
+                peer, header.chunk, ChunkData(header.block_digests, frame.payload), sent_time
+            )
+        elif isinstance(header, LinkReport) and self._is_relay(peer):
+            self._link_state.put_report(channel.spec, header)
+            self._refresh_view()
+        elif not isinstance(header, Padding):
+            raise ProtocolError(f"unexpected frame: type={type(header).__name__} peer={peer}")
+        return True
+
+    def _handle_feedback(self, channel: Channel, feedback: Feedback, now: float) -> None:
+        previous = channel.peer_feedback
+        self._scheduler.handle_feedback(channel, feedback, now)
+        if previous is None:
+            logger.info("channel up: peer=%s link=%s", channel.spec.peer, channel.spec.link)
+            self._write_feedback([channel])
+            self._refresh_view()
+        elif previous.urgent_links != feedback.urgent_links:
+            self._request_scheduling(self._table.by_peer)
+        self.notify_chunks(channel.spec.peer)
+
+    def _handle_fragment(self, channel: Channel, fragment: Fragment, payload: Buffer, now: float) -> None:
+        self._router.validate_fragment(channel.spec.peer, fragment)
+        sent_time = channel.monitor.convert_peer_time(fragment.sent_time, now)
+        try:
+            if envelope := self._router.handle_fragment(fragment, payload, sent_time, now):
+                self._loop.call_soon(self._on_message, envelope)
+        except ProtocolError as error:
+            # The channel stays up: its peer may only have forwarded a message of a newer software version.
+            self._router.counters["invalid_messages"] += 1
+            logger.warning("message dropped: peer=%s: %s", channel.spec.peer, error)
+
+    def _request_acknowledgement(self, channel: Channel) -> None:
+        if channel not in self._channels_to_acknowledge:
+            self._channels_to_acknowledge.add(channel)
+            delay_s = min(channel.rtt_s / 4, _MAX_ACKNOWLEDGEMENT_DELAY_S)
+            self._loop.call_later(delay_s, self._write_feedback, [channel])
+
+    def _write_feedback(self, channels: list[Channel]) -> None:
+        lowest_accepted = self._receiver.lowest_accepted if self._receiver else Priority.BULK
+        for channel in channels:
+            self._channels_to_acknowledge.discard(channel)
+            channel.write_feedback(lowest_accepted, self._urgent_links, time.monotonic())
+
+    def _request_scheduling(self, peers: Iterable[str]) -> None:
+        for peer in peers:
+            if self._is_running and not self._peers_to_schedule:
+                self._loop.call_soon(self._run_scheduler)
+            if self._is_running:
+                self._peers_to_schedule[peer] = None
+
+    def _run_scheduler(self) -> None:
+        peers, self._peers_to_schedule = self._peers_to_schedule, {}
+        for peer in peers:
+            self._scheduler.schedule_peer(peer, time.monotonic())
+        urgent_links = self._scheduler.list_urgent_links()
+        if urgent_links != self._urgent_links:
+            self._urgent_links = urgent_links
+            self._write_feedback(
+                [channel for channel in self._table.local if self._is_relay(channel.spec.peer)]
+            )
+            self._request_scheduling(self._table.by_peer)
+
+    def _start_read(self, channel: Channel, transfer_id: int, chunk: Chunk) -> None:
+        self._tasks.start_task(self._read_chunk(channel, transfer_id, chunk))
+
+    async def _read_chunk(self, channel: Channel, transfer_id: int, chunk: Chunk) -> None:
+        data = None
+        try:
+            data = None if self._handler is None else await self._handler.read_chunk(chunk)
+        finally:
+            self._scheduler.handle_chunk_read(channel, transfer_id, data, time.monotonic())
+            self.notify_chunks(channel.spec.peer)
+
+    def _refresh_view(self) -> None:
+        self._router.clear_routes()
+        if not self._is_view_pending:
+            self._is_view_pending = True
+            self._loop.call_soon(self._publish_view)
+            self._request_scheduling(self._table.by_peer)
+
+    def _publish_view(self) -> None:
+        self._is_view_pending = False
+        if self._is_relay(self._node_name):
+            reports = {site: self._link_state.create_report(site) for site in self._config.sites}
+            for channel in self._table.channels:
+                channel.write_report(reports[self._config.nodes[channel.spec.peer].site])
+        if self._is_running and self._router.view != self.view:
+            self.view = self._router.view
+            self._on_view(self.view)
+
+    async def _run_ticks(self) -> None:
+        next_estimate_time = 0.0
+        while True:
+            await asyncio.sleep(_TICK_INTERVAL_S)
+            now = time.monotonic()
+            for channel in self._table.channels:
+                if channel.session_id is not None:
+                    self._check_channel(channel, now)
+            if now >= next_estimate_time:
+                next_estimate_time = now + _ESTIMATE_INTERVAL_S
+                self._refresh_view()
+
+    def _check_channel(self, channel: Channel, now: float) -> None:
+        if channel.monitor.check_timeout(now):
+            timeout_s = self._config.cluster.link_timeout_s
+            self._fail_channel(channel, TimeoutError(f"the peer is silent: link_timeout_s={timeout_s}"))
+            return
+        if now >= channel.next_feedback_time:
+            self._write_feedback([channel])
+        if channel.transfers:
+            self.notify_chunks(channel.spec.peer)

@@ -1,0 +1,194 @@
+"""Hop-by-hop delivery of messages between any two nodes. Sans-I/O.
+
+Relays forward fragments one by one, and only the destination reassembles them. An urgent message of one
+fragment travels as unacknowledged copies on control streams. Any other fragment is a transfer: it is
+acknowledged on each hop, and routed again if its channel fails.
+
+Invariants:
+- Only a relay can pass on a fragment whose source is another node.
+- A node forwards or delivers the copies of a message once, as long as it remembers the message ID.
+"""
+
+import random
+from collections import Counter, OrderedDict
+
+from msgspec.structs import replace
+
+from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.errors import InvalidInputError, ProtocolError
+from polaris_relay.model.network import Envelope, Message, NetworkView, Priority
+from polaris_relay.model.wire import MAX_MESSAGE_BYTES, decode_message, encode_message
+from polaris_relay.transport import fragments
+from polaris_relay.transport.channel_table import ChannelTable
+from polaris_relay.transport.frames import Buffer, Fragment, Frame
+from polaris_relay.transport.link_state import LinkStateTable
+from polaris_relay.transport.routing import estimate_transfer_s, find_tree_path, list_neighbors
+from polaris_relay.transport.transfer import FragmentQueue
+
+_REMEMBERED_ID_COUNT = 50_000
+_MAX_PARITY_DURATION_S = 0.1
+"""Parity is sent only where it occupies the route for less time than a retransmission would take."""
+
+
+class MessageRouter:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        node_name: str,
+        table: ChannelTable,
+        link_state: LinkStateTable,
+        rng: random.Random,
+    ) -> None:
+        self.queue = FragmentQueue()
+        self.counters: Counter[str] = Counter()
+        self._config = config
+        self._node_name = node_name
+        self._site = config.nodes[node_name].site
+        self._table = table
+        self._link_state = link_state
+        self._rng = rng
+        self._reassembler = fragments.Reassembler()
+        self._finished_ids: OrderedDict[int, None] = OrderedDict()
+        self._next_hops: dict[str, list[str]] = {}
+        self._view: NetworkView | None = None
+
+    @property
+    def view(self) -> NetworkView:
+        if self._view is None:
+            peers = frozenset(channel.spec.peer for channel in self._table.channels if channel.monitor.is_up)
+            self._view = NetworkView(peers, self._link_state.compute_live_links())
+        return self._view
+
+    def clear_routes(self) -> None:
+        """Call after any change of a channel's state or of the link state."""
+        if self._config.nodes[self._node_name].role is NodeRole.RELAY:
+            self._link_state.own_links = self._table.estimate_links()
+        self._next_hops.clear()
+        self._view = None
+
+    def send_message(self, destination: str, message: Message, priority: Priority, now: float) -> None:
+        data = encode_message(message)
+        if len(data) > MAX_MESSAGE_BYTES:
+            raise InvalidInputError(
+                f"message too large: type={type(message).__name__} size={len(data)} limit={MAX_MESSAGE_BYTES}"
+            )
+        if not self._get_next_hops(destination):
+            self.counters["unroutable_fragments"] += 1
+            return
+        body = fragments.compress_message(data) or data
+        is_coded = priority <= Priority.ALERT and self._is_parity_useful(destination, len(body))
+        payloads = fragments.encode_with_parity(body) if is_coded else fragments.split_body(body)
+        first = Fragment(
+            source=self._node_name,
+            destination=destination,
+            message_id=self._rng.getrandbits(63),
+            digest=fragments.compute_digest(body),
+            priority=priority,
+            index=0,
+            required_count=len(payloads) // 2 if is_coded else len(payloads),
+            is_compressed=body is not data,
+            is_erasure_coded=is_coded,
+            sent_time=now,
+        )
+        for index, payload in enumerate(payloads):
+            self.forward_fragment(replace(first, index=index), payload)
+
+    def validate_fragment(self, peer: str, fragment: Fragment) -> None:
+        """Raise ProtocolError unless `peer` may send `fragment` to this node."""
+        nodes = self._config.nodes
+        is_source_valid = fragment.source == peer or nodes[peer].role is NodeRole.RELAY
+        is_relay = nodes[self._node_name].role is NodeRole.RELAY
+        if not (is_source_valid and (is_relay or fragment.destination == self._node_name)):
+            raise ProtocolError(
+                f"only relays forward messages: peer={peer} source={fragment.source[:100]!r} "
+                f"destination={fragment.destination[:100]!r}"
+            )
+
+    def handle_fragment(
+        self, fragment: Fragment, payload: Buffer, sent_time: float, now: float
+    ) -> Envelope | None:
+        """Forward `fragment`, or return the message that it completes. Raises ProtocolError."""
+        if fragment.source not in self._config.nodes:
+            raise ProtocolError(f"message from an unknown node: source={fragment.source[:100]!r}")
+        if fragment.message_id in self._finished_ids:
+            return None
+        if fragment.destination != self._node_name:
+            if _is_sent_as_copies(fragment, payload):
+                self._mark_finished(fragment)
+            self.forward_fragment(
+                replace(fragment, sent_time=sent_time, hop_count=fragment.hop_count + 1), payload
+            )
+            return None
+        data = self._reassembler.add_fragment(fragment, payload, now)
+        if data is None:
+            return None
+        self._mark_finished(fragment)
+        return Envelope(fragment.source, decode_message(data), sent_time)
+
+    def forward_fragment(self, fragment: Fragment, payload: Buffer) -> None:
+        hops = self._get_next_hops(fragment.destination)
+        if not hops or fragment.hop_count > 3 * len(self._config.sites):
+            self.counters["unroutable_fragments"] += 1
+            return
+        # The source spreads a message over several relays, and each part then stays on its own path.
+        hops = hops if fragment.source == self._node_name else hops[:1]
+        if _is_sent_as_copies(fragment, payload):
+            hops = [peer for peer in hops[:2] if not self._write_copies(peer, fragment, payload)]
+        else:
+            hops = [hops[(fragment.index + sum(fragment.digest)) % len(hops)]]
+        for peer in hops:
+            if not self.queue.add_fragment(peer, fragment, payload):
+                self.counters["unqueued_fragments"] += 1
+
+    def _write_copies(self, peer: str, fragment: Fragment, payload: Buffer) -> bool:
+        """Write two copies on the best link and one on each other. False if the best link is congested."""
+        results = []
+        for index, channel in enumerate(self._table.list_live_channels(peer)):
+            results.append(channel.write_control(Frame(fragment, payload), 2 if index == 0 else 1))
+            channel.sent_bytes[fragment.priority.name] += len(payload) if results[-1] else 0
+        return results[0]
+
+    def _mark_finished(self, fragment: Fragment) -> None:
+        self._finished_ids[fragment.message_id] = None
+        if len(self._finished_ids) > _REMEMBERED_ID_COUNT:
+            self._finished_ids.popitem(last=False)
+
+    def _is_parity_useful(self, destination: str, size: int) -> bool:
+        site = self._config.nodes[destination].site
+        if site == self._site or not fragments.SMALL_MESSAGE_BYTES < size <= fragments.MAX_CODED_BYTES:
+            return False
+        total_s, delay_s = (
+            estimate_transfer_s(self._config, self.view, self._site, site, count) for count in (size, 0)
+        )
+        return total_s is not None and delay_s is not None and total_s - delay_s < _MAX_PARITY_DURATION_S
+
+    def _get_next_hops(self, destination: str) -> list[str]:
+        if destination not in self._next_hops and destination in self._config.nodes:
+            self._next_hops[destination] = self._find_next_hops(destination)
+        return self._next_hops.get(destination, [])
+
+    def _find_next_hops(self, destination: str) -> list[str]:
+        """Return the live peers that lead to `destination`, most preferred first."""
+        config, view = self._config, self.view
+        path = find_tree_path(config, view.live_links, self._site, config.nodes[destination].site)
+        is_relay = config.nodes[self._node_name].role is NodeRole.RELAY
+        if destination in view.live_peers:
+            return [destination]
+        if path is None or len(path) == 1:
+            return []
+        remote_relays = [
+            peer
+            for peer in self._table.by_peer
+            if is_relay and peer in view.live_peers and config.nodes[peer].site == path[1]
+        ]
+        return remote_relays or [
+            channel.spec.peer
+            for channel in self._table.local
+            if channel.monitor.is_up
+            and path[1] in list_neighbors(config, self._link_state.list_links(channel.spec), self._site)
+        ]
+
+
+def _is_sent_as_copies(fragment: Fragment, payload: Buffer) -> bool:
+    is_small = fragment.required_count == 1 and len(payload) <= fragments.SMALL_MESSAGE_BYTES
+    return is_small and fragment.priority <= Priority.ALERT

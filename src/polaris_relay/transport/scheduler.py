@@ -1,0 +1,160 @@
+"""Decides what each channel sends next. Sans-I/O.
+
+Invariants:
+- Classes are served in strict order. Within a class, messages precede chunks, and chunks precede duplicates.
+- Messages and fresh chunks take the peer's best channel. Bulk chunks take every live channel.
+- No bulk transfer starts on a link while this relay or a sibling has urgent transfers on it.
+- A chunk is taken from the handler only when a channel can send it.
+"""
+
+from collections.abc import Callable
+
+from polaris_relay.model.custody_messages import Chunk, ChunkData
+from polaris_relay.model.network import Priority
+from polaris_relay.transport.channel import LONG_RTT_S, Channel
+from polaris_relay.transport.channel_table import ChannelTable
+from polaris_relay.transport.chunk_handler import ChunkHandler
+from polaris_relay.transport.frames import ChunkHeader, Feedback, Fragment
+from polaris_relay.transport.router import MessageRouter
+from polaris_relay.transport.transfer import Transfer
+
+_DUPLICATION_DELAY_RTT_COUNT = 1.5
+_PRIORITIES = tuple(Priority)
+
+
+class Scheduler:
+    def __init__(
+        self,
+        table: ChannelTable,
+        router: MessageRouter,
+        handler: ChunkHandler | None,
+        start_read: Callable[[Channel, int, Chunk], None],
+    ) -> None:
+        """The driver answers each `start_read(channel, transfer_id, chunk)` with `handle_chunk_read`."""
+        self._table = table
+        self._router = router
+        self._handler = handler
+        self._start_read = start_read
+
+    def list_urgent_links(self) -> list[str]:
+        return [link for link in self._table.by_link if self._has_urgent_transfers(link)]
+
+    def schedule_peer(self, peer: str, now: float) -> None:
+        """Start every transfer to `peer` that the channels have capacity for."""
+        for index, channel in enumerate(self._table.list_live_channels(peer)):
+            channel.write_transfers(now)
+            for priority in _PRIORITIES if index == 0 else (Priority.BULK,):
+                while channel.has_capacity(priority) and self._is_allowed(channel, priority):
+                    transfer = self._router.queue.take_transfer(peer, priority) if index == 0 else None
+                    transfer = transfer or self._take_transfer(channel, priority, now)
+                    if transfer is None:
+                        break
+                    self._start_transfer(channel, transfer, now)
+            if channel.has_capacity(Priority.BULK):
+                channel.estimator.mark_idle()
+
+    def handle_chunk_read(
+        self, channel: Channel, transfer_id: int, data: ChunkData | None, now: float
+    ) -> None:
+        transfer = channel.transfers.get(transfer_id)
+        if transfer is None or not isinstance(transfer.header, ChunkHeader):
+            return
+        if data is None:
+            channel.remove_transfer(transfer_id)
+            return
+        transfer.header = ChunkHeader(transfer.header.chunk, data.block_digests, transfer.header.sent_time)
+        transfer.payload = data.payload
+        channel.mark_ready(transfer_id, now)
+
+    def handle_feedback(self, channel: Channel, feedback: Feedback, now: float) -> None:
+        channel.handle_feedback(feedback, now)
+        link = channel.spec.link
+        is_secondary = link is not None and not channel.spec.is_partner
+        channel.update_limits(
+            self._table.by_link[link][0].estimator.peak_rate if link and is_secondary else 0.0
+        )
+        for transfer in _remove_written(channel, feedback.acknowledged_ids):
+            (transfer.original or transfer).is_delivered = True
+            if isinstance(transfer.header, Fragment):
+                self._router.queue.release_fragment(transfer.header, transfer.size)
+        self._return_transfers(channel.spec.peer, _remove_written(channel, feedback.refused_ids))
+
+    def end_session(self, channel: Channel) -> None:
+        """Close `channel`, route its fragments again, and report its chunks as lost."""
+        peer, transfers = channel.spec.peer, channel.end_session()
+        self._router.clear_routes()
+        for priority in Priority:
+            while transfer := self._router.queue.take_transfer(peer, priority):
+                transfers.append(transfer)
+        self._return_transfers(peer, transfers)
+
+    def _return_transfers(self, peer: str, transfers: list[Transfer]) -> None:
+        for transfer in transfers:
+            header = transfer.header
+            if isinstance(header, Fragment):
+                self._router.queue.release_fragment(header, transfer.size)
+                self._router.forward_fragment(header, transfer.payload)
+            elif (
+                isinstance(header, ChunkHeader)
+                and self._handler
+                and not (transfer.original or transfer.is_delivered)
+            ):
+                self._handler.handle_chunk_lost(peer, header.chunk)
+
+    def _has_urgent_transfers(self, link: str) -> bool:
+        return any(
+            channel.pending_bytes[Priority.ALERT] or channel.pending_bytes[Priority.FRESH]
+            for channel in self._table.by_link[link]
+        )
+
+    def _is_allowed(self, channel: Channel, priority: Priority) -> bool:
+        link = channel.spec.link
+        if priority is Priority.BULK and link is not None:
+            reports = (sibling.peer_feedback for sibling in self._table.local)
+            if self._has_urgent_transfers(link) or any(
+                report and link in report.urgent_links for report in reports
+            ):
+                return False
+        return channel.is_accepted(priority)
+
+    def _take_transfer(self, channel: Channel, priority: Priority, now: float) -> Transfer | None:
+        if self._handler is None or priority < Priority.FRESH:
+            return None
+        peer = channel.spec.peer
+        pending_priority = self._handler.get_pending_priority(peer)
+        is_pending = pending_priority is not None and pending_priority <= priority
+        if is_pending and (chunk := self._handler.take_chunk(peer, channel.limits.chunk_bytes, priority)):
+            return Transfer(ChunkHeader(chunk, b"", now), priority, chunk.size)
+        return self._duplicate_tail(channel, now) if priority is Priority.FRESH else channel.create_probe(now)
+
+    def _duplicate_tail(self, channel: Channel, now: float) -> Transfer | None:
+        """Return a copy of the oldest overdue fresh chunk, if `channel` has an idle stream for it."""
+        if channel.rtt_s <= LONG_RTT_S or all(channel.data_streams.values()):
+            return None
+        overdue_time = now - _DUPLICATION_DELAY_RTT_COUNT * channel.rtt_s
+        for carrier in self._table.by_peer[channel.spec.peer]:
+            for transfer in carrier.transfers.values() if carrier.pending_bytes[Priority.FRESH] else ():
+                is_fresh_chunk = transfer.priority is Priority.FRESH and isinstance(
+                    transfer.header, ChunkHeader
+                )
+                is_overdue = transfer.stream is not None and transfer.write_time <= overdue_time
+                if is_fresh_chunk and is_overdue and not (transfer.is_duplicated or transfer.original):
+                    transfer.is_duplicated = True
+                    return Transfer(transfer.header, transfer.priority, transfer.size, original=transfer)
+        return None
+
+    def _start_transfer(self, channel: Channel, transfer: Transfer, now: float) -> None:
+        transfer_id = channel.add_transfer(transfer)
+        if isinstance(transfer.header, ChunkHeader):
+            self._start_read(channel, transfer_id, transfer.header.chunk)
+        else:
+            channel.mark_ready(transfer_id, now)
+
+
+def _remove_written(channel: Channel, transfer_ids: list[int]) -> list[Transfer]:
+    """Remove the transfers that feedback names. A repeated or unknown ID is ignored."""
+    return [
+        channel.remove_transfer(transfer_id)
+        for transfer_id in transfer_ids
+        if transfer_id in channel.transfers and channel.transfers[transfer_id].stream is not None
+    ]

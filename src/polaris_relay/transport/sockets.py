@@ -1,0 +1,122 @@
+"""Non-blocking TCP and TLS sockets."""
+
+import asyncio
+import contextlib
+import functools
+import socket
+import ssl
+from collections.abc import Iterator
+
+from polaris_relay.model.errors import ConfigError
+
+_KEEPALIVE_IDLE_S = 30
+"""Keeps idle data streams in the tables of stateful firewalls."""
+
+
+def set_tcp_option(connection: socket.socket, name: str, value: int | bytes) -> bool:
+    """Set a tuning option. Returns False if this platform lacks or forbids it."""
+    try:
+        connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+    except (AttributeError, OSError):
+        return False
+    return True
+
+
+@functools.cache
+def is_bbr_available() -> bool:
+    with socket.socket() as connection:
+        return set_tcp_option(connection, "TCP_CONGESTION", b"bbr")
+
+
+@contextlib.contextmanager
+def close_on_error(connection: socket.socket) -> Iterator[None]:
+    try:
+        yield
+    except BaseException:
+        connection.close()
+        raise
+
+
+def _configure_socket(connection: socket.socket) -> None:
+    connection.setblocking(False)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    set_tcp_option(connection, "TCP_KEEPIDLE", _KEEPALIVE_IDLE_S)
+    set_tcp_option(connection, "TCP_NODELAY", 1)
+    set_tcp_option(connection, "TCP_CONGESTION", b"bbr")
+
+
+def create_listener(host: str, port: int) -> socket.socket:
+    """Return a listening socket. Accepted sockets inherit its options."""
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        listener = socket.create_server((host, port), family=family, backlog=1024)
+    except OSError as error:
+        raise ConfigError(f"cannot listen: listen_host={host} port={port}: {error.strerror}") from error
+    _configure_socket(listener)
+    return listener
+
+
+async def accept_socket(listener: socket.socket) -> socket.socket:
+    while True:
+        try:
+            return listener.accept()[0]
+        except BlockingIOError:
+            await _wait_until_ready(listener, is_write=False)
+
+
+async def connect_socket(address: tuple[str, int], source_host: str | None) -> socket.socket:
+    loop = asyncio.get_running_loop()
+    candidates = await loop.getaddrinfo(*address, type=socket.SOCK_STREAM)
+    # IPv4 first, because the default listen_host accepts nothing else.
+    family, *_, resolved = min(candidates, key=lambda candidate: candidate[0] != socket.AF_INET)
+    connection = socket.socket(family)
+    with close_on_error(connection):
+        _configure_socket(connection)
+        if source_host is not None:
+            # Behind address translation the configured address is not local, and the kernel chooses.
+            with contextlib.suppress(OSError):
+                connection.bind((source_host, 0))
+        with contextlib.suppress(BlockingIOError):
+            connection.connect(resolved)
+        await _wait_until_ready(connection, is_write=True)
+        if error_number := connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            raise OSError(error_number, f"cannot connect: address={address}")
+    return connection
+
+
+async def start_tls(
+    connection: socket.socket, context: ssl.SSLContext, server_name: str | None
+) -> ssl.SSLSocket:
+    """Run the handshake, as the server if `server_name` is None. Closes `connection` on failure."""
+    with close_on_error(connection):
+        connection.setblocking(False)
+        secured = context.wrap_socket(
+            connection, server_name is None, do_handshake_on_connect=False, server_hostname=server_name
+        )
+    with close_on_error(secured):
+        while True:
+            try:
+                secured.do_handshake()
+                return secured
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
+                await _wait_until_ready(secured, is_write=isinstance(error, ssl.SSLWantWriteError))
+
+
+async def receive_into(connection: ssl.SSLSocket, buffer: memoryview) -> int:
+    """Read at least one byte. Raises ConnectionError at the end of the stream."""
+    while True:
+        try:
+            if byte_count := connection.recv_into(buffer):
+                return byte_count
+            raise ConnectionError("the peer closed the stream")
+        except ssl.SSLWantReadError:
+            await _wait_until_ready(connection, is_write=False)
+
+
+async def _wait_until_ready(connection: socket.socket, *, is_write: bool) -> None:
+    loop, is_ready, descriptor = asyncio.get_running_loop(), asyncio.Event(), connection.fileno()
+    (loop.add_writer if is_write else loop.add_reader)(descriptor, is_ready.set)
+    try:
+        await is_ready.wait()
+    finally:
+        (loop.remove_writer if is_write else loop.remove_reader)(descriptor)

@@ -1,0 +1,57 @@
+import contextlib
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.deployment.certificates import create_credentials
+from polaris_relay.model.config import Settings
+from polaris_relay.testbed.network.addresses import reserve_address_block
+from polaris_relay.testbed.network.conditions import LinkConditions
+from polaris_relay.testbed.network.proxy import ProxyEmulator
+from polaris_relay.transport.peering import list_channel_specs
+from tests.transport.harness import CONFIG, RELAY_LINKS, MeshCluster, wait_until
+
+
+@pytest.fixture
+async def stopped_cluster(tmp_path: Path) -> AsyncIterator[MeshCluster]:
+    """The standard topology with running links and no running node."""
+    settings = Settings(
+        credentials_directory=str(tmp_path / "credentials"), link_timeout_s=1.5, link_probe_mb=0
+    )
+    with contextlib.closing(reserve_address_block(str(tmp_path))) as addresses:
+        network = ProxyEmulator(replace(CONFIG, cluster=settings), addresses)
+        create_credentials(network.config)
+        cluster = MeshCluster(network)
+        try:
+            await network.start(
+                {
+                    name: LinkConditions(1000, state="up" if name in RELAY_LINKS else "down")
+                    for name in CONFIG.links
+                }
+            )
+            yield cluster
+        finally:
+            await cluster.stop_nodes(*cluster.nodes)
+            await network.close()
+
+
+@pytest.fixture
+async def cluster(stopped_cluster: MeshCluster) -> MeshCluster:
+    """The standard topology with every channel up."""
+    await stopped_cluster.start_nodes(*CONFIG.nodes)
+
+    def is_connected(name: str) -> bool:
+        mesh = stopped_cluster.nodes[name].mesh
+        peers = {
+            spec.peer
+            for spec in list_channel_specs(stopped_cluster.config, name)
+            if spec.link != "public-internet"
+        }
+        statuses = [status for status in mesh.get_link_statuses() if status.name in RELAY_LINKS]
+        return mesh.view.live_peers == peers and all(status.is_up for status in statuses)
+
+    await wait_until(lambda: all(map(is_connected, CONFIG.nodes)))
+    await stopped_cluster.wait_for_links(RELAY_LINKS)
+    return stopped_cluster

@@ -1,0 +1,120 @@
+"""Whole meshes on real sockets with TLS."""
+
+import itertools
+import time
+
+import pytest
+
+from polaris_relay.model.custody_messages import InventoryUpdate, Urgency
+from polaris_relay.model.errors import ConfigError, InvalidInputError
+from polaris_relay.model.network import Priority
+from polaris_relay.model.wire import MAX_MESSAGE_BYTES
+from polaris_relay.testbed.network.conditions import LinkChange
+from tests.transport.harness import (
+    BACKUP,
+    PRIMARY,
+    RELAY_LINKS,
+    MeshCluster,
+    MeshNode,
+    create_chunk,
+    create_message,
+    create_payload,
+    wait_until,
+)
+
+
+async def test_every_node_receives_one_copy_from_every_node(cluster: MeshCluster) -> None:
+    start_time = time.monotonic()
+    for source, destination in itertools.product(cluster.nodes.values(), cluster.nodes):
+        source.mesh.send(destination, create_message(), Priority.CONTROL)
+    await wait_until(
+        lambda: all(len(node.envelopes) >= len(cluster.nodes) for node in cluster.nodes.values())
+    )
+    for node in cluster.nodes.values():
+        assert sorted(envelope.source for envelope in node.envelopes) == sorted(cluster.nodes)
+        assert all(start_time - 2 < envelope.sent_time <= time.monotonic() for envelope in node.envelopes)
+
+
+async def test_messages_of_every_size_and_class_cross_three_links_intact(cluster: MeshCluster) -> None:
+    cases = itertools.product((10, 17_000, 400_000, 5_000_000), Priority)
+    expected = {create_message(size, seed): priority for seed, (size, priority) in enumerate(cases)}
+    expected[InventoryUpdate(bytes(MAX_MESSAGE_BYTES - 1000), 0, None, None)] = Priority.ALERT
+    for message, priority in expected.items():
+        cluster.nodes["summit-ledger"].mesh.send("archive-ledger", message, priority)
+    receiver = cluster.nodes["archive-ledger"]
+    await wait_until(lambda: len(receiver.messages) >= len(expected))
+    assert set(receiver.messages) == set(expected)
+
+
+async def test_oversized_message_is_refused_by_its_sender(stopped_cluster: MeshCluster) -> None:
+    await stopped_cluster.start_nodes("base-ledger")
+    message = InventoryUpdate(bytes(MAX_MESSAGE_BYTES), 0, None, None)
+    with pytest.raises(InvalidInputError, match="message too large"):
+        stopped_cluster.nodes["base-ledger"].mesh.send("main-ledger", message, Priority.BULK)
+
+
+async def test_occupied_port_is_a_configuration_error(stopped_cluster: MeshCluster) -> None:
+    await stopped_cluster.start_nodes("base-ledger")
+    with pytest.raises(ConfigError, match="cannot listen"):
+        await MeshNode(stopped_cluster.config, "base-ledger").mesh.start()
+
+
+async def test_chunks_reach_partners_other_relays_and_siblings(cluster: MeshCluster) -> None:
+    sender, peers = cluster.nodes["base-relay-0"], ("main-relay-0", "main-relay-1", "base-relay-1")
+    chunks = [create_chunk(index, Urgency(index % 2), 1 + index % 5) for index in range(30)]
+    for peer in peers:
+        sender.handler.add_chunks(peer, chunks)
+        sender.mesh.notify_chunks(peer)
+    await wait_until(lambda: all(len(cluster.nodes[peer].handler.received) == len(chunks) for peer in peers))
+    for peer in peers:
+        assert cluster.nodes[peer].handler.received == {chunk: create_payload(chunk) for chunk in chunks}
+
+
+async def test_traffic_survives_a_silent_cut_of_the_primary_link(cluster: MeshCluster) -> None:
+    await cluster.network.change_link(PRIMARY, LinkChange(state="blackhole"))
+    relay, receiver = cluster.nodes["base-relay-0"], cluster.nodes["main-ledger"]
+    batch, vote, chunk = create_message(500_000), create_message(), create_chunk(0)
+    cluster.nodes["base-ledger"].mesh.send("main-ledger", batch, Priority.ALERT)
+    cluster.nodes["base-ledger"].mesh.send("main-ledger", vote, Priority.CONTROL)
+    relay.handler.add_chunks("main-relay-0", [chunk])
+    relay.mesh.notify_chunks("main-relay-0")
+    await wait_until(lambda: len(receiver.messages) == 2 and relay.handler.lost)
+    assert receiver.messages == [vote, batch]
+    assert relay.handler.lost == [chunk]
+    assert not cluster.nodes["main-relay-0"].handler.received
+
+
+async def test_one_way_cuts_are_detected_bypassed_and_healed(cluster: MeshCluster) -> None:
+    await cluster.network.change_link(PRIMARY, LinkChange(state="blackhole", direction="forward"))
+    await cluster.network.change_link(BACKUP, LinkChange(state="blackhole", direction="reverse"))
+    await cluster.wait_for_links(RELAY_LINKS - {PRIMARY, BACKUP})
+    cluster.nodes["summit-ledger"].mesh.send("main-gateway-0", create_message(), Priority.CONTROL)
+    await wait_until(lambda: cluster.nodes["main-gateway-0"].messages)
+    assert cluster.nodes["main-gateway-0"].messages == [create_message()]
+    await cluster.network.change_link(PRIMARY, LinkChange(state="up"))
+    await cluster.wait_for_links(RELAY_LINKS - {BACKUP})
+
+
+async def test_messages_avoid_stopped_relays_which_rejoin_after_a_restart(cluster: MeshCluster) -> None:
+    stopped = {"base-relay-0", "main-relay-1"}
+    await cluster.stop_nodes(*stopped)
+    await wait_until(lambda: not any(node.mesh.view.live_peers & stopped for node in cluster.nodes.values()))
+    await cluster.wait_for_links(RELAY_LINKS)
+    cluster.nodes["summit-ledger"].mesh.send("archive-ledger", create_message(300_000), Priority.ALERT)
+    await wait_until(lambda: cluster.nodes["archive-ledger"].messages)
+    assert cluster.nodes["archive-ledger"].messages == [create_message(300_000)]
+    await cluster.start_nodes(*stopped)
+    await wait_until(lambda: cluster.nodes["base-relay-1"].mesh.view.live_peers >= stopped)
+
+
+async def test_gateway_link_joins_gateways_and_is_not_a_route(stopped_cluster: MeshCluster) -> None:
+    await stopped_cluster.network.change_link("public-internet", LinkChange(state="up"))
+    await stopped_cluster.start_nodes("base-gateway-0", "main-gateway-0")
+    sender, receiver = stopped_cluster.nodes.values()
+    await wait_until(lambda: sender.mesh.view.live_peers)
+    sender.mesh.send("main-gateway-0", create_message(300_000), Priority.ALERT)
+    sender.mesh.send("main-ledger", create_message(), Priority.CONTROL)
+    await wait_until(lambda: receiver.messages)
+    assert receiver.messages == [create_message(300_000)]
+    assert sender.mesh.view.live_links == {}
+    assert sender.mesh.get_counters()["unroutable_fragments"] == 1
