@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.model.avro import encode_long, encode_string
+from polaris_relay.model.avro import encode_long, encode_optional_bytes, encode_string
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult
 from polaris_relay.model.errors import InvalidInputError
 
@@ -117,7 +117,7 @@ def list_alerts(batch: Batch) -> list[Alert]:
 def _encode_measurements(result: DetectorResult) -> list[bytes]:
     """Return the Avro encoding of the fields from `x` on. Their width is constant within a detector."""
     detections = get_detections(result)
-    band = _NULL_BRANCH if result.band is None else _VALUE_BRANCH + encode_string(result.band)
+    band = encode_optional_bytes(None if result.band is None else result.band.encode())
     columns: list[Any] = [
         detections["x"],
         detections["y"],

@@ -15,7 +15,7 @@ from polaris_relay.model.errors import ProtocolError
 SYNC_MARKER = b"polaris-relay-v1"
 """The same in every stream, so that connections can share blocks."""
 MAX_BLOCK_BYTES = 512 * 1024**2
-_MAX_LONG_BYTES = 10
+_MAX_VARINT_BYTES = 10
 _compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
 
 
@@ -25,10 +25,7 @@ class Codec(enum.StrEnum):
     ZSTANDARD = "zstandard"
 
 
-@lru_cache(maxsize=1024)
-def encode_long(value: int) -> bytes:
-    """Encode a non-negative `value` as a zigzag varint."""
-    value <<= 1
+def encode_varint(value: int) -> bytes:
     encoded = bytearray()
     while value > 0x7F:
         encoded.append(value & 0x7F | 0x80)
@@ -37,17 +34,29 @@ def encode_long(value: int) -> bytes:
     return bytes(encoded)
 
 
-def decode_long(data: bytes | bytearray, offset: int) -> tuple[int, int]:
-    """Return the non-negative value at `offset` and the offset after it. Raises IndexError if `data` ends."""
+def decode_varint(data: bytes | bytearray, offset: int) -> tuple[int, int]:
+    """Return the value at `offset` and the offset after it. Raises IndexError if `data` ends first."""
     value = 0
-    for index in range(_MAX_LONG_BYTES):
+    for index in range(_MAX_VARINT_BYTES):
         byte = data[offset + index]
         value |= (byte & 0x7F) << 7 * index
-        if value & 1:
-            break
         if byte < 0x80:
-            return value >> 1, offset + index + 1
-    raise ProtocolError(f"negative or overlong Avro integer: offset={offset}")
+            return value, offset + index + 1
+    raise ProtocolError(f"varint is longer than {_MAX_VARINT_BYTES} bytes: offset={offset}")
+
+
+@lru_cache(maxsize=1024)
+def encode_long(value: int) -> bytes:
+    """Encode a non-negative `value` as an Avro long."""
+    return encode_varint(value << 1)
+
+
+def decode_long(data: bytes | bytearray, offset: int) -> tuple[int, int]:
+    """Like `decode_varint`, for a non-negative Avro long."""
+    value, next_offset = decode_varint(data, offset)
+    if value & 1:
+        raise ProtocolError(f"unexpected negative Avro long: offset={offset}")
+    return value >> 1, next_offset
 
 
 def encode_string(text: str) -> bytes:
@@ -55,21 +64,29 @@ def encode_string(text: str) -> bytes:
     return encode_long(len(data)) + data
 
 
-def encode_block(records: bytes, codec: Codec, record_count: int = 1) -> bytes:
-    """Compress `records` into one container block. Not thread-safe: the compression context is shared."""
-    body = _compressor.compress(records) if codec is Codec.ZSTANDARD else zlib.compress(records, 1, wbits=-15)
-    return b"".join((encode_long(record_count), encode_long(len(body)), body, SYNC_MARKER))
+def encode_optional_bytes(data: bytes | None) -> bytes:
+    """Encode a value of the union ["null", "bytes"] or ["null", "string"]."""
+    return encode_long(0) if data is None else encode_long(1) + encode_long(len(data)) + data
+
+
+def encode_block(record: bytes, codec: Codec, deflate_level: int = 1) -> bytes:
+    """Compress `record` into one container block. Not thread-safe: the compression context is shared."""
+    if codec is Codec.ZSTANDARD:
+        body = _compressor.compress(record)
+    else:
+        body = zlib.compress(record, deflate_level, wbits=-zlib.MAX_WBITS)
+    return b"".join((encode_long(1), encode_long(len(body)), body, SYNC_MARKER))
 
 
 class BlockSplitter:
-    """Splits a container into blocks incrementally. It skips the header, whose schema the route fixes."""
+    """Splits a container into one-record blocks. It skips the header, whose schema the route fixes."""
 
     def __init__(self) -> None:
         self._buffer = bytearray()
         self._has_header = False
 
-    def split_blocks(self, data: bytes | memoryview) -> list[tuple[int, bytes]]:
-        """Return the record count and compressed body of each block that `data` completes."""
+    def split_blocks(self, data: bytes | memoryview) -> list[bytes]:
+        """Return the compressed body of each block that `data` completes."""
         self._buffer += data
         self._has_header = self._has_header or self._skip_header()
         return list(iter(self._take_block, None)) if self._has_header else []
@@ -82,14 +99,17 @@ class BlockSplitter:
             del self._buffer[: marker_offset + len(SYNC_MARKER)]
         return marker_offset >= 0
 
-    def _take_block(self) -> tuple[int, bytes] | None:
+    def _take_block(self) -> bytes | None:
         try:
             record_count, offset = decode_long(self._buffer, 0)
             size, offset = decode_long(self._buffer, offset)
         except IndexError:
             return None
-        if size > MAX_BLOCK_BYTES:
-            raise ProtocolError(f"Avro block is too large: size={size} limit={MAX_BLOCK_BYTES}")
+        if record_count != 1 or size > MAX_BLOCK_BYTES:
+            raise ProtocolError(
+                f"expected one record of at most {MAX_BLOCK_BYTES} bytes in an Avro block: "
+                f"record_count={record_count} size={size}"
+            )
         stop = offset + size
         if len(self._buffer) < stop + len(SYNC_MARKER):
             return None
@@ -97,4 +117,4 @@ class BlockSplitter:
             raise ProtocolError(f"Avro block has no sync marker: size={size}")
         body = bytes(memoryview(self._buffer)[offset:stop])
         del self._buffer[: stop + len(SYNC_MARKER)]
-        return record_count, body
+        return body

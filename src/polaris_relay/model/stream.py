@@ -2,7 +2,7 @@
 
 Invariants:
 - A stream opens with a Heartbeat that carries its cursor, so `start=latest` is resumable at once.
-- A cursor follows the batch that it includes: a stream that is cut anywhere resumes without a gap.
+- A cursor takes effect once its batch is complete: a stream that is cut anywhere resumes without a gap.
 - A failure is an HTTP status with an ErrorBody, or a final StreamFailure. It is never part of a batch.
 
 model.stream_codec encodes and decodes the binary form.
@@ -37,7 +37,7 @@ BINARY_QUERY = {"format": "avro", "codec": "zstandard"}
 """Selects the form that model.stream_codec.StreamDecoder reads."""
 HEARTBEAT_INTERVAL_S = 1.0
 """An idle stream carries a Heartbeat this often, and at once when `is_current` changes."""
-SILENCE_TIMEOUT_S = 3.0
+SILENCE_TIMEOUT_S = 2.0
 """Time without a byte after which a client tries another gateway."""
 
 
@@ -75,8 +75,8 @@ class Checkpoint(msgspec.Struct, frozen=True):
 
 
 class Heartbeat(msgspec.Struct, frozen=True):
-    cursor: str
-    """Includes every batch sent so far on this stream."""
+    cursor: str | None
+    """None if it equals the previous cursor on this stream."""
     pending_count: int
     gateway: str
     is_current: bool

@@ -1,6 +1,7 @@
 """The binary form of the stream: an unbounded Avro container of STREAM_SCHEMA records."""
 
 import io
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import fastavro
@@ -17,6 +18,7 @@ from polaris_relay.model.avro import (
     decode_long,
     encode_block,
     encode_long,
+    encode_optional_bytes,
 )
 from polaris_relay.model.errors import CorruptDataError, ProtocolError
 from polaris_relay.model.stream import BatchDelivery, BatchEnvelope, Checkpoint, Heartbeat, StreamFailure
@@ -51,7 +53,7 @@ _EVENT_SCHEMAS: dict[type[Checkpoint | Heartbeat | StreamFailure | Packet], dict
     Checkpoint: _define_record("Checkpoint", cursor="string", pending_count="long"),
     Heartbeat: _define_record(
         "Heartbeat",
-        cursor="string",
+        cursor=["null", "string"],
         pending_count="long",
         gateway="string",
         is_current="boolean",
@@ -82,14 +84,18 @@ def encode_header(codec: Codec) -> bytes:
 
 def _encode_branch(branch: int, value: msgspec.Struct) -> bytes:
     output = io.BytesIO()
-    fastavro.schemaless_writer(
-        output, _PARSED_SCHEMAS[branch], msgspec.to_builtins(value, builtin_types=[bytes])
-    )
+    fastavro.schemaless_writer(output, _PARSED_SCHEMAS[branch], msgspec.to_builtins(value))
     return encode_long(branch) + output.getvalue()
 
 
-def encode_event(event: Checkpoint | Heartbeat | StreamFailure | Packet, codec: Codec) -> bytes:
+def encode_event(event: Checkpoint | Heartbeat | StreamFailure, codec: Codec) -> bytes:
     return encode_block(_encode_branch(_EVENT_TYPES.index(type(event)), event), codec)
+
+
+def encode_packet(alert_record: bytes, cutouts: Iterable[bytes | None], codec: Codec) -> bytes:
+    """Return the block of a Packet. Deflate only stores it: cutouts are mostly noise."""
+    fields = (encode_long(_EVENT_TYPES.index(Packet)), alert_record, *map(encode_optional_bytes, cutouts))
+    return encode_block(b"".join(fields), codec, deflate_level=0)
 
 
 def encode_batch(envelope: BatchEnvelope, records: bytes, codec: Codec) -> bytes:
@@ -100,8 +106,9 @@ def encode_batch(envelope: BatchEnvelope, records: bytes, codec: Codec) -> bytes
     )
 
 
-def _read_record(data: bytes, source: io.BytesIO) -> StreamRecord:
-    branch, offset = decode_long(data, source.tell())
+def _decode_record(data: bytes) -> StreamRecord:
+    branch, offset = decode_long(data, 0)
+    source = io.BytesIO(data)
     source.seek(offset)
     fields = fastavro.schemaless_reader(source, _PARSED_SCHEMAS[branch], None)
     if branch != _BATCH_BRANCH:
@@ -109,7 +116,7 @@ def _read_record(data: bytes, source: io.BytesIO) -> StreamRecord:
         return event
     envelope = msgspec.convert(fields, BatchEnvelope)
     alert_count, offset = decode_long(data, source.tell())
-    records = data[offset:-1]  # A Batch is the only record of its block.
+    records = data[offset:-1]
     digest = blake3(records).hexdigest()
     if (digest, alert_count) != (envelope.alerts_digest, envelope.alert_count):
         raise CorruptDataError(
@@ -119,14 +126,12 @@ def _read_record(data: bytes, source: io.BytesIO) -> StreamRecord:
     return envelope, records
 
 
-def decode_block(record_count: int, body: bytes) -> list[StreamRecord]:
+def decode_block(body: bytes) -> StreamRecord:
     """Decode a Zstandard block. Raises CorruptDataError if it is damaged."""
     try:
         if not 0 <= (size := zstandard.frame_content_size(body)) <= MAX_BLOCK_BYTES:
             raise ProtocolError(f"invalid decompressed block size: size={size} limit={MAX_BLOCK_BYTES}")
-        data = zstandard.decompress(body)
-        source = io.BytesIO(data)
-        return [_read_record(data, source) for _ in range(record_count)]
+        return _decode_record(zstandard.decompress(body))
     except (zstandard.ZstdError, msgspec.ValidationError, EOFError, IndexError, ValueError) as error:
         raise CorruptDataError(f"undecodable stream block: size={len(body)}: {error}") from error
 
@@ -134,22 +139,23 @@ def decode_block(record_count: int, body: bytes) -> list[StreamRecord]:
 class StreamDecoder:
     """Turns the body of one response to a request with BINARY_QUERY into verified events."""
 
-    def __init__(self) -> None:
+    def __init__(self, decode: Callable[[bytes], StreamRecord] = decode_block) -> None:
+        """A process with many streams can pass a caching wrapper of `decode_block` as `decode`."""
+        self._decode_block = decode
         self._splitter = BlockSplitter()
         self._batch: tuple[BatchEnvelope, bytes] | None = None
 
     def decode_events(self, data: bytes) -> list[StreamEvent]:
         """Return the events that `data` completes. After ProtocolError or CorruptDataError, reconnect."""
         events: list[StreamEvent] = []
-        for block in self._splitter.split_blocks(data):
-            for record in decode_block(*block):
-                if isinstance(record, Checkpoint) and self._batch is not None:
-                    events.append(BatchDelivery(*self._batch, record.cursor, record.pending_count))
-                    self._batch = None
-                elif isinstance(record, Checkpoint) or self._batch is not None:
-                    raise ProtocolError("expected exactly one Checkpoint directly after each Batch")
-                elif isinstance(record, tuple):
-                    self._batch = record
-                else:
-                    events.append(record)
+        for record in map(self._decode_block, self._splitter.split_blocks(data)):
+            if isinstance(record, Checkpoint) and self._batch is not None:
+                events.append(BatchDelivery(*self._batch, record.cursor, record.pending_count))
+                self._batch = None
+            elif isinstance(record, Checkpoint) or self._batch is not None:
+                raise ProtocolError("expected exactly one Checkpoint directly after each Batch")
+            elif isinstance(record, tuple):
+                self._batch = record
+            else:
+                events.append(record)
         return events

@@ -14,6 +14,7 @@ import jwt
 import msgspec
 
 from polaris_relay.model.config import ClusterConfig, PositiveInt
+from polaris_relay.model.credentials import TOKEN_PRIVATE_KEY_FILE, TOKEN_PUBLIC_KEY_FILE, get_credential_path
 from polaris_relay.model.errors import ConfigError, InvalidInputError, NotFoundError, PolarisError
 
 DEFAULT_LIFETIME_S = 365 * 86_400
@@ -43,7 +44,7 @@ class TokenClaims(
 
 
 def _read_key(config: ClusterConfig, name: str) -> bytes:
-    path = Path(config.cluster.credentials_directory, name)
+    path = get_credential_path(config, name)
     try:
         return path.read_bytes()
     except OSError as error:
@@ -51,16 +52,16 @@ def _read_key(config: ClusterConfig, name: str) -> bytes:
 
 
 def read_public_key(config: ClusterConfig) -> bytes:
-    return _read_key(config, "token-signing.pub")
+    return _read_key(config, TOKEN_PUBLIC_KEY_FILE)
 
 
 def _get_registry_directory(config: ClusterConfig) -> Path:
-    return Path(config.cluster.credentials_directory, "tokens")
+    return get_credential_path(config, "tokens")
 
 
 def _sign_claims(config: ClusterConfig, claims: TokenClaims, audience: str) -> str:
     payload = msgspec.to_builtins(claims) | {"aud": audience}
-    return jwt.encode(payload, _read_key(config, "token-signing.key"), _ALGORITHM)
+    return jwt.encode(payload, _read_key(config, TOKEN_PRIVATE_KEY_FILE), _ALGORITHM)
 
 
 def verify_claims(signed_claims: str, public_key: bytes, audience: str) -> TokenClaims:

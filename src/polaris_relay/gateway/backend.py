@@ -1,0 +1,103 @@
+"""The state that a gateway's workers share. It lives in the main process, and they call it by RPC."""
+
+import time
+from collections import Counter
+from collections.abc import Callable
+
+from polaris_relay.gateway.cutouts import CutoutFetcher
+from polaris_relay.gateway.limits import TokenLimiter
+from polaris_relay.gateway.listing import ImageLister
+from polaris_relay.gateway.replica import BatchReplica
+from polaris_relay.gateway.revocations import RevocationSet
+from polaris_relay.gateway.state import ServedBatch
+from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.errors import NotFoundError, RetryableError
+from polaris_relay.model.gateway_messages import AlertPosition, CutoutFiles
+from polaris_relay.model.manifest import DetectorTask
+from polaris_relay.model.network import Envelope, Message, Priority
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.stream import ImageListing
+from polaris_relay.model.tokens import TokenClaims
+
+
+class GatewayBackend:
+    def __init__(
+        self, config: ClusterConfig, node_name: str, send: Callable[[str, Message, Priority], None]
+    ) -> None:
+        self.replica = BatchReplica(config, node_name)
+        self.revocations = RevocationSet(config, node_name, send)
+        self.counters: Counter[str] = Counter()
+        self._cutouts = CutoutFetcher(config, node_name, send)
+        self._lister = ImageLister(config, node_name, self.replica)
+        self._limiter = TokenLimiter()
+        self._streams: dict[tuple[int, int], TokenClaims] = {}
+        """By worker process ID and stream ID."""
+
+    def handle_message(self, envelope: Envelope) -> None:
+        self.replica.add_event(envelope)
+        self.revocations.handle_message(envelope)
+        self._cutouts.handle_message(envelope)
+
+    async def admit_request(self, claims: TokenClaims) -> None:
+        self.counters["requests"] += 1
+        self._limiter.admit_request(claims, time.monotonic())
+
+    async def open_stream(self, pid: int, stream_id: int, claims: TokenClaims) -> None:
+        self._limiter.open_stream(claims)
+        self._streams[pid, stream_id] = claims
+        self.counters["opened_streams"] += 1
+
+    async def close_stream(self, pid: int, stream_id: int) -> None:
+        """Does nothing if the stream is not open."""
+        if (claims := self._streams.pop((pid, stream_id), None)) is not None:
+            self._limiter.close_stream(claims)
+            self.counters["closed_streams"] += 1
+
+    async def close_worker_streams(self, worker_pid: int) -> None:
+        for pid, stream_id in list(self._streams):
+            if pid == worker_pid:
+                await self.close_stream(pid, stream_id)
+
+    async def add_revocation(self, revocation: str) -> None:
+        self.revocations.add_revocation(revocation)
+
+    async def get_counters(self) -> dict[str, int]:
+        return dict(self.counters) | await self.replica.query_store(lambda store: dict(store.counters))
+
+    async def find_sequence(self, image_id: str) -> SequenceNumber:
+        sequence = await self.replica.query_store(lambda store: store.find_sequence(image_id))
+        if sequence is None:
+            raise NotFoundError(f"this gateway has no batch for image {image_id[:140]!r}")
+        return sequence
+
+    async def find_sequences_before(self, readout_time: float) -> SequenceSet:
+        return await self.replica.query_store(
+            lambda store: store.sequences - store.find_sequences_since(readout_time)
+        )
+
+    async def list_images(
+        self, since: float | None, until: float | None, limit: int
+    ) -> tuple[list[ImageListing], bool]:
+        return await self._lister.list_images(since, until, limit)
+
+    async def get_batch(self, sequence: SequenceNumber) -> ServedBatch:
+        batch = await self._read_batch(sequence)
+        return ServedBatch.from_batch(batch, await self.replica.get_readout_monotonic(sequence))
+
+    async def get_tasks(self, sequence: SequenceNumber) -> dict[str, DetectorTask]:
+        """Return the inputs of the batch's subtractions, by detector."""
+        return {task.detector: task for task in (await self._read_batch(sequence)).manifest.list_tasks()}
+
+    async def get_cutouts(
+        self, task: DetectorTask, positions: tuple[AlertPosition, ...]
+    ) -> list[CutoutFiles]:
+        return await self._cutouts.get_cutouts(task, positions)
+
+    async def _read_batch(self, sequence: SequenceNumber) -> CommittedBatch:
+        batch = await self.replica.query_store(lambda store: store.get_batch(sequence))
+        if batch is None:
+            raise RetryableError(
+                f"batch {sequence} was unreadable at this gateway, which is fetching it again"
+            )
+        return batch

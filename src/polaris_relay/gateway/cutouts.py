@@ -1,0 +1,83 @@
+"""Fetches cutouts from whichever relay of a processing site holds the pixels, and caches them."""
+
+import asyncio
+import contextlib
+import secrets
+from collections.abc import Callable
+from functools import partial
+
+from polaris_relay.gateway.cache import LoadingCache
+from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.errors import NotFoundError, RetryableError
+from polaris_relay.model.gateway_messages import AlertPosition, CutoutFiles, CutoutReply, CutoutRequest
+from polaris_relay.model.manifest import DetectorTask
+from polaris_relay.model.network import Envelope, Message, Priority
+
+CACHE_BYTES = 1024**3
+"""Holds the 780 MB of an image with 10,000 alerts, so that brokers share one computation."""
+_LOCATE_TIMEOUT_S = 2.0
+_COMPUTE_TIMEOUT_S = 30.0
+
+
+class CutoutFetcher:
+    def __init__(
+        self, config: ClusterConfig, node_name: str, send: Callable[[str, Message, Priority], None]
+    ) -> None:
+        sites = sorted(config.processing_sites, key=lambda site: site != config.nodes[node_name].site)
+        self._relays_by_site = [config.list_nodes(site, NodeRole.RELAY) for site in sites]
+        """This gateway's site first."""
+        self._send = send
+        self._replies: dict[int, asyncio.Queue[tuple[str, CutoutReply]]] = {}
+        self._cache: LoadingCache[tuple[DetectorTask, tuple[AlertPosition, ...]], list[CutoutFiles]] = (
+            LoadingCache(CACHE_BYTES, lambda cutouts: sum(len(file) for files in cutouts for file in files))
+        )
+
+    def handle_message(self, envelope: Envelope) -> None:
+        reply = envelope.message
+        if isinstance(reply, CutoutReply) and reply.request_id in self._replies:
+            self._replies[reply.request_id].put_nowait((envelope.source, reply))
+
+    async def get_cutouts(
+        self, task: DetectorTask, positions: tuple[AlertPosition, ...]
+    ) -> list[CutoutFiles]:
+        """Raises RetryableError while the pixels are unreachable, and NotFoundError if they are unusable."""
+        return await self._cache.get_value((task, positions), partial(self._fetch_cutouts, task, positions))
+
+    async def _fetch_cutouts(
+        self, task: DetectorTask, positions: tuple[AlertPosition, ...]
+    ) -> list[CutoutFiles]:
+        for relays in self._relays_by_site:
+            holder, _ = await self._request_cutouts(relays, task, ())
+            if holder is not None:
+                _, cutouts = await self._request_cutouts([holder], task, positions)
+                if len(cutouts) == len(positions):
+                    return cutouts
+        raise RetryableError(f"no reachable relay holds both {task.science} and {task.reference}")
+
+    async def _request_cutouts(
+        self, relays: list[str], task: DetectorTask, positions: tuple[AlertPosition, ...]
+    ) -> tuple[str | None, list[CutoutFiles]]:
+        """Return the first of `relays` that succeeds and its cutouts, or (None, [])."""
+        request = CutoutRequest(secrets.randbits(63), task, positions)
+        replies = self._replies[request.request_id] = asyncio.Queue()
+        for relay in relays:
+            self._send(relay, request, Priority.CONTROL)
+        try:
+            with contextlib.suppress(TimeoutError):
+                timeout_s = _COMPUTE_TIMEOUT_S if positions else _LOCATE_TIMEOUT_S
+                return await asyncio.wait_for(_receive_first_success(replies, len(relays)), timeout_s)
+            return None, []
+        finally:
+            del self._replies[request.request_id]
+
+
+async def _receive_first_success(
+    replies: asyncio.Queue[tuple[str, CutoutReply]], reply_count: int
+) -> tuple[str | None, list[CutoutFiles]]:
+    for _ in range(reply_count):
+        relay, reply = await replies.get()
+        if reply.error is not None:
+            raise NotFoundError(f"the alert has no cutouts: {reply.error}")
+        if reply.cutouts is not None:
+            return relay, reply.cutouts
+    return None, []

@@ -1,0 +1,147 @@
+"""One stream worker's view of the gateway: its state, caches of encoded batches, and the open streams."""
+
+import asyncio
+import time
+from collections import Counter
+from functools import lru_cache, partial
+from typing import NamedTuple, Protocol
+
+from polaris_relay.gateway.backend import GatewayBackend
+from polaris_relay.gateway.cache import LoadingCache
+from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
+from polaris_relay.gateway.filters import AlertFilter
+from polaris_relay.gateway.pacing import BulkPacer
+from polaris_relay.gateway.positions import PositionTable
+from polaris_relay.gateway.rpc import RpcChannel
+from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch
+from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.stream import Heartbeat
+from polaris_relay.model.times import format_time
+from polaris_relay.model.tokens import (
+    TOKEN_AUDIENCE,
+    AuthenticationError,
+    TokenClaims,
+    read_public_key,
+    verify_claims,
+)
+
+BATCH_CACHE_BYTES = 64 * 1024**2
+PAYLOAD_CACHE_BYTES = 32 * 1024**2
+_MAX_MISSED_UPDATES = 8
+"""Ticks without an update after which the gateway is not current. A busy worker delays both alike."""
+
+
+class PayloadKey(NamedTuple):
+    """Everything that determines the bytes of one batch in a stream."""
+
+    sequence: SequenceNumber
+    stream_format: StreamFormat
+    alert_filter: AlertFilter
+    is_late: bool
+
+
+class FeedListener(Protocol):
+    def handle_change(self) -> None:
+        """The held batches or the revoked tokens have changed."""
+
+    def handle_tick(self, now: float) -> None: ...
+
+
+class Feed:
+    def __init__(self, config: ClusterConfig, node_name: str, backend: RpcChannel) -> None:
+        self.backend = backend
+        self.state = GatewayState()
+        self.is_current = False
+        self.positions = PositionTable()
+        self.pacer = BulkPacer()
+        self.listeners: set[FeedListener] = set()
+        self.counters: Counter[str] = Counter()
+        self.encode_heartbeat = lru_cache(maxsize=256)(self._encode_heartbeat)
+        self._node_name = node_name
+        self._deadline_s = config.cluster.deadline_s
+        self._gateway_urls = [
+            node.url
+            for name, node in config.nodes.items()
+            if node.role is NodeRole.GATEWAY and name != node_name
+        ]
+        self.public_key = read_public_key(config)
+        self._verify_token = lru_cache(maxsize=16_384)(
+            partial(verify_claims, public_key=self.public_key, audience=TOKEN_AUDIENCE)
+        )
+        self._missed_update_count = 0
+        self._batches = LoadingCache[SequenceNumber, EncodedBatch](
+            BATCH_CACHE_BYTES, lambda batch: batch.size_bytes
+        )
+        self._payloads = LoadingCache[PayloadKey, bytes](PAYLOAD_CACHE_BYTES, len)
+
+    async def apply_update(
+        self, state: GatewayState | None, fresh_batches: list[ServedBatch]
+    ) -> dict[str, int]:
+        self._missed_update_count = 0
+        for batch in fresh_batches:
+            self._batches.values[batch.sequence] = EncodedBatch(batch)
+            self.pacer.pause_bulk_work()
+        if state is not None:
+            self._set_state(state)
+        if self.state.is_current != self.is_current:
+            self._tick_listeners()
+        counters, self.counters = self.counters, Counter()
+        return counters
+
+    def _set_state(self, state: GatewayState) -> None:
+        previous, self.state = self.state, state
+        self.positions.set_state(state)
+        if (state.held, state.revoked_token_ids) != (previous.held, previous.revoked_token_ids):
+            for listener in self.listeners:
+                listener.handle_change()
+
+    async def run_ticks(self) -> None:
+        while True:
+            await asyncio.sleep(UPDATE_INTERVAL_S)
+            self._missed_update_count += 1
+            self._tick_listeners()
+
+    def _tick_listeners(self) -> None:
+        now = time.monotonic()
+        self.is_current = self.state.is_current and self._missed_update_count < _MAX_MISSED_UPDATES
+        for listener in self.listeners:
+            listener.handle_tick(now)
+
+    def authenticate_token(self, token: str) -> TokenClaims:
+        claims = self._verify_token(token)
+        self.check_claims(claims)
+        return claims
+
+    def check_claims(self, claims: TokenClaims) -> None:
+        if claims.token_id in self.state.revoked_token_ids:
+            raise AuthenticationError(f"token {claims.token_id} is revoked")
+        if time.time() >= claims.expiry_time:
+            raise AuthenticationError(f"token {claims.token_id} expired at {format_time(claims.expiry_time)}")
+
+    def create_heartbeat(self, cursor: str | None, pending_count: int, is_current: bool) -> Heartbeat:
+        return Heartbeat(cursor, pending_count, self._node_name, is_current, self._gateway_urls)
+
+    def _encode_heartbeat(
+        self, stream_format: StreamFormat, cursor: str | None, pending_count: int, is_current: bool
+    ) -> bytes:
+        return stream_format.encode_event(self.create_heartbeat(cursor, pending_count, is_current))
+
+    def is_late(self, batch: EncodedBatch) -> bool:
+        return batch.served.age_s > self._deadline_s
+
+    async def get_batch(self, sequence: SequenceNumber) -> EncodedBatch:
+        return await self._batches.get_value(sequence, partial(self._load_batch, sequence))
+
+    async def _load_batch(self, sequence: SequenceNumber) -> EncodedBatch:
+        return EncodedBatch(await self.backend.call_method(GatewayBackend.get_batch, sequence))
+
+    async def get_payload(self, key: PayloadKey) -> bytes:
+        payload = self._payloads.values.get(key)
+        if payload is None:
+            batch = await self.get_batch(key.sequence)
+            payload = self._payloads.values.get(key) or key.stream_format.encode_batch(
+                batch, key.alert_filter, key.is_late
+            )
+            self._payloads.values[key] = payload
+        return payload

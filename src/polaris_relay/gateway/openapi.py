@@ -1,0 +1,147 @@
+"""The OpenAPI description of gateway.routes. Body schemas are generated from the model types."""
+
+from functools import cache
+from typing import Any
+
+import msgspec
+
+from polaris_relay.gateway.filter_syntax import MAX_FILTER_LENGTH
+from polaris_relay.model import stream
+from polaris_relay.model.alerts import ALERT_SCHEMA, PACKET_SCHEMA, Alert
+from polaris_relay.model.api import ErrorBody
+from polaris_relay.model.avro import Codec
+from polaris_relay.model.gateway_messages import CUTOUT_KINDS
+from polaris_relay.model.stream_codec import STREAM_SCHEMA
+
+MAX_LISTED_IMAGES = 10_000
+PENDING_HEADER = "Polaris-Includes-Pending"
+SCHEMAS = {"alert": ALERT_SCHEMA, "packet": PACKET_SCHEMA, "stream": STREAM_SCHEMA}
+
+_Json = dict[str, Any]
+_REFERENCE_TEMPLATE = "#/components/schemas/{name}"
+_BODY_TYPES = (Alert, stream.BatchEnvelope, stream.Heartbeat, stream.ImageListing, ErrorBody)
+
+
+def _refer_to_type(body_type: type) -> _Json:
+    return {"$ref": _REFERENCE_TEMPLATE.format(name=body_type.__name__)}
+
+
+def _describe_json(schema: _Json) -> _Json:
+    return {"application/json": {"schema": schema}}
+
+
+def _describe_parameter(location: str, name: str, description: str, **schema: object) -> _Json:
+    identity = {"name": name, "in": location, "required": location == "path"}
+    return identity | {"description": description, "schema": {"type": "string", **schema}}
+
+
+def _describe_format(*choices: str) -> _Json:
+    return _describe_parameter("query", "format", "Form of the response.", enum=choices, default=choices[0])
+
+
+def _describe_get(
+    operation_id: str, summary: str, content: _Json, *parameters: _Json, **fields: object
+) -> _Json:
+    responses = {"200": {"description": summary, "content": content}, "default": _ERROR_RESPONSE}
+    operation = {"operationId": operation_id, "summary": summary, "parameters": parameters}
+    return {"get": operation | {"responses": responses, **fields}}
+
+
+_ERROR_RESPONSE = {
+    "description": "400 invalid request, 401 bad token, 403 not a broker, 404 unknown, 429 limit, 503 retry.",
+    "content": _describe_json(_refer_to_type(ErrorBody)),
+}
+_AVRO: _Json = {"application/avro": {}}
+_ALERTS = {
+    "properties": {"alerts": {"type": "array", "items": _refer_to_type(Alert)}},
+    "required": ["alerts"],
+}
+_BATCH_PARAMETERS = (
+    _describe_parameter("query", "filter", "SQL condition on alert fields.", maxLength=MAX_FILTER_LENGTH),
+    _describe_parameter("query", "codec", "Avro block codec.", enum=list(Codec), default=Codec.DEFLATE),
+)
+_STREAM_PARAMETERS = (
+    _describe_parameter("query", "start", "earliest, latest or an ISO 8601 readout time.", default="latest"),
+    _describe_parameter("header", stream.CURSOR_HEADER, "A cursor from any gateway. Overrides start."),
+    *_BATCH_PARAMETERS,
+)
+_PATHS = {
+    stream.STREAM_PATH: _describe_get(
+        "streamBatches",
+        "An unbounded stream with each batch once.",
+        {"text/event-stream": {}, **_AVRO},
+        _describe_format("sse", "avro"),
+        *_STREAM_PARAMETERS,
+    ),
+    stream.PACKET_STREAM_PATH: _describe_get(
+        "streamPackets",
+        "The batch stream with every alert's cutouts, for broker tokens.",
+        _AVRO,
+        *_STREAM_PARAMETERS,
+    ),
+    stream.BATCH_PATH: _describe_get(
+        "getBatch",
+        "The batch of one image.",
+        _describe_json({"allOf": [_refer_to_type(stream.BatchEnvelope), _ALERTS]})
+        | _AVRO
+        | {"application/octet-stream": {}},
+        _describe_parameter("path", "image_id", "Image ID."),
+        _describe_format("json", "avro", "record"),
+        *_BATCH_PARAMETERS,
+    ),
+    stream.IMAGES_PATH: _describe_get(
+        "listImages",
+        f"Images, newest first. Only published ones if the {PENDING_HEADER} header is false.",
+        _describe_json({"type": "array", "items": _refer_to_type(stream.ImageListing)}),
+        _describe_parameter("query", "since", "Earliest readout time, ISO 8601."),
+        _describe_parameter("query", "until", "Exclusive latest readout time, ISO 8601."),
+        _describe_parameter(
+            "query", "limit", "Row count.", type="integer", minimum=1, maximum=MAX_LISTED_IMAGES
+        ),
+    ),
+    stream.CUTOUT_PATH: _describe_get(
+        "getCutout",
+        "One cutout of an alert.",
+        {"image/fits": {}, "image/png": {}},
+        _describe_parameter("path", "alert_id", "Alert ID."),
+        _describe_parameter("path", "kind", "Source of the pixels.", enum=CUTOUT_KINDS),
+        _describe_format("fits", "png"),
+    ),
+    stream.STATUS_PATH: _describe_get(
+        "getStatus",
+        "The latest cursor, and the other gateways.",
+        _describe_json(_refer_to_type(stream.Heartbeat)),
+    ),
+    stream.SCHEMA_PATH: _describe_get(
+        "getSchema",
+        "An Avro schema.",
+        _describe_json({}),
+        _describe_parameter("path", "name", "Record type.", enum=list(SCHEMAS)),
+        security=[],
+    ),
+    stream.OPENAPI_PATH: _describe_get("getOpenApi", "This description.", _describe_json({}), security=[]),
+    stream.REVOCATIONS_PATH: {
+        "post": {
+            "operationId": "revokeToken",
+            "summary": "Takes the signed revocation that `polaris token revoke` sends.",
+            "security": [],
+            "requestBody": {"required": True, "content": {"text/plain": {}}},
+            "responses": {"204": {"description": "The token is revoked."}, "default": _ERROR_RESPONSE},
+        }
+    },
+}
+
+
+@cache
+def create_description() -> _Json:
+    _, schemas = msgspec.json.schema_components(_BODY_TYPES, ref_template=_REFERENCE_TEMPLATE)
+    return {
+        "openapi": "3.1.0",
+        "info": {"title": "Polaris Relay gateway", "version": "1"},
+        "security": [{"token": []}],
+        "paths": _PATHS,
+        "components": {
+            "schemas": schemas,
+            "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
+        },
+    }

@@ -1,0 +1,71 @@
+"""Interned cursors. Subscribers that have received the same batches share every computation on that set."""
+
+from functools import lru_cache
+from weakref import WeakValueDictionary
+
+import msgspec
+
+from polaris_relay.gateway.state import GatewayState
+from polaris_relay.model.cursor import Cursor, decode_cursor, encode_cursor
+from polaris_relay.model.sequence import SequenceNumber
+
+
+class Backlog(msgspec.Struct, frozen=True):
+    """The held batches that a cursor lacks."""
+
+    next_sequence: SequenceNumber | None = None
+    """The oldest fresh batch, else the oldest batch."""
+    batch_count: int = 0
+    is_replay: bool = False
+    """Whether any of them is past its deadline."""
+
+
+class Position(msgspec.Struct, eq=False, weakref=True):
+    cursor: Cursor
+    text: str
+    backlog: Backlog = Backlog()
+    backlog_version: int = -1
+    """The version of the table's state for which `backlog` was computed."""
+
+
+class PositionTable:
+    def __init__(self) -> None:
+        self._positions: WeakValueDictionary[str, Position] = WeakValueDictionary()
+        self._state = GatewayState()
+        self._version = 0
+        self._known_epochs: frozenset[int] = frozenset()
+        self._latest: Position | None = None
+        self.advance_position = lru_cache(maxsize=64)(self._advance_position)
+
+    def set_state(self, state: GatewayState) -> None:
+        self._state = state
+        self._version += 1
+        self._known_epochs = frozenset(state.known.epochs)
+        self._latest = None
+
+    def intern_cursor(self, cursor: Cursor) -> Position:
+        text = encode_cursor(cursor, self._known_epochs)
+        return self._positions.setdefault(text, Position(cursor, text))
+
+    def parse_position(self, text: str) -> Position:
+        position = self._positions.get(text) or Position(decode_cursor(text, self._known_epochs), text)
+        return self._positions.setdefault(text, position)
+
+    def get_latest_position(self) -> Position:
+        self._latest = self._latest or self.intern_cursor(Cursor(self._state.known))
+        return self._latest
+
+    def get_backlog(self, position: Position) -> Backlog:
+        if position.backlog_version != self._version:
+            pending = self._state.held - position.cursor.received
+            fresh = [sequence for sequence in self._state.fresh if sequence in pending]
+            batch_count = len(pending)
+            position.backlog = Backlog(
+                next(iter(fresh or pending), None), batch_count, batch_count > len(fresh)
+            )
+            position.backlog_version = self._version
+        return position.backlog
+
+    def _advance_position(self, position: Position, sequence: SequenceNumber) -> Position:
+        cursor = position.cursor
+        return self.intern_cursor(Cursor(cursor.received.with_number(sequence), cursor.start_time_ms))

@@ -1,0 +1,103 @@
+"""The gateway's copy of the committed batches: the replicator and its store, on one thread."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+from polaris_relay.gateway.state import GatewayState, ServedBatch
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.network import Envelope, NetworkView, Outbox, Outgoing
+from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.publication.replication import BatchReplicator
+from polaris_relay.storage.batch_store import FileBatchStore
+
+_TICK_INTERVAL_S = 0.05
+
+T = TypeVar("T")
+
+
+class BatchReplica:
+    """Call every method from the event loop. Disk access never blocks it."""
+
+    def __init__(self, config: ClusterConfig, node_name: str) -> None:
+        self._config = config
+        self._node_name = node_name
+        self._executor = ThreadPoolExecutor(1, "batch-store")
+        self._outbox = Outbox()
+        self._events: list[Envelope | NetworkView] = []
+        self._has_events = asyncio.Event()
+        self._next_tick_time = 0.0
+        self._deadlines: dict[SequenceNumber, float] = {}
+        """Of the fresh batches, on the monotonic clock."""
+
+    async def open(self) -> None:
+        directory = Path(self._config.nodes[self._node_name].data_directory)
+        self._store = await self._run_on_thread(partial(FileBatchStore, directory))
+        self._replicator = BatchReplicator(self._config, self._node_name, self._store, self._outbox)
+
+    async def close(self) -> None:
+        await self.query_store(FileBatchStore.close)
+        self._executor.shutdown()
+
+    def add_event(self, event: Envelope | NetworkView) -> None:
+        self._events.append(event)
+        self._has_events.set()
+
+    async def process_events(self) -> tuple[GatewayState, list[ServedBatch]]:
+        """Wait for events or the next tick. Return the state, and the fresh batches that have just arrived.
+
+        Those may be served before `commit_batches`: a committed batch is already durable at two sites.
+        """
+        timer = asyncio.get_running_loop().call_later(_TICK_INTERVAL_S, self._has_events.set)
+        await self._has_events.wait()
+        timer.cancel()
+        self._has_events.clear()
+        events, self._events = self._events, []
+        return await self._run_on_thread(partial(self._apply_events, events))
+
+    async def commit_batches(self) -> list[Outgoing]:
+        """Make the new batches durable, and return the messages to send."""
+        await self.query_store(FileBatchStore.commit)
+        return self._outbox.take_messages()
+
+    async def query_store(self, query: Callable[[FileBatchStore], T]) -> T:
+        return await self._run_on_thread(partial(query, self._store))
+
+    async def get_readout_monotonic(self, sequence: SequenceNumber) -> float | None:
+        return await self._run_on_thread(partial(self._replicator.get_readout_monotonic, sequence))
+
+    async def _run_on_thread(self, function: Callable[[], T]) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._executor, function)
+
+    def _apply_events(self, events: list[Envelope | NetworkView]) -> tuple[GatewayState, list[ServedBatch]]:
+        now, replicator = time.monotonic(), self._replicator
+        for event in events:
+            if isinstance(event, Envelope):
+                replicator.handle_message(event, now)
+            else:
+                replicator.handle_view(event, now)
+        if not events or now >= self._next_tick_time:
+            replicator.handle_tick(now)
+            self._next_tick_time = now + _TICK_INTERVAL_S
+        fresh_batches = self._take_fresh_batches(now)
+        held, fresh = self._store.sequences, tuple(sorted(self._deadlines))
+        return GatewayState(held, held, fresh, is_current=replicator.is_current), fresh_batches
+
+    def _take_fresh_batches(self, now: float) -> list[ServedBatch]:
+        batches = [
+            ServedBatch.from_batch(new.batch, new.readout_monotonic)
+            for new in self._replicator.take_new_batches()
+        ]
+        self._deadlines |= {
+            batch.sequence: now + self._config.cluster.deadline_s - batch.age_s for batch in batches
+        }
+        self._deadlines = {
+            sequence: deadline
+            for sequence, deadline in self._deadlines.items()
+            if deadline > now and sequence in self._store.sequences
+        }
+        return [batch for batch in batches if batch.sequence in self._deadlines]

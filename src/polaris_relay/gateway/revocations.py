@@ -1,0 +1,108 @@
+"""The grow-only set of revoked tokens, replicated among every gateway and ledger.
+
+Invariants: only a revocation with a valid signature enters the set, and none ever leaves it. Gateways
+query their peers; after one exchange both sides hold the union. A wiped node therefore recovers the set
+from any one peer.
+"""
+
+import logging
+from collections.abc import Callable
+from pathlib import Path
+
+from blake3 import blake3
+
+from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.durable import write_atomically
+from polaris_relay.model.errors import CorruptDataError, PolarisError
+from polaris_relay.model.gateway_messages import RevocationQuery, RevocationUpdate
+from polaris_relay.model.network import Envelope, Message, Priority
+from polaris_relay.model.records import decode_record, encode_record
+from polaris_relay.model.tokens import (
+    REVOCATION_AUDIENCE,
+    AuthenticationError,
+    list_revocations,
+    read_public_key,
+    verify_claims,
+)
+
+_logger = logging.getLogger(__name__)
+
+
+class RevocationSet:
+    def __init__(
+        self, config: ClusterConfig, node_name: str, send: Callable[[str, Message, Priority], None]
+    ) -> None:
+        self._send = send
+        self._public_key = read_public_key(config)
+        self._path = Path(config.nodes[node_name].data_directory, "revocations.record")
+        self._peers = [
+            name
+            for name, node in config.nodes.items()
+            if node.role is not NodeRole.RELAY and name != node_name
+        ]
+        self._token_ids: dict[str, str] = {}
+        """By signed revocation."""
+        self.has_peer_reply = False
+        stored = self._read_file()
+        self._stored_count = len(stored)
+        self._merge_revocations(stored + list_revocations(config))
+
+    @property
+    def token_ids(self) -> frozenset[str]:
+        return frozenset(self._token_ids.values())
+
+    def add_revocation(self, revocation: str) -> None:
+        """Raises AuthenticationError unless the cluster's key signed `revocation`."""
+        if revocation not in self._token_ids:
+            self._insert_revocation(revocation)
+            self._write_file()
+            self.query_peers()
+
+    def query_peers(self) -> None:
+        query = RevocationQuery(self._compute_digest())
+        for peer in self._peers:
+            self._send(peer, query, Priority.CONTROL)
+
+    def handle_message(self, envelope: Envelope) -> None:
+        match envelope.message:
+            case RevocationQuery(digest):
+                self._write_file()
+                differs = digest != self._compute_digest()
+                update = RevocationUpdate(list(self._token_ids) if differs else [], is_complete=differs)
+                self._send(envelope.source, update, Priority.BULK if differs else Priority.CONTROL)
+            case RevocationUpdate(revocations, is_complete):
+                self.has_peer_reply = True
+                self._merge_revocations(revocations)
+                if is_complete and (missing := sorted(self._token_ids.keys() - revocations)):
+                    self._send(envelope.source, RevocationUpdate(missing, is_complete=False), Priority.BULK)
+
+    def _compute_digest(self) -> bytes:
+        return blake3("".join(sorted(self.token_ids)).encode()).digest(16)
+
+    def _insert_revocation(self, revocation: str) -> None:
+        self._token_ids[revocation] = verify_claims(
+            revocation, self._public_key, REVOCATION_AUDIENCE
+        ).token_id
+
+    def _merge_revocations(self, revocations: list[str]) -> None:
+        for revocation in revocations - self._token_ids.keys():
+            try:
+                self._insert_revocation(revocation)
+            except AuthenticationError as error:
+                _logger.warning("ignoring a revocation: %s", error)
+        self._write_file()
+
+    def _read_file(self) -> list[str]:
+        try:
+            return decode_record(self._path.read_bytes(), list[str])
+        except (OSError, CorruptDataError):
+            return []
+
+    def _write_file(self) -> None:
+        """Store the set if it has changed. After a failure, the next message retries."""
+        try:
+            if self._stored_count != len(self._token_ids):
+                write_atomically(self._path, encode_record(list(self._token_ids)))
+                self._stored_count = len(self._token_ids)
+        except (OSError, PolarisError) as error:
+            _logger.warning("cannot store revocations: path=%s: %s", self._path, error)

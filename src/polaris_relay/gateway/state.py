@@ -1,0 +1,55 @@
+"""The values that the gateway's main process hands to its stream workers."""
+
+import time
+from typing import Protocol, Self
+
+import msgspec
+
+from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+
+UPDATE_INTERVAL_S = 0.25
+"""The longest time between two updates of a worker, so that each process notices when the other hangs."""
+
+
+class ServedBatch(msgspec.Struct, frozen=True):
+    """A CommittedBatch without its file list."""
+
+    sequence: SequenceNumber
+    data: bytes
+    digest: str
+    processing_site: str
+    publication_time: float
+    readout_time: float
+    readout_monotonic: float | None
+    """On this host's monotonic clock, which its processes share. None if the age was lost in a restart."""
+
+    @classmethod
+    def from_batch(cls, batch: CommittedBatch, readout_monotonic: float | None) -> Self:
+        manifest = batch.manifest
+        times = batch.publication_time, manifest.exposure.readout_time, readout_monotonic
+        return cls(manifest.sequence, batch.data, batch.digest, batch.processing_site, *times)
+
+    @property
+    def age_s(self) -> float:
+        if self.readout_monotonic is None:
+            return max(time.time(), self.publication_time) - self.readout_time
+        return time.monotonic() - self.readout_monotonic
+
+
+class GatewayState(msgspec.Struct, frozen=True):
+    held: SequenceSet = EMPTY_SEQUENCES
+    known: SequenceSet = EMPTY_SEQUENCES
+    """Batches known to be committed, including those that this gateway has yet to fetch."""
+    fresh: tuple[SequenceNumber, ...] = ()
+    """Held batches that are within their deadline, oldest first."""
+    revoked_token_ids: frozenset[str] = frozenset()
+    is_current: bool = False
+    is_ready: bool = False
+
+
+class UpdateReceiver(Protocol):
+    async def apply_update(
+        self, state: GatewayState | None, fresh_batches: list[ServedBatch]
+    ) -> dict[str, int]:
+        """Adopt `state` (None if unchanged), and return the counter increments since the previous call."""

@@ -1,0 +1,157 @@
+"""An asyncio transport that runs TLS directly on a non-blocking socket.
+
+The TLS transports of asyncio and uvloop encrypt into memory buffers that keep their peak size. This one
+encrypts only what the kernel accepts, and an idle connection holds no buffer. See journal/fan-out.md.
+"""
+
+import asyncio
+import logging
+import socket
+import ssl
+from collections.abc import Callable
+from typing import Any
+
+HANDSHAKE_TIMEOUT_S = 10.0
+_RECORD_BYTES = 16_384
+"""The largest TLS record. A read of this size leaves nothing inside OpenSSL that epoll would not report."""
+_UNSENT_KERNEL_BYTES = 65_536
+"""Bounds the kernel memory of a stalled reader, and the replayed bytes queued ahead of a fresh batch."""
+_WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
+
+_logger = logging.getLogger(__name__)
+
+
+class TlsTransport(asyncio.Transport):
+    """The server side of one connection. The protocol is paused whenever any byte is unsent."""
+
+    def __init__(self, connection: ssl.SSLSocket, protocol: asyncio.Protocol) -> None:
+        self._extra_info: dict[str, Any] = {"socket": connection, "sslcontext": connection.context}
+        super().__init__(self._extra_info)
+        self._loop = asyncio.get_running_loop()
+        self._socket = connection
+        self._descriptor = connection.fileno()
+        self._protocol = protocol
+        self._unsent = bytearray()
+        self._is_closing = False
+        self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.abort)
+        self._loop.add_reader(self._descriptor, self._continue_handshake)
+
+    def _continue_handshake(self) -> None:
+        self._loop.remove_writer(self._descriptor)
+        try:
+            self._socket.do_handshake()
+            self._extra_info["peercert"] = self._socket.getpeercert()
+        except ssl.SSLWantReadError:
+            pass
+        except ssl.SSLWantWriteError:
+            self._loop.add_writer(self._descriptor, self._continue_handshake)
+        except OSError:
+            self.abort()
+        else:
+            self._handshake_timer.cancel()
+            self.resume_reading()
+            self._protocol.connection_made(self)
+
+    def _read_record(self) -> None:
+        try:
+            data = self._socket.read(_RECORD_BYTES)
+        except _WOULD_BLOCK:
+            return
+        except OSError:
+            data = b""
+        if data:
+            self._protocol.data_received(data)
+        else:
+            self.abort()
+
+    def _send_available(self, data: memoryview) -> int:
+        """Return how many bytes of `data` the kernel accepted. Aborts the connection on an error."""
+        offset = 0
+        try:
+            while offset < len(data):
+                offset += self._socket.write(data[offset:])
+        except _WOULD_BLOCK:
+            pass
+        except OSError:
+            self.abort()
+        return offset
+
+    def write(self, data: bytes | bytearray | memoryview) -> None:
+        if self._is_closing:
+            return
+        if self._unsent:
+            self._unsent += data
+        elif (offset := self._send_available(memoryview(data))) < len(data) and not self._is_closing:
+            self._unsent += data[offset:]
+            self._loop.add_writer(self._descriptor, self._send_unsent)
+            self._protocol.pause_writing()
+
+    def _send_unsent(self) -> None:
+        with memoryview(self._unsent) as unsent:
+            offset = self._send_available(unsent)
+        del self._unsent[:offset]
+        if self._unsent:
+            return
+        self._loop.remove_writer(self._descriptor)
+        self._protocol.resume_writing()
+        if self._is_closing:
+            self.abort()
+
+    def get_write_buffer_size(self) -> int:
+        return len(self._unsent)
+
+    def pause_reading(self) -> None:
+        if not self._is_closing:
+            self._loop.remove_reader(self._descriptor)
+
+    def resume_reading(self) -> None:
+        if not self._is_closing:
+            self._loop.add_reader(self._descriptor, self._read_record)
+
+    def is_closing(self) -> bool:
+        return self._is_closing
+
+    def close(self) -> None:
+        """Close once every byte is sent."""
+        self._is_closing = True
+        if not self._unsent:
+            self.abort()
+
+    def abort(self) -> None:
+        if self._socket.fileno() < 0:
+            return
+        self._is_closing = True
+        self._handshake_timer.cancel()
+        self._loop.remove_reader(self._descriptor)
+        self._loop.remove_writer(self._descriptor)
+        self._socket.close()
+        if "peercert" in self._extra_info:
+            self._loop.call_soon(self._protocol.connection_lost, None)
+
+
+async def accept_connections(
+    listener: socket.socket, context: ssl.SSLContext, create_protocol: Callable[[], asyncio.Protocol]
+) -> None:
+    """Serve each connection to `listener` with a TlsTransport, until cancelled."""
+    listener.setblocking(False)
+    while True:
+        try:
+            connection, _ = await asyncio.get_running_loop().sock_accept(listener)
+            while True:  # Empties the backlog, because one iteration of a busy event loop can be long.
+                _start_transport(connection, context, create_protocol())
+                connection, _ = listener.accept()
+        except (BlockingIOError, ConnectionError):
+            pass
+        except OSError as error:
+            _logger.warning("cannot accept a connection: %s", error)
+            await asyncio.sleep(0.1)
+
+
+def _start_transport(connection: socket.socket, context: ssl.SSLContext, protocol: asyncio.Protocol) -> None:
+    with connection:  # wrap_socket takes over the descriptor unless it fails.
+        connection.setblocking(False)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_KERNEL_BYTES)
+        TlsTransport(
+            context.wrap_socket(connection, server_side=True, do_handshake_on_connect=False), protocol
+        )

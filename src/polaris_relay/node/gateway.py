@@ -1,0 +1,82 @@
+"""The main process of a gateway: it replicates batches over the mesh, and its workers serve subscribers."""
+
+import asyncio
+import contextlib
+import os
+import socket
+import time
+
+import msgspec
+
+from polaris_relay.gateway.backend import GatewayBackend
+from polaris_relay.gateway.state import GatewayState
+from polaris_relay.model.config import ClusterConfig, NodeConfig
+from polaris_relay.node.gateway_supervisor import WorkerSupervisor
+from polaris_relay.transport.mesh import Mesh
+
+_CATCH_UP_TIMEOUT_S = 10.0
+"""A gateway that reaches no peer for this long after its start serves what it holds, as not current."""
+_REVOCATION_INTERVAL_S = 5.0
+_FIRST_REVOCATION_INTERVAL_S = 0.2
+_LISTEN_BACKLOG = 4096
+
+
+async def run_gateway(config: ClusterConfig, node_name: str) -> None:
+    """Run until cancelled."""
+    backend: GatewayBackend = GatewayBackend(config, node_name, lambda *arguments: mesh.send(*arguments))
+    mesh = Mesh(config, node_name, on_message=backend.handle_message, on_view=backend.replica.add_event)
+    node = config.nodes[node_name]
+    async with contextlib.AsyncExitStack() as stack:
+        _create_listener(node, reuse_port=False).close()  # Fails if another gateway has the port.
+        supervisors = [
+            WorkerSupervisor(
+                config, node_name, backend, stack.enter_context(_create_listener(node, reuse_port=True))
+            )
+            for _ in range(node.worker_count or os.cpu_count() or 1)
+        ]
+        await backend.replica.open()
+        stack.push_async_callback(backend.replica.close)
+        await mesh.start()
+        stack.push_async_callback(mesh.close)
+        async with asyncio.TaskGroup() as tasks:
+            for supervisor in supervisors:
+                tasks.create_task(supervisor.supervise_worker())
+            tasks.create_task(_synchronize_revocations(backend))
+            await _replicate_batches(backend, mesh, supervisors)
+
+
+def _create_listener(node: NodeConfig, *, reuse_port: bool) -> socket.socket:
+    """With `reuse_port`, the kernel spreads connections evenly over the workers' listeners."""
+    family = socket.AF_INET6 if ":" in node.listen_host else socket.AF_INET
+    address = node.listen_host, node.http_port
+    return socket.create_server(address, family=family, backlog=_LISTEN_BACKLOG, reuse_port=reuse_port)
+
+
+async def _synchronize_revocations(backend: GatewayBackend) -> None:
+    while True:
+        backend.revocations.query_peers()
+        await asyncio.sleep(
+            _REVOCATION_INTERVAL_S if backend.revocations.has_peer_reply else _FIRST_REVOCATION_INTERVAL_S
+        )
+
+
+async def _replicate_batches(
+    backend: GatewayBackend, mesh: Mesh, supervisors: list[WorkerSupervisor]
+) -> None:
+    catch_up_deadline = time.monotonic() + _CATCH_UP_TIMEOUT_S
+    revocations, published = backend.revocations, GatewayState()
+    while True:
+        state, fresh_batches = await backend.replica.process_events()
+        has_caught_up = (
+            state.is_current and revocations.has_peer_reply
+        ) or time.monotonic() > catch_up_deadline
+        is_ready = published.is_ready or (
+            has_caught_up and all(supervisor.has_started for supervisor in supervisors)
+        )
+        state = msgspec.structs.replace(state, revoked_token_ids=revocations.token_ids, is_ready=is_ready)
+        if state != published:
+            published = state
+            for supervisor in supervisors:
+                supervisor.publish_state(state, fresh_batches)
+        for outgoing in await backend.replica.commit_batches():
+            mesh.send(outgoing.destination, outgoing.message, outgoing.priority)

@@ -1,0 +1,110 @@
+"""Starts one stream worker, keeps it up to date, and replaces it when it exits or hangs."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import pickle
+import socket
+import sys
+
+from polaris_relay.gateway.backend import GatewayBackend
+from polaris_relay.gateway.rpc import RpcChannel
+from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch, UpdateReceiver
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.errors import RetryableError
+
+_RESTART_DELAY_S = 0.2
+_START_TIMEOUT_S = 60.0
+_MAX_QUEUED_BATCHES = 4
+"""A worker that misses a fresh batch in an update reads it from the store instead."""
+
+_logger = logging.getLogger(__name__)
+
+
+class WorkerSupervisor:
+    def __init__(
+        self, config: ClusterConfig, node_name: str, backend: GatewayBackend, listener: socket.socket
+    ) -> None:
+        """Connections wait in the backlog of `listener` while its worker restarts."""
+        self._config = config
+        self._node_name = node_name
+        self._backend = backend
+        self._listener = listener
+        self._state = GatewayState()
+        self._fresh_batches: list[ServedBatch] = []
+        self._is_update_due = asyncio.Event()
+        self.has_started = False
+
+    def publish_state(self, state: GatewayState, fresh_batches: list[ServedBatch]) -> None:
+        self._state = state
+        self._fresh_batches = (self._fresh_batches + fresh_batches)[-_MAX_QUEUED_BATCHES:]
+        self._is_update_due.set()
+
+    async def supervise_worker(self) -> None:
+        while True:
+            try:
+                await self._run_worker()
+            except* RetryableError as errors:
+                _logger.error("restarting a stream worker: %s", errors.exceptions[0])
+            self._backend.counters["worker_restarts"] += 1
+            await asyncio.sleep(_RESTART_DELAY_S)
+
+    async def _run_worker(self) -> None:
+        own_socket, worker_socket = socket.socketpair()
+        channel = await RpcChannel.open(own_socket)
+        with worker_socket:
+            process = await self._start_process(worker_socket)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(channel.serve_object(self._backend))
+                await self._send_updates(channel)
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+            await process.wait()
+            await self._backend.close_worker_streams(process.pid)
+
+    async def _start_process(self, worker_socket: socket.socket) -> asyncio.subprocess.Process:
+        descriptors = self._listener.fileno(), worker_socket.fileno()
+        # Only the main process reports to systemd, and a worker uses no BLAS threads.
+        environment = os.environ | {"NOTIFY_SOCKET": "", "OPENBLAS_NUM_THREADS": "1"}
+        command = sys.executable, "-m", "polaris_relay.node.gateway_worker"
+        process = await asyncio.create_subprocess_exec(
+            *command, stdin=asyncio.subprocess.PIPE, pass_fds=descriptors, env=environment
+        )
+        log_level = logging.getLevelName(_logger.getEffectiveLevel())
+        assert process.stdin is not None
+        process.stdin.write(pickle.dumps((self._config, self._node_name, log_level, *descriptors)))
+        process.stdin.close()
+        return process
+
+    async def _send_updates(self, channel: RpcChannel) -> None:
+        """Raises RetryableError when the worker has exited or hangs."""
+        sent_state = None
+        while True:
+            self._is_update_due.clear()
+            state, batches, self._fresh_batches = self._state, self._fresh_batches, []
+            update = channel.call_method(
+                UpdateReceiver.apply_update, None if state is sent_state else state, batches
+            )
+            timeout_s = (
+                _START_TIMEOUT_S if sent_state is None else self._config.cluster.watchdog_timeout_s / 3
+            )
+            self._backend.counters.update(await _wait_for_reply(asyncio.create_task(update), timeout_s))
+            sent_state, self.has_started = state, True
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(UPDATE_INTERVAL_S):
+                    await self._is_update_due.wait()
+
+
+async def _wait_for_reply(call: asyncio.Task[dict[str, int]], timeout_s: float) -> dict[str, int]:
+    """Count intervals instead of reading a clock, so that a pause of the whole node is not a hang."""
+    try:
+        for _ in range(1 + int(timeout_s / UPDATE_INTERVAL_S)):
+            await asyncio.wait([call], timeout=UPDATE_INTERVAL_S)
+            if call.done():
+                return call.result()
+    finally:
+        call.cancel()
+    raise RetryableError(f"no reply for timeout_s={timeout_s:g}")

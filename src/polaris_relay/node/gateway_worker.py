@@ -1,0 +1,70 @@
+"""A stream worker process of a gateway. It exits when its socket to the main process closes."""
+
+import asyncio
+import gc
+import pickle
+import socket
+import sys
+
+from aiohttp import web
+
+from polaris_relay.gateway.backend import GatewayBackend
+from polaris_relay.gateway.feed import Feed
+from polaris_relay.gateway.routes import create_application
+from polaris_relay.gateway.rpc import RpcChannel
+from polaris_relay.gateway.tls_transport import accept_connections
+from polaris_relay.model.api import NodeStatus
+from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.credentials import create_server_context
+from polaris_relay.model.cursor import MAX_CURSOR_LENGTH
+from polaris_relay.node.logs import configure_logging
+from polaris_relay.node.main import run_until_signal
+from polaris_relay.node.monitoring import add_monitoring_routes
+
+_IDLE_TIMEOUT_S = 60
+"""For a connection without a request in progress."""
+
+
+async def serve_subscribers(config: ClusterConfig, node_name: str, listener_fd: int, channel_fd: int) -> None:
+    backend = await RpcChannel.open(socket.socket(fileno=channel_fd))
+    feed = Feed(config, node_name, backend)
+
+    async def collect_status() -> NodeStatus:
+        counters = await backend.call_method(GatewayBackend.get_counters)
+        return NodeStatus(node_name, NodeRole.GATEWAY, is_up=True, counters=counters)
+
+    app = create_application(feed)
+    add_monitoring_routes(app, is_ready=lambda: feed.state.is_ready, collect=collect_status)
+    runner = web.AppRunner(
+        app,
+        access_log=None,
+        handler_cancellation=True,
+        keepalive_timeout=_IDLE_TIMEOUT_S,
+        max_line_size=MAX_CURSOR_LENGTH,
+        max_field_size=MAX_CURSOR_LENGTH,
+    )
+    await runner.setup()
+    assert runner.server is not None
+    context = create_server_context(config, node_name, require_client_certificate=False)
+    gc.freeze()
+    async with asyncio.TaskGroup() as tasks:
+        acceptor = tasks.create_task(
+            accept_connections(socket.socket(fileno=listener_fd), context, runner.server)
+        )
+        ticker = tasks.create_task(feed.run_ticks())
+        await backend.serve_object(feed)
+        acceptor.cancel()
+        ticker.cancel()
+
+
+def main() -> None:
+    config, node_name, log_level, listener_fd, channel_fd = pickle.load(sys.stdin.buffer)
+    configure_logging(node_name, log_level)
+    run_until_signal(
+        lambda: serve_subscribers(config, node_name, listener_fd, channel_fd),
+        config.cluster.watchdog_timeout_s,
+    )
+
+
+if __name__ == "__main__":
+    main()
