@@ -1,0 +1,135 @@
+"""Robust estimates of background and noise, from regular samples of an image."""
+
+import math
+from dataclasses import dataclass
+from typing import Any
+
+import cv2
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.pipeline.jit import compile_loop
+from polaris_relay.pipeline.plugin import Pixels
+
+_SIGMA_PER_MEDIAN_DEVIATION = 1.4826
+_SKY_SAMPLES_PER_AXIS = 64
+_MIN_CELL_PIXELS = 64
+_MAX_CELLS_PER_AXIS = 24
+_CELL_SAMPLES_PER_AXIS = 16
+_CLIP_SIGMA = 3.5
+_SIGNIFICANT_NOISE_RATIO = 1.2
+"""A cell's own noise estimate is used above this multiple of the image's; below, it is sampling error."""
+_NEIGHBORHOOD = np.ones((3, 3), np.uint8)
+
+
+@dataclass(frozen=True)
+class SkyLevel:
+    level: float
+    noise: float
+    """Standard deviation of one pixel, if the noise of neighboring pixels is independent."""
+
+
+@dataclass(frozen=True)
+class Background:
+    noise: NDArray[np.float64]
+    """Standard deviation in each cell of a regular grid over the image."""
+    level_range: float
+    """Highest minus lowest background level."""
+
+
+def compute_median(values: NDArray[Any]) -> Any:
+    """Return the median along the last axis. Sorting is several times faster than numpy.median here."""
+    ordered, count = np.sort(values), values.shape[-1]
+    return (ordered[..., (count - 1) // 2] + ordered[..., count // 2]) / 2
+
+
+def measure_sky_level(pixels: Pixels) -> SkyLevel:
+    """Measure the noise from second differences along rows, which gradients and wide sources barely affect."""
+    row_step, step = (max(1, length // _SKY_SAMPLES_PER_AXIS) for length in pixels.shape)
+    rows = pixels[::row_step]
+    samples = rows[:, 1:-1:step]
+    curvature = np.abs(rows[:, :-2:step] + rows[:, 2::step] - 2 * samples)
+    is_finite = np.isfinite(curvature)
+    if not is_finite.any():
+        return SkyLevel(0.0, 0.0)
+    noise = _SIGMA_PER_MEDIAN_DEVIATION * float(compute_median(curvature[is_finite])) / math.sqrt(6)
+    return SkyLevel(float(compute_median(samples[is_finite])), noise)
+
+
+def _get_sample_indexes(length: int) -> NDArray[np.intp]:
+    cell_count = min(max(length // _MIN_CELL_PIXELS, 1), _MAX_CELLS_PER_AXIS)
+    sample_count = cell_count * _CELL_SAMPLES_PER_AXIS
+    return np.arange(1, 2 * sample_count, 2) * length // (2 * sample_count)
+
+
+def _group_by_cell(samples: NDArray[Any]) -> NDArray[Any]:
+    size = _CELL_SAMPLES_PER_AXIS
+    row_count = len(samples) // size
+    return samples.reshape(row_count, size, -1, size).swapaxes(1, 2).reshape(row_count, -1, size * size)
+
+
+def _reject_outlier_cells(cells: NDArray[Any]) -> NDArray[np.float64]:
+    return cv2.medianBlur(cells.astype(np.float32), 3).astype(np.float64)
+
+
+def _estimate_levels(samples: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return the level at each cell center, with one more cell extrapolated on every side."""
+    size = _CELL_SAMPLES_PER_AXIS
+    # The overall gradient is taken out first: a median filter would flatten it at the edges.
+    ramps = []
+    for lines in (samples, samples.T):
+        half = len(lines) // 2
+        slope = compute_median((lines[half:, ::4] - lines[:half, ::4]).ravel()) / half
+        ramps.append(slope * np.arange(-size, len(lines) + size))
+    flattened = samples - ramps[0][size:-size, None] - ramps[1][size:-size]
+    levels = _reject_outlier_cells(compute_median(_group_by_cell(flattened.astype(np.float32))))
+    ramp_y, ramp_x = (ramp.reshape(-1, size).mean(axis=1) for ramp in ramps)
+    padded = cv2.copyMakeBorder(levels, 1, 1, 1, 1, cv2.BORDER_REPLICATE)
+    return np.asarray(padded + ramp_y[:, None] + ramp_x, np.float64)
+
+
+@compile_loop
+def _subtract_levels(pixels: Pixels, levels: NDArray[np.float64]) -> None:
+    """Subtract the bilinear interpolation of the result of `_estimate_levels`, without a temporary image."""
+    height, width = pixels.shape
+    lines = np.empty((len(levels), width), np.float32)
+    for column in range(width):
+        position = (column + 0.5) * (levels.shape[1] - 2) / width + 0.5
+        cell, weight = int(position), position % 1
+        for index in range(len(levels)):
+            lines[index, column] = levels[index, cell] * (1 - weight) + levels[index, cell + 1] * weight
+    for row in range(height):
+        position = (row + 0.5) * (len(levels) - 2) / height + 0.5
+        above, below, fraction = lines[int(position)], lines[int(position) + 1], np.float32(position % 1)
+        line = pixels[row]
+        for column in range(width):
+            line[column] -= above[column] + (below[column] - above[column]) * fraction
+
+
+def _estimate_noise(samples: NDArray[np.float64], is_valid: NDArray[np.bool_]) -> NDArray[np.float64]:
+    """Return the root mean square of each cell of `samples`, without sources and their surroundings."""
+    deviations = np.abs(samples)
+    cells = _group_by_cell(deviations)
+    noise = _reject_outlier_cells(_SIGMA_PER_MEDIAN_DEVIATION * compute_median(cells.astype(np.float32)))
+    squares = cells * cells
+    for _ in range(2):
+        limits = cv2.resize(_CLIP_SIGMA * noise, samples.shape[::-1], interpolation=cv2.INTER_NEAREST)
+        is_source = cv2.dilate((deviations > limits).view(np.uint8), _NEIGHBORHOOD)
+        is_sky = _group_by_cell(is_valid & (is_source == 0))
+        counts = is_sky.sum(axis=2)
+        noise = np.sqrt((squares * is_sky).sum(axis=2) / np.maximum(counts, 1))
+        is_measured = counts >= 2 * _CELL_SAMPLES_PER_AXIS
+        typical = compute_median(noise[is_measured] if is_measured.any() else noise.ravel())
+        noise = _reject_outlier_cells(np.where(is_measured, noise, typical))
+    highest_nearby = cv2.dilate(noise, _NEIGHBORHOOD)
+    return np.where(highest_nearby > _SIGNIFICANT_NOISE_RATIO * typical, highest_nearby, typical)
+
+
+def subtract_background(pixels: Pixels, is_undefined: NDArray[np.bool_] | None) -> Background:
+    """Subtract a smooth background from the finite `pixels` in place, and measure the remaining noise."""
+    grid = np.ix_(*map(_get_sample_indexes, pixels.shape))
+    levels = _estimate_levels(pixels[grid].astype(np.float64))
+    _subtract_levels(pixels, levels)
+    samples = pixels[grid].astype(np.float64)
+    is_valid = np.ones(samples.shape, np.bool_) if is_undefined is None else ~is_undefined[grid]
+    return Background(_estimate_noise(samples, is_valid), float(np.ptp(levels[1:-1, 1:-1])))

@@ -1,0 +1,82 @@
+"""The pipeline "builtin-1": match, subtract, filter, and report the peaks of both signs.
+
+A change to its output needs a new pipeline ID, because both processing sites must compute the same batch.
+"""
+
+import math
+from typing import Annotated
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.model.errors import ConfigError
+from polaris_relay.pipeline.background import subtract_background
+from polaris_relay.pipeline.difference import Difference, subtract_images
+from polaris_relay.pipeline.matching import Match, match_images
+from polaris_relay.pipeline.peaks import find_peaks
+from polaris_relay.pipeline.plugin import Detections, Image, Parameters
+from polaris_relay.pipeline.residuals import Column, predict_residuals
+
+_EXTENDED_AREA_RATIO = 8
+"""A peak is extended if its area at half maximum is this multiple of a point source's."""
+_MIN_NOISE_RATIO = 0.1
+_MAX_NOISE_RATIO = 5.0
+"""Measured over expected noise. Resampled images, whose pixels are correlated, stay below this."""
+_ROUNDING_ERROR = 2e-6
+"""Bound on the relative error of the float32 filters."""
+
+
+class _Settings(msgspec.Struct, forbid_unknown_fields=True):
+    threshold_sigma: Annotated[float, msgspec.Meta(ge=3)] = 5.5
+    """Noise alone gives about 100 alerts in 3 Gpx at 5.5, and 1,600 at 5."""
+    min_relative_change: Annotated[float, msgspec.Meta(ge=0)] = 0.06
+    """Smallest reported change of a source of the reference, as a fraction of its brightness."""
+
+
+def _bound_noise(
+    noise: NDArray[np.float64], difference: Difference, match: Match, threshold: float
+) -> NDArray[np.float64]:
+    """Correct the measured `noise` of images without independent noise, or with a source that fills them."""
+    level = abs(match.science_sky.level) + abs(match.reference_sky.level) * match.flux_scale
+    lowest = max(_MIN_NOISE_RATIO * difference.expected_noise, _ROUNDING_ERROR * level)
+    highest = _MAX_NOISE_RATIO * difference.expected_noise
+    if lowest < noise.min() < highest:
+        return noise
+    peak = float(np.abs(difference.score).max())
+    lowest = max(lowest, _ROUNDING_ERROR * (peak + float(np.abs(difference.template).max())))
+    return np.maximum(np.minimum(noise, max(highest, peak / (2 * threshold))), lowest)
+
+
+def _get_border_noise_factor(positions: Column, length: int, filter_variance: float) -> Column:
+    """Return the growth of the noise near the ends of an axis, where the filter reads pixels twice."""
+    distances = np.minimum(positions, length - 1 - positions) + 0.5
+    return np.sqrt(1 + np.exp(-(distances**2) / filter_variance))
+
+
+def detect_changes(science: Image, reference: Image, parameters: Parameters) -> Detections:
+    try:
+        settings = msgspec.convert(parameters, _Settings)
+    except msgspec.ValidationError as error:
+        raise ConfigError(f"invalid parameters of the built-in pipeline: {error}") from error
+    threshold = settings.threshold_sigma
+    match = match_images(science, reference)
+    difference = subtract_images(science, reference, match)
+    background = subtract_background(difference.score, difference.is_undefined)
+    cell_noise = _bound_noise(background.noise, difference, match, threshold)
+
+    flux_per_score = 2 * math.pi * difference.source_sigma**2
+    extended_area = _EXTENDED_AREA_RATIO * math.log(2) * flux_per_score
+    peaks = find_peaks(difference.score, cell_noise, threshold, extended_area, background.level_range)
+    x, y, scores, noise = np.ascontiguousarray(peaks.T)
+    height, width = difference.score.shape
+    noise *= _get_border_noise_factor(x, width, difference.filter_variance[0])
+    noise *= _get_border_noise_factor(y, height, difference.filter_variance[1])
+    residuals = predict_residuals(difference, match, x, y, cell_noise.min(), settings.min_relative_change)
+    is_change = np.abs(scores) > np.hypot(threshold * noise, residuals)
+    return Detections(
+        x=x[is_change] + difference.origin[0],
+        y=y[is_change] + difference.origin[1],
+        flux=scores[is_change] * flux_per_score,
+        flux_error=noise[is_change] * flux_per_score,
+    )

@@ -1,0 +1,93 @@
+"""Cutouts: a fixed function of the science image, the reference and a position, whatever the pipeline."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.fits_header import CardValue
+from polaris_relay.pipeline.astrometry import compute_sky_positions
+from polaris_relay.pipeline.cutout_format import CUTOUT_SIDE_PIXELS, CutoutPosition, Cutouts, encode_cutout
+from polaris_relay.pipeline.gaussian_filter import GaussianFilter
+from polaris_relay.pipeline.inputs import FilePair
+from polaris_relay.pipeline.matching import match_images
+from polaris_relay.pipeline.plugin import Pixels
+
+_RADIUS = CUTOUT_SIDE_PIXELS // 2
+_MARGIN = 8
+"""Pixels around a cutout that the seeing-matching kernel reads."""
+_INNER = (slice(_MARGIN, -_MARGIN),) * 2
+
+
+def _extract_stamp(pixels: Pixels, x: int, y: int) -> Pixels:
+    """Return a copy of the cutout around (`x`, `y`) and its margin, with NaN outside `pixels`."""
+    size = CUTOUT_SIDE_PIXELS + 2 * _MARGIN
+    left, top = x - size // 2, y - size // 2
+    stamp = np.full((size, size), np.nan, np.float32)
+    overlap = pixels[max(top, 0) : max(top + size, 0), max(left, 0) : max(left + size, 0)]
+    stamp[max(-top, 0) :, max(-left, 0) :][: overlap.shape[0], : overlap.shape[1]] = overlap
+    return stamp
+
+
+def _subtract_level(stamp: Pixels, level: float) -> Pixels:
+    return np.where(np.isfinite(stamp), stamp - level, 0)
+
+
+def _create_wcs_cards(world: NDArray[np.float64]) -> dict[str, CardValue]:
+    """Return a tangent projection from (ra, dec) of the central pixel and of the next pixels in x and y."""
+    if not np.isfinite(world).all():
+        return {}
+    ra, dec = np.radians(world).T
+    east = np.degrees(np.cos(dec) * np.sin(ra - ra[0]))
+    north = np.degrees(np.sin(dec) * np.cos(dec[0]) - np.cos(dec) * np.sin(dec[0]) * np.cos(ra - ra[0]))
+    cards: dict[str, CardValue] = {"RADESYS": "ICRS", "CTYPE1": "RA---TAN", "CTYPE2": "DEC--TAN"}
+    for axis, steps in (1, east), (2, north):
+        cards[f"CRPIX{axis}"], cards[f"CRVAL{axis}"] = _RADIUS + 1.0, float(world[0, axis - 1])
+        cards[f"CD{axis}_1"], cards[f"CD{axis}_2"] = float(steps[1]), float(steps[2])
+    return cards
+
+
+def _cut_extension(files: FilePair, extension_index: int, centers: NDArray[np.float64]) -> list[Cutouts]:
+    science, reference = files.read_images(extension_index)
+    height, width = science.pixels.shape
+    is_inside = ((centers >= -_RADIUS) & (centers < (width + _RADIUS, height + _RADIUS))).all(axis=1)
+    if not is_inside.all():
+        position = centers[~is_inside][0].tolist()
+        raise InvalidInputError(f"cutout position {position} is outside the image: {width=} {height=}")
+    match = match_images(science, reference)
+    shift = np.rint(match.offset)
+    # The sharper image is blurred to the seeing of the other.
+    science_filter = GaussianFilter(np.maximum(-match.excess_variance, 0), np.zeros(2))
+    reference_filter = GaussianFilter(
+        np.maximum(match.excess_variance, 0), match.offset - shift, match.flux_scale
+    )
+    points = (centers[:, None] + np.array([(0, 0), (1, 0), (0, 1)])).reshape(-1, 2)
+    hdu = files.science.science_hdus[extension_index]
+    worlds = compute_sky_positions(files.science, hdu, points).reshape(-1, 3, 2)
+    cutouts = []
+    for (x, y), world in zip(centers.astype(int).tolist(), worlds, strict=True):
+        science_stamp = _extract_stamp(science.pixels, x, y)
+        reference_stamp = _extract_stamp(reference.pixels, x - int(shift[0]), y - int(shift[1]))
+        difference = science_filter.apply(_subtract_level(science_stamp, match.science_sky.level))
+        difference -= reference_filter.apply(_subtract_level(reference_stamp, match.reference_sky.level))
+        difference[~np.isfinite(science_stamp + reference_stamp)] = np.nan
+        # LTV is IRAF's offset from detector pixels to cutout pixels.
+        cards = {"LTV1": _RADIUS - x, "LTV2": _RADIUS - y, **_create_wcs_cards(world)}
+        stamps = (science_stamp, reference_stamp, difference)
+        cutouts.append(Cutouts(*(encode_cutout(stamp[_INNER], cards) for stamp in stamps)))
+    return cutouts
+
+
+def compute_cutouts(files: FilePair, positions: Sequence[CutoutPosition]) -> list[Cutouts]:
+    """Return the cutouts of each of `positions`, decoding each extension once."""
+    cutouts: dict[int, Cutouts] = {}
+    for extension_index in sorted({position.extension_index for position in positions}):
+        if not 0 <= extension_index < files.extension_count:
+            raise InvalidInputError(
+                f"invalid {extension_index=}: the file has {files.extension_count} images"
+            )
+        indexes = [index for index, item in enumerate(positions) if item.extension_index == extension_index]
+        centers = np.rint([(float(positions[index].x), float(positions[index].y)) for index in indexes])
+        cutouts.update(zip(indexes, _cut_extension(files, extension_index, centers), strict=True))
+    return [cutouts[index] for index in range(len(positions))]

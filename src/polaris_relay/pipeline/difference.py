@@ -1,0 +1,102 @@
+"""The matched-filtered difference of two images.
+
+Filtering the science image with its point-spread function, and the reference with a Gaussian that leads to
+the same width, applies the matched filter and matches the seeing in one step. Neither image is deconvolved,
+whichever is sharper.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.pipeline.gaussian_filter import MIN_KERNEL_RADIUS, GaussianFilter
+from polaris_relay.pipeline.matching import Match, Vector
+from polaris_relay.pipeline.plugin import Image, Pixels
+
+_MIN_FILTER_VARIANCE = 1.0
+_MAX_FILTER_VARIANCE = 16.0
+
+
+@dataclass(frozen=True)
+class Difference:
+    """The arrays cover the region where the two images overlap."""
+
+    science: Image
+    reference: Image
+    origin: Vector
+    """Science (x, y) of the first pixel of the arrays."""
+    score: Pixels
+    """Filtered science image minus `template`."""
+    template: Pixels
+    """Filtered reference, at the position, seeing and flux scale of the filtered science image."""
+    is_undefined: NDArray[np.bool_] | None
+    """Pixels that are not finite in one of the images. None if there are none."""
+    filter_variance: Vector
+    source_sigma: float
+    """Width of a point source in `score`."""
+    expected_noise: float
+    """Standard deviation of `score` if the noise of all pixels of both images is independent."""
+
+
+def _crop_to_overlap(pixels: Pixels, shift: Vector) -> Pixels:
+    (height, width), x, y = pixels.shape, int(shift[0]), int(shift[1])
+    return pixels[max(y, 0) : height + min(y, 0), max(x, 0) : width + min(x, 0)]
+
+
+def _fill_undefined(science: Pixels, reference: Pixels, match: Match) -> NDArray[np.bool_]:
+    """Replace each undefined pixel by the other image's, so that its difference is 0. Return their mask."""
+    in_science, in_reference = ~np.isfinite(science), ~np.isfinite(reference)
+    is_undefined: NDArray[np.bool_] = in_science | in_reference
+    if is_undefined.all():
+        raise InvalidInputError("no pixel is finite in both the science image and the reference")
+    science_level, reference_level = match.science_sky.level, match.reference_sky.level
+    science[in_science & in_reference] = science_level
+    reference[in_reference] = (science[in_reference] - science_level) / match.flux_scale + reference_level
+    science[in_science] = (reference[in_science] - reference_level) * match.flux_scale + science_level
+    return is_undefined
+
+
+def _get_filtered_noise(pixel_noise: float, variance: Vector) -> float:
+    return pixel_noise / math.sqrt(4 * math.pi * math.sqrt(variance[0] * variance[1]))
+
+
+def subtract_images(science: Image, reference: Image, match: Match) -> Difference:
+    """Overwrites the undefined pixels of both images."""
+    shift = np.rint(match.offset)
+    science_pixels = _crop_to_overlap(science.pixels, shift)
+    reference_pixels = _crop_to_overlap(reference.pixels, -shift)
+    lowest_variance = _MIN_FILTER_VARIANCE + np.maximum(-match.excess_variance, 0)
+    filter_variance = np.maximum(np.minimum(match.psf_variance, _MAX_FILTER_VARIANCE), lowest_variance)
+    template_variance = filter_variance + match.excess_variance
+    science_filter = GaussianFilter(filter_variance, np.zeros(2))
+    template_filter = GaussianFilter(template_variance, match.offset - shift, match.flux_scale)
+
+    def apply_filters() -> tuple[Pixels, Pixels]:
+        template = template_filter.apply(reference_pixels)
+        score = science_filter.apply(science_pixels)
+        score -= template
+        return score, template
+
+    score, template = apply_filters()
+    is_undefined = None
+    # The filters spread an undefined pixel over neighboring rows, so a subset of the rows shows it.
+    if not np.isfinite(score[:: MIN_KERNEL_RADIUS + 1]).all():
+        is_undefined = _fill_undefined(science_pixels, reference_pixels, match)
+        score, template = apply_filters()
+    return Difference(
+        science,
+        reference,
+        origin=np.maximum(shift, 0),
+        score=score,
+        template=template,
+        is_undefined=is_undefined,
+        filter_variance=filter_variance,
+        source_sigma=float(np.prod(filter_variance + match.psf_variance) ** 0.25),
+        expected_noise=math.hypot(
+            _get_filtered_noise(match.science_sky.noise, filter_variance),
+            _get_filtered_noise(match.reference_sky.noise * match.flux_scale, template_variance),
+        ),
+    )

@@ -1,0 +1,204 @@
+"""FITS input: finds the science images of a file, checks their sizes and decodes them to float32.
+
+Sizes are checked against the file and the limits before anything is allocated. Integer Rice tiles of whole
+rows, which cameras and fpack write, go to pipeline.rice. Every other encoding goes to astropy.
+"""
+
+import gzip
+import io
+import math
+import mmap
+import re
+import zlib
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Any, BinaryIO
+
+import numpy as np
+from astropy.io import fits
+
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.fits_header import Header, parse_header, round_up_to_block
+from polaris_relay.pipeline import rice
+from polaris_relay.pipeline.plugin import Image, Pixels
+
+MAX_IMAGE_PIXELS = 2**27
+"""Above the largest single CCD, 10,560 x 10,560 pixels."""
+MAX_HDU_COUNT = 4096
+MAX_GUNZIPPED_BYTES = 1024**3
+
+_AUXILIARY_NAME = re.compile(
+    r"(.*[_. -])?(ERR|ERROR|SIGMA|RMS|UNCERT|VAR|VARIANCE|IVAR|INVVAR|WHT|WGT|WEIGHT|DQ|MASK|MSK|BPM|FLAGS?)"
+    r"([_. \d-].*)?"
+)
+
+
+@dataclass(frozen=True)
+class Hdu:
+    index: int
+    header: Header
+    data_offset: int
+
+    @cached_property
+    def is_compressed(self) -> bool:
+        return self.header.get_text("ZIMAGE") == "T" and self.header.get_text("XTENSION") == "BINTABLE"
+
+    @cached_property
+    def data_bytes(self) -> int:
+        return self.header.data_bytes
+
+    @cached_property
+    def axes(self) -> list[int]:
+        """Image axis lengths in FITS order, columns first. Empty for a table."""
+        if self.is_compressed:
+            return self.header.get_axes("ZNAXIS")
+        is_image = self.index == 0 or self.header.get_text("XTENSION") == "IMAGE"
+        return self.header.get_axes("NAXIS") if is_image else []
+
+    @cached_property
+    def name(self) -> tuple[str, str]:
+        """EXTNAME and EXTVER."""
+        return (self.header.get_text("EXTNAME") or "").upper(), self.header.get_text("EXTVER") or "1"
+
+
+def _gunzip(stream: BinaryIO) -> bytes:
+    try:
+        data = gzip.GzipFile(fileobj=stream).read(MAX_GUNZIPPED_BYTES + 1)
+    except (EOFError, gzip.BadGzipFile, zlib.error) as error:
+        raise InvalidInputError(f"truncated or invalid gzip file: {error}") from error
+    if len(data) > MAX_GUNZIPPED_BYTES:
+        raise InvalidInputError(f"gzip file expands past the limit of {MAX_GUNZIPPED_BYTES} bytes")
+    return data
+
+
+def _list_hdus(data: bytes | mmap.mmap) -> list[Hdu]:
+    if data[:6] != b"SIMPLE":
+        raise InvalidInputError("not a FITS file: it does not start with a SIMPLE card")
+    hdus: list[Hdu] = []
+    offset = 0
+    while not hdus or data[offset : offset + 8] == b"XTENSION":
+        if len(hdus) == MAX_HDU_COUNT:
+            raise InvalidInputError(f"FITS file exceeds the limit of {MAX_HDU_COUNT} HDUs")
+        hdu = Hdu(len(hdus), *parse_header(data, offset))
+        end = hdu.data_offset + hdu.data_bytes
+        if end > len(data):
+            raise InvalidInputError(
+                f"truncated FITS file: HDU {hdu.index} ends at byte {min(end, 2**63)}, size={len(data)}"
+            )
+        hdus.append(hdu)
+        offset = round_up_to_block(end)
+    return hdus
+
+
+def _select_science_hdus(hdus: list[Hdu]) -> list[Hdu]:
+    """Return the SCI extensions if there are any, else the images that are not error, weight or mask maps."""
+    images = [
+        hdu for hdu in hdus if len(hdu.axes) >= 2 and 0 < math.prod(hdu.axes) == math.prod(hdu.axes[:2])
+    ]
+    if not images:
+        axes = [hdu.axes[:4] for hdu in hdus[:4]]
+        raise InvalidInputError(f"no two-dimensional image, or a truncated FITS file: HDU axes={axes}")
+    return (
+        [hdu for hdu in images if hdu.name[0] == "SCI"]
+        or [hdu for hdu in images if not _AUXILIARY_NAME.fullmatch(hdu.name[0])]
+        or images
+    )
+
+
+def _has_integer_rice_rows(hdu: Hdu) -> bool:
+    header = hdu.header
+    return (
+        hdu.is_compressed
+        and header.get_text("ZCMPTYPE") == "RICE_1"
+        and header.get_count("TFIELDS") == 1
+        and header.get_count("NAXIS1") == 8
+        and header.get_number("ZTILE1") == hdu.axes[0]
+        and (header.get_text("ZNAME1"), header.get_text("ZNAME2")) == ("BLOCKSIZE", "BYTEPIX")
+        and header.get_number("ZVAL1") in (16, 32)
+        and (header.get_number("ZBITPIX"), header.get_number("ZVAL2")) in ((8, 1), (16, 2), (32, 4))
+        and header.get_number("BSCALE") in (None, 1)
+        and header.get_number("BZERO") in (None, 0, 2**15, 2**31)
+        and not header.cards.keys() & {"BLANK", "ZBLANK", "ZSCALE", "THEAP"}
+    )
+
+
+def _get_saturation(hdu: Hdu, header: Header) -> float:
+    """Return SATURATE, or the largest value of an integer pixel type if that is lower."""
+    limit = math.inf
+    pixel_bits = hdu.header.get_number("ZBITPIX" if hdu.is_compressed else "BITPIX")
+    if pixel_bits in (8, 16):
+        scale, zero = hdu.header.get_number("BSCALE") or 1, hdu.header.get_number("BZERO") or 0
+        limit = (255 if pixel_bits == 8 else 32767) * abs(scale) + zero
+    declared = header.get_number("SATURATE") or 0
+    return float(min(declared, limit) if declared > 0 else limit)
+
+
+class FitsFile:
+    """The file open as `stream`, whose bytes are `data`. Methods raise InvalidInputError for bad content."""
+
+    def __init__(self, path: Path, stream: BinaryIO, data: bytes | mmap.mmap) -> None:
+        if data[:2] == b"\x1f\x8b":
+            data = _gunzip(stream)
+            stream = io.BytesIO(data)
+        self._path, self._stream, self._data = path, stream, data
+        hdus = _list_hdus(data)
+        self._primary_header = hdus[0].header
+        self.science_hdus = _select_science_hdus(hdus)
+
+    @cached_property
+    def astropy_hdus(self) -> Any:
+        return fits.open(self._stream, memmap=False, uint=False, ignore_missing_simple=True)
+
+    def get_header(self, hdu: Hdu) -> Header:
+        """Return the header of `hdu`, which inherits from the primary header."""
+        return Header(hdu.header.cards, self._primary_header)
+
+    def read_image(self, hdu: Hdu) -> Image:
+        width, height = hdu.axes[:2]
+        if width * height > MAX_IMAGE_PIXELS:
+            raise InvalidInputError(
+                f"HDU {hdu.index} has {height} x {width} pixels, above the limit of {MAX_IMAGE_PIXELS}"
+            )
+        pixels = self._decode_rice(hdu) if _has_integer_rice_rows(hdu) else self._decode_with_astropy(hdu)
+        header = self.get_header(hdu)
+        return Image(
+            pixels.reshape(height, width), _get_saturation(hdu, header), header, self._path, hdu.index
+        )
+
+    def _decode_with_astropy(self, hdu: Hdu) -> Pixels:
+        try:
+            astropy_hdu = self.astropy_hdus[hdu.index]
+            pixels = np.array(astropy_hdu.data, np.float32, order="C").reshape(math.prod(hdu.axes))
+            del astropy_hdu.data
+        except MemoryError:
+            raise
+        except Exception as error:  # astropy and its codecs have no common exception type.
+            raise InvalidInputError(f"cannot decode HDU {hdu.index}: {error}") from error
+        return pixels
+
+    def _decode_rice(self, hdu: Hdu) -> Pixels:
+        header = hdu.header
+        width, height = hdu.axes[:2]
+        tile_rows, tile_count = min(header.get_count("ZTILE2", 1), height), header.get_count("NAXIS2")
+        if tile_rows == 0 or tile_count != -(-height // tile_rows) or hdu.data_bytes < 8 * tile_count:
+            raise InvalidInputError(
+                f"cannot decode HDU {hdu.index}: {tile_count} tiles of {tile_rows} rows for {height} rows"
+            )
+        table = np.frombuffer(self._data, ">u4", 2 * tile_count, hdu.data_offset)
+        descriptors = table.astype(np.int64).reshape(tile_count, 2)
+        heap_bytes = hdu.data_bytes - table.nbytes
+        if descriptors.sum(axis=1).max() > heap_bytes:
+            raise InvalidInputError(f"cannot decode HDU {hdu.index}: a tile ends past PCOUNT={heap_bytes}")
+        heap = np.frombuffer(self._data, np.uint8)[hdu.data_offset + table.nbytes :]
+        if heap.size < heap_bytes + rice.PADDING_BYTES:
+            heap = np.frombuffer(heap.tobytes() + bytes(rice.PADDING_BYTES), np.uint8)
+        pixels = np.empty(width * height, np.float32)
+        pixel_bits, block_size = header.get_count("ZBITPIX"), header.get_count("ZVAL1")
+        zero = int(header.get_number("BZERO") or 0)
+        bad_tile = rice.decode_tiles(
+            heap, descriptors, tile_rows * width, pixel_bits, block_size, zero, pixels
+        )
+        if bad_tile >= 0:
+            raise InvalidInputError(f"cannot decode HDU {hdu.index}: Rice tile {bad_tile} is truncated")
+        return pixels

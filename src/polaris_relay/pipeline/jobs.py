@@ -1,0 +1,60 @@
+"""Messages between a relay and its worker processes: length-prefixed MessagePack on a socket pair.
+
+A worker sends one empty frame when it is ready, and then one reply for each job.
+"""
+
+import enum
+import struct
+
+import msgspec
+
+from polaris_relay.model.batch import DetectorResult
+from polaris_relay.model.errors import CorruptDataError
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.manifest import DetectorTask
+from polaris_relay.pipeline.cutout_format import CutoutPosition, Cutouts
+
+FRAME_LENGTH = struct.Struct("<I")
+FORK_REQUEST = struct.Struct("<I")
+"""To the fork server: the index of the worker to start or replace, sent with that worker's socket."""
+
+
+class CorruptInputError(CorruptDataError):
+    """The stored copy of `file` is absent or does not match its digest. The task can run after a repair."""
+
+    def __init__(self, file: FileKey) -> None:
+        super().__init__(f"pipeline input is absent or fails its digest: file={file}")
+        self.file = file
+
+
+class Job(msgspec.Struct, frozen=True, array_like=True):
+    task: DetectorTask
+    science_path: str
+    reference_path: str
+    parameters: dict[str, bool | int | float | str] = {}
+    cutout_positions: list[CutoutPosition] | None = None
+    """None runs the pipeline."""
+
+
+class FailureKind(enum.Enum):
+    INVALID_INPUT = enum.auto()
+    """Every attempt at any site would fail."""
+    UNAVAILABLE = enum.auto()
+    """This relay cannot run the job now. The files are not at fault."""
+    CRASH = enum.auto()
+    """An unexpected exception, the death of the worker or a timeout. Another attempt may succeed."""
+
+
+class Reply(msgspec.Struct, frozen=True, array_like=True):
+    result: DetectorResult | None = None
+    cutouts: list[Cutouts] = []
+    corrupt_file: FileKey | None = None
+    failure: FailureKind | None = None
+    reason: str = ""
+
+
+def encode_frame(message: Job | Reply) -> bytearray:
+    frame = bytearray()
+    msgspec.msgpack.Encoder().encode_into(message, frame, FRAME_LENGTH.size)
+    FRAME_LENGTH.pack_into(frame, 0, len(frame) - FRAME_LENGTH.size)
+    return frame

@@ -1,0 +1,45 @@
+"""The interface that a pipeline plug-in implements. See docs/pipelines.md."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from polaris_relay.model.fits_header import Header
+
+Pixels = NDArray[np.float32]
+Parameters = Mapping[str, bool | int | float | str]
+"""The pipeline's table in the configuration file."""
+
+
+@dataclass(frozen=True)
+class Image:
+    """One image extension of a file whose digest has been verified."""
+
+    pixels: Pixels
+    """Indexed [y, x], with BSCALE and BZERO applied and NaN where undefined. A plug-in may overwrite it."""
+    saturation: float
+    """Pixels at or above this value are saturated. Infinite if the file gives no limit."""
+    header: Header
+    path: Path
+    """The file, for a plug-in that reads other HDUs such as a variance map."""
+    hdu_index: int
+
+
+@dataclass(frozen=True)
+class Detections:
+    """Columns of equal length, in any row order. Every value is finite."""
+
+    x: ArrayLike
+    """Zero-based column in the science image; the center of the first pixel is 0."""
+    y: ArrayLike
+    flux: ArrayLike
+    """Science minus reference, in the units of the science image."""
+    flux_error: ArrayLike
+    """Standard deviation of `flux`, above 0."""
+
+
+Pipeline = Callable[[Image, Image, Parameters], Detections]
+"""Called with (science, reference, parameters) for each pair of extensions. Their shapes are equal."""

@@ -1,0 +1,167 @@
+"""The pool of pipeline workers of one relay. This module imports neither astropy nor OpenCV nor numba.
+
+Invariants:
+- A worker is idle or runs exactly one job. No worker is idle while a job is queued.
+- Queued jobs start in ascending `order`, then in order of arrival. A running job is never preempted.
+- A FAILED result blames the files or the pipeline. A fault of this relay (a corrupt copy, a missing
+  plug-in, a worker that cannot start) raises an exception instead, so that it never enters a batch.
+"""
+
+import asyncio
+import heapq
+import itertools
+import logging
+from collections.abc import Coroutine, Mapping, Sequence
+from pathlib import Path
+
+from polaris_relay.model.batch import DetectorResult, DetectorStatus
+from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
+from polaris_relay.model.manifest import DetectorTask
+from polaris_relay.pipeline.cutout_format import MAX_CUTOUTS_PER_CALL, CutoutPosition, Cutouts
+from polaris_relay.pipeline.jobs import CorruptInputError, FailureKind, Job, Reply
+from polaris_relay.pipeline.plugin import Parameters
+from polaris_relay.pipeline.processes import ForkServer, WorkerProcess
+
+__all__ = ["CorruptInputError", "WorkerPool"]
+
+MAX_ATTEMPTS = 3
+TIMEOUT_PARAMETER = "timeout_s"
+"""Key of a pipeline's parameter table that sets the time limit of one attempt. The plug-in never sees it."""
+_BASE_TIMEOUT_S = 15
+"""Three attempts end within the 60 s deadline of the other detectors' alerts."""
+_BYTES_PER_EXTRA_SECOND = 10_000_000
+
+Order = tuple[int, float]
+
+_logger = logging.getLogger(__name__)
+
+
+class WorkerPool:
+    def __init__(self, worker_count: int, parameters_by_pipeline_id: Mapping[str, Parameters]) -> None:
+        self._parameters = {name: dict(table) for name, table in parameters_by_pipeline_id.items()}
+        self._timeouts_s = {
+            name: _validate_timeout(name, table.pop(TIMEOUT_PARAMETER))
+            for name, table in self._parameters.items()
+            if TIMEOUT_PARAMETER in table
+        }
+        self._fork_server = ForkServer()
+        self._workers = [WorkerProcess(self._fork_server, index) for index in range(worker_count)]
+        self._idle_workers: list[WorkerProcess] = []
+        """A stack: under light load, the same few workers stay in the processor's caches."""
+        self._queue: list[tuple[Order, int, Job, asyncio.Future[Reply]]] = []
+        self._arrival_counter = itertools.count()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._is_closed = False
+        self.is_ready = False
+        """True once a worker has started."""
+
+    async def start(self) -> None:
+        """Start the workers in the background. Jobs queue until one is ready."""
+        for worker in self._workers:
+            self._spawn_task(self._start_worker(worker))
+
+    async def close(self) -> None:
+        """End every worker. Callers that are waiting for a job are cancelled."""
+        self._is_closed = True
+        for waiter in [*self._tasks, *(future for *_, future in self._queue)]:
+            waiter.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        for worker in self._workers:
+            worker.disconnect()
+        await self._fork_server.stop()
+
+    async def run_task(
+        self, task: DetectorTask, science_path: Path, reference_path: Path, order: Order
+    ) -> DetectorResult:
+        """Return the result of `task`, which is FAILED for an unusable file or after MAX_ATTEMPTS crashes.
+
+        Raises CorruptInputError if a file is absent or fails its digest, and RetryableError if this relay
+        cannot run the pipeline.
+        """
+        job = Job(task, str(science_path), str(reference_path), self._parameters.get(task.pipeline_id, {}))
+        reply = await self._submit_job(job, order)
+        return reply.result or DetectorResult(task.detector, DetectorStatus.FAILED, reply.reason)
+
+    async def compute_cutouts(
+        self,
+        task: DetectorTask,
+        science_path: Path,
+        reference_path: Path,
+        positions: Sequence[CutoutPosition],
+        order: Order,
+    ) -> list[Cutouts]:
+        """Raises like `run_task`, and InvalidInputError for an unusable file or position."""
+        if len(positions) > MAX_CUTOUTS_PER_CALL:
+            raise InvalidInputError(
+                f"{len(positions)} cutout positions exceed the limit of {MAX_CUTOUTS_PER_CALL}"
+            )
+        job = Job(task, str(science_path), str(reference_path), cutout_positions=list(positions))
+        reply = await self._submit_job(job, order)
+        if reply.failure is FailureKind.INVALID_INPUT:
+            raise InvalidInputError(reply.reason)
+        if reply.failure is FailureKind.CRASH:
+            raise RetryableError(reply.reason)
+        return reply.cutouts
+
+    async def _submit_job(self, job: Job, order: Order) -> Reply:
+        if self._is_closed:
+            raise RetryableError("the worker pool is closed")
+        future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
+        heapq.heappush(self._queue, (order, next(self._arrival_counter), job, future))
+        if self._idle_workers:
+            self._spawn_task(self._drain_queue(self._idle_workers.pop()))
+        reply = await future
+        if reply.corrupt_file is not None:
+            raise CorruptInputError(reply.corrupt_file)
+        if reply.failure is FailureKind.UNAVAILABLE:
+            raise RetryableError(reply.reason)
+        return reply
+
+    def _spawn_task(self, coroutine: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _start_worker(self, worker: WorkerProcess) -> None:
+        try:
+            await worker.connect()
+            self.is_ready = True
+        except RetryableError as error:
+            _logger.error("%s", error)
+        await self._drain_queue(worker)
+
+    async def _drain_queue(self, worker: WorkerProcess) -> None:
+        while self._queue:
+            _, _, job, future = heapq.heappop(self._queue)
+            if future.cancelled():
+                continue
+            try:
+                reply = await self._run_with_retries(worker, job)
+                self.is_ready = True
+            except RetryableError as error:
+                reply = Reply(failure=FailureKind.UNAVAILABLE, reason=str(error))
+            except BaseException:
+                future.cancel()
+                raise
+            if not future.cancelled():
+                future.set_result(reply)
+        self._idle_workers.append(worker)
+
+    async def _run_with_retries(self, worker: WorkerProcess, job: Job) -> Reply:
+        file = job.task.science
+        default_timeout_s = _BASE_TIMEOUT_S + file.size // _BYTES_PER_EXTRA_SECOND
+        for attempt in range(1, MAX_ATTEMPTS + 1):
+            reply = await worker.run_job(job, self._timeouts_s.get(job.task.pipeline_id, default_timeout_s))
+            if reply.failure is not FailureKind.CRASH:
+                return reply
+            reason = f"attempt {attempt} of {MAX_ATTEMPTS} failed on {file.name}: {reply.reason}"
+            _logger.warning("pipeline %s", reason, extra={"image_id": file.object_key.object_id})
+        return Reply(failure=FailureKind.CRASH, reason=reason)
+
+
+def _validate_timeout(pipeline_id: str, value: bool | int | float | str) -> float:
+    if isinstance(value, bool | str) or not 0 < value <= 1e9:
+        raise ConfigError(
+            f"pipelines.{pipeline_id}.{TIMEOUT_PARAMETER}: expected seconds above 0, got {value!r}"
+        )
+    return value

@@ -1,0 +1,129 @@
+"""The relay's handles on its fork server and worker processes."""
+
+import asyncio
+import contextlib
+import os
+import socket
+import subprocess
+import sys
+
+import msgspec
+
+from polaris_relay.model.errors import RetryableError
+from polaris_relay.pipeline.jobs import FORK_REQUEST, FRAME_LENGTH, FailureKind, Job, Reply, encode_frame
+
+_START_TIMEOUT_S = 180.0
+"""The first start after an installation compiles the pixel loops, possibly on a busy machine."""
+_FORK_TIMEOUT_S = 20.0
+_STOP_TIMEOUT_S = 2.0
+_READ_BUFFER_BYTES = 4 * 1024**2
+
+_WORKER_ENVIRONMENT = {
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "MKL_NUM_THREADS": "1",
+    # glibc would return each freed array to the kernel and fault its pages in again for the next file.
+    "MALLOC_MMAP_THRESHOLD_": str(32 * 1024**2),
+    "MALLOC_TRIM_THRESHOLD_": str(64 * 1024**2),
+}
+
+
+class ForkServer:
+    """Starts pipeline.fork_server on demand, and again after it has died."""
+
+    def __init__(self) -> None:
+        self._running: tuple[subprocess.Popen[bytes], socket.socket] | None = None
+        self._lock = asyncio.Lock()
+
+    async def fork_worker(self, worker_index: int) -> socket.socket:
+        """Kill the worker `worker_index`, if any, and return a connection to its replacement."""
+        async with self._lock:
+            if self._running is None or self._running[0].poll() is not None:
+                await self.stop()
+                self._running = await self._start()
+            connection, worker_end = socket.socketpair()
+            with worker_end:
+                socket.send_fds(self._running[1], [FORK_REQUEST.pack(worker_index)], [worker_end.fileno()])
+            return connection
+
+    @staticmethod
+    async def _start() -> tuple[subprocess.Popen[bytes], socket.socket]:
+        control, server_end = socket.socketpair()
+        control.setblocking(False)
+        with server_end:
+            command = [sys.executable, "-P", "-m", "polaris_relay.pipeline.fork_server"]
+            process = subprocess.Popen(
+                command, stdin=server_end.fileno(), env=os.environ | _WORKER_ENVIRONMENT
+            )
+        try:
+            async with asyncio.timeout(_START_TIMEOUT_S):
+                if not await asyncio.get_running_loop().sock_recv(control, 1):
+                    raise ConnectionResetError("the fork server exited during its start")
+        except BaseException:
+            process.kill()
+            process.wait()
+            control.close()
+            raise
+        return process, control
+
+    async def stop(self) -> None:
+        """End the fork server and all its workers."""
+        if self._running is None:
+            return
+        (process, control), self._running = self._running, None
+        control.close()
+        try:
+            await asyncio.to_thread(process.wait, _STOP_TIMEOUT_S)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            await asyncio.to_thread(process.wait)
+
+
+async def _read_frame(reader: asyncio.StreamReader) -> bytes:
+    return await reader.readexactly(*FRAME_LENGTH.unpack(await reader.readexactly(FRAME_LENGTH.size)))
+
+
+class WorkerProcess:
+    """One worker, replaced when it dies or times out. One coroutine at a time may use it."""
+
+    def __init__(self, fork_server: ForkServer, index: int) -> None:
+        self._fork_server, self._index = fork_server, index
+        self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+
+    async def connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        """Start the process unless it is running. Raises RetryableError if it cannot start."""
+        if self._streams is not None and not self._streams[0].at_eof():
+            return self._streams
+        self.disconnect()
+        try:
+            connection = await self._fork_server.fork_worker(self._index)
+            self._streams = await asyncio.open_unix_connection(sock=connection, limit=_READ_BUFFER_BYTES)
+            async with asyncio.timeout(_FORK_TIMEOUT_S):
+                await _read_frame(self._streams[0])
+        except (OSError, EOFError) as error:
+            self.disconnect()
+            if isinstance(error, TimeoutError):
+                await self._fork_server.stop()
+            raise RetryableError(f"cannot start pipeline worker {self._index}: {error!r}") from error
+        return self._streams
+
+    def disconnect(self) -> None:
+        if self._streams is not None:
+            self._streams[1].close()
+            self._streams = None
+
+    async def run_job(self, job: Job, timeout_s: float) -> Reply:
+        reader, writer = await self.connect()
+        try:
+            async with asyncio.timeout(timeout_s):
+                writer.write(encode_frame(job))
+                return msgspec.msgpack.decode(await _read_frame(reader), type=Reply)
+        except TimeoutError:
+            reason = f"no result within timeout_s={timeout_s:g}"
+        except (OSError, EOFError):
+            reason = "the worker process died"
+        self.disconnect()
+        # Replacing the worker now kills one that hangs. If that fails, the next job tries again.
+        with contextlib.suppress(RetryableError):
+            await self.connect()
+        return Reply(failure=FailureKind.CRASH, reason=reason)

@@ -1,0 +1,30 @@
+"""Installed pipelines. The name of an entry point is a pipeline ID, so versions install side by side."""
+
+from importlib.metadata import entry_points
+from typing import TYPE_CHECKING, cast
+
+from polaris_relay.model.errors import RetryableError
+
+if TYPE_CHECKING:
+    from polaris_relay.pipeline.plugin import Pipeline
+
+ENTRY_POINT_GROUP = "polaris_relay.pipelines"
+BUILTIN_PIPELINE_ID = "builtin-1"
+
+
+def list_pipeline_ids() -> list[str]:
+    """Return the installed pipeline IDs, without importing any pipeline."""
+    return sorted(entry_points(group=ENTRY_POINT_GROUP).names)
+
+
+def load_pipeline(pipeline_id: str) -> "Pipeline":
+    """Import a pipeline. Raises RetryableError if that fails, because the other site may still have it."""
+    installed = entry_points(group=ENTRY_POINT_GROUP)
+    if pipeline_id not in installed.names:
+        raise RetryableError(
+            f"pipeline {pipeline_id!r} is not installed: installed={sorted(installed.names)}"
+        )
+    try:
+        return cast("Pipeline", installed[pipeline_id].load())
+    except Exception as error:
+        raise RetryableError(f"cannot import pipeline {pipeline_id!r}: {error!r}") from error

@@ -1,0 +1,118 @@
+"""Predicts how large a residual the subtraction can leave near a source that did not change.
+
+A Gaussian kernel matches real point-spread functions to a few percent, and on a bright star a few percent
+is far above the noise. A peak is therefore also compared with a *tolerance*, a fraction of the brightness
+of the reference around it. The fraction is calibrated on the stars that did not change.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.pipeline.background import compute_median
+from polaris_relay.pipeline.difference import Difference
+from polaris_relay.pipeline.jit import compile_loop
+from polaris_relay.pipeline.matching import Match
+from polaris_relay.pipeline.plugin import Pixels
+
+Column = NDArray[np.float64]
+
+_UNRELIABLE_TOLERANCE = 0.9
+"""Applies near saturated or undefined pixels. Below 1, so that a star that vanishes is still reported."""
+_TOLERANCE_PER_MEDIAN_RESIDUAL = 5.0
+_EXPECTED_NOISE_PEAK_SIGMA = 2.5
+_MIN_CALIBRATION_STARS = 3
+
+
+@compile_loop
+def _get_window(pixels: Pixels, x: float, y: float, radius: int) -> Pixels:
+    row, column = max(round(y), 0), max(round(x), 0)
+    return pixels[max(row - radius, 0) : row + radius + 1, max(column - radius, 0) : column + radius + 1]
+
+
+@compile_loop
+def _measure_windows(pixels: Pixels, x: Column, y: Column, radius: int) -> NDArray[np.float64]:
+    """Return three rows: the minimum, the maximum and the number of pixels at the maximum of each window."""
+    results = np.empty((3, x.size))
+    for index in range(x.size):
+        window = _get_window(pixels, x[index], y[index], radius)
+        minimum, maximum, count = math.inf, -math.inf, 0
+        for row in range(window.shape[0]):
+            for column in range(window.shape[1]):
+                value = window[row, column]
+                minimum = min(minimum, value)
+                if value >= maximum:
+                    maximum, count = value, count + 1 if value == maximum else 1
+        results[0, index], results[1, index], results[2, index] = minimum, maximum, count
+    return results
+
+
+@compile_loop
+def _measure_brightness(template: Pixels, x: Column, y: Column, floors: Column, sigma: float) -> Column:
+    """Return the highest value above `floors` around each position, weighted like the wings of a star."""
+    brightness = np.empty(x.size)
+    radius = int(4 * sigma)
+    for index in range(x.size):
+        window = _get_window(template, x[index], y[index], radius)
+        center_x, center_y = min(round(x[index]), radius), min(round(y[index]), radius)
+        highest = 0.0
+        for row in range(window.shape[0]):
+            for column in range(window.shape[1]):
+                value = window[row, column] - floors[index]
+                if value > highest:
+                    dx, dy = column - center_x, row - center_y
+                    falloff = 1 + (dx * dx + dy * dy) / (8 * sigma * sigma)
+                    highest = max(highest, value / (falloff * falloff))
+        brightness[index] = highest
+    return brightness
+
+
+def _get_reference_brightness(difference: Difference, x: Column, y: Column) -> Column:
+    floors = _measure_windows(difference.template, x, y, int(4 * difference.source_sigma))[0]
+    return _measure_brightness(difference.template, x, y, floors, difference.source_sigma)
+
+
+def _calibrate_tolerance(difference: Difference, match: Match, noise: float) -> float:
+    if len(match.star_positions) < _MIN_CALIBRATION_STARS:
+        return 0.0
+    x, y = np.ascontiguousarray((match.star_positions - difference.origin).T)
+    minima, maxima, _ = _measure_windows(difference.score, x, y, int(2 * difference.source_sigma))
+    excess = np.maximum(-minima, maxima) ** 2 - (_EXPECTED_NOISE_PEAK_SIGMA * noise) ** 2
+    residuals = np.sqrt(np.maximum(excess, 0)) / _get_reference_brightness(difference, x, y)
+    return float(np.fmin(_TOLERANCE_PER_MEDIAN_RESIDUAL * compute_median(residuals), _UNRELIABLE_TOLERANCE))
+
+
+def _flag_unreliable(difference: Difference, match: Match, x: Column, y: Column) -> NDArray[np.bool_]:
+    """Flag the positions near undefined or saturated pixels. A flat top is saturated, whatever its value."""
+    radius = int(3 * difference.source_sigma)
+    is_unreliable = np.zeros(x.size, np.bool_)
+    for image, sky in (difference.science, match.science_sky), (difference.reference, match.reference_sky):
+        origin = difference.origin - (0 if image is difference.science else np.rint(match.offset))
+        _, maxima, counts = _measure_windows(image.pixels, x + origin[0], y + origin[1], radius)
+        # Without noise, a symmetric star has up to four equal pixels.
+        is_flat = (counts >= (2 if sky.noise > 1e-4 * abs(sky.level) else 5)) & (
+            maxima > sky.level + 50 * sky.noise
+        )
+        is_unreliable |= is_flat | (maxima >= image.saturation)
+    if difference.is_undefined is not None:
+        is_unreliable |= _measure_windows(difference.is_undefined.astype(np.float32), x, y, radius)[1] > 0
+    return is_unreliable
+
+
+def predict_residuals(
+    difference: Difference, match: Match, x: Column, y: Column, noise: float, min_tolerance: float
+) -> Column:
+    """Return the largest score that an unchanged sky explains at each position of `difference`."""
+    tolerances = np.full(x.size, max(min_tolerance, _calibrate_tolerance(difference, match, noise)))
+    # At the border, the filters lack the pixels that an offset or a change of seeing moves into the image.
+    mismatch = np.abs(match.offset - np.rint(match.offset)).max() + np.abs(match.excess_variance).max()
+    height, width = difference.score.shape
+    border_distances = np.minimum(np.minimum(x, width - 1 - x), np.minimum(y, height - 1 - y))
+    tolerances[border_distances < 2.5 * difference.source_sigma] += mismatch
+    tolerances[_flag_unreliable(difference, match, x, y)] = math.inf
+    tolerances = np.minimum(tolerances, max(min_tolerance, _UNRELIABLE_TOLERANCE))
+    residuals: Column = tolerances * _get_reference_brightness(difference, x, y)
+    if mismatch > 0.1:
+        residuals[border_distances < 1.5] = math.inf
+    return residuals

@@ -1,0 +1,124 @@
+"""Finds bright stars and measures their position, width and flux."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.pipeline.jit import compile_loop
+from polaris_relay.pipeline.plugin import Pixels
+
+Stars = NDArray[np.float64]
+"""One row per star, with the columns below. The row is NaN where the measurement failed."""
+POSITION = slice(0, 2)
+VARIANCE = slice(2, 4)
+"""Second moments along x and y, in square pixels."""
+FLUX = 4
+
+MIN_RESOLVED_VARIANCE = 0.15
+"""A narrower source is a hot pixel or a cosmic ray."""
+_MAX_VARIANCE = 150.0
+_MAX_DRIFT_PIXELS = 4.0
+_BLOCK_PIXELS = 16
+_MIN_CONTRAST_SIGMA = 7.0
+_MAX_CANDIDATE_COUNT = 1000
+
+
+def find_star_candidates(pixels: Pixels, pixel_noise: float) -> NDArray[np.float64]:
+    """Return (x, y) of the brightest pixel of each block that holds a source, highest contrast first."""
+    size = min(_BLOCK_PIXELS, *pixels.shape)
+    row_count, column_count = pixels.shape[0] // size, pixels.shape[1] // size
+    strips = pixels[: row_count * size].reshape(row_count, size, -1)
+    column_maxima = strips.max(axis=1)[:, : column_count * size].reshape(-1, size)
+    transposed = np.ascontiguousarray(column_maxima.T)  # numpy reduces a short last axis slowly.
+    contrast = np.ptp(transposed, axis=0)
+    blocks = np.flatnonzero(contrast > _MIN_CONTRAST_SIGMA * pixel_noise)
+    blocks = blocks[np.argsort(-contrast[blocks], kind="stable")[:_MAX_CANDIDATE_COUNT]]
+    strip_indexes = blocks // column_count
+    x = blocks % column_count * size + column_maxima[blocks].argmax(axis=1)
+    y = strip_indexes * size + strips[strip_indexes, :, x].argmax(axis=1)
+    return np.column_stack([x, y]).astype(np.float64)
+
+
+@compile_loop
+def _estimate_local_background(stamp: Pixels) -> float:
+    """Return the median of the means of the four edges of `stamp`, which ignores one neighboring star."""
+    height, width = stamp.shape
+    top = bottom = left = right = 0.0
+    for column in range(width):
+        top += stamp[0, column]
+        bottom += stamp[height - 1, column]
+    for row in range(height):
+        left += stamp[row, 0]
+        right += stamp[row, width - 1]
+    means = (top / width, bottom / width, left / height, right / height)
+    return float(means[0] + means[1] + means[2] + means[3] - min(means) - max(means)) / 2
+
+
+@compile_loop
+def _refine_star(pixels: Pixels, saturation: float, star: NDArray[np.float64]) -> float:
+    """Update the row `star` from Gaussian-weighted moments. Return the size of the update, NaN on failure.
+
+    The weight is wider than the star by one square pixel, so that undersampled stars converge. Its effect
+    on the moments is removed analytically, which is exact for a Gaussian star.
+    """
+    x, y, window_x, window_y = star[0], star[1], star[2] + 1, star[3] + 1
+    radius = int(4 * math.sqrt(max(window_x, window_y))) + 1
+    left, top = max(round(x) - radius, 0), max(round(y) - radius, 0)
+    margin = radius / 2
+    if not (margin <= x <= pixels.shape[1] - 1 - margin and margin <= y <= pixels.shape[0] - 1 - margin):
+        return math.nan
+    stamp = pixels[top : round(y) + radius + 1, left : round(x) + radius + 1]
+    background = _estimate_local_background(stamp)
+    column_weights = np.empty(stamp.shape[1])
+    for column in range(stamp.shape[1]):
+        column_weights[column] = math.exp(-0.5 * (left + column - x) ** 2 / window_x)
+    total = sum_x = sum_y = sum_xx = sum_yy = 0.0
+    for row in range(stamp.shape[0]):
+        dy = top + row - y
+        row_weight = math.exp(-0.5 * dy * dy / window_y)
+        for column in range(stamp.shape[1]):
+            if stamp[row, column] >= saturation:
+                return math.nan
+            dx = left + column - x
+            value = (stamp[row, column] - background) * row_weight * column_weights[column]
+            if math.isfinite(value):
+                total += value
+                sum_x, sum_xx = sum_x + value * dx, sum_xx + value * dx * dx
+                sum_y, sum_yy = sum_y + value * dy, sum_yy + value * dy * dy
+    mean_x, mean_y = sum_x / total, sum_y / total
+    moment_x, moment_y = sum_xx / total - mean_x * mean_x, sum_yy / total - mean_y * mean_y
+    if not total > 0:
+        return math.nan
+    gain_x = 1 / (1 - min(max(moment_x / window_x, 0.0), 0.8))
+    gain_y = 1 / (1 - min(max(moment_y / window_y, 0.0), 0.8))
+    star[0], star[1] = x + mean_x * gain_x, y + mean_y * gain_y
+    star[2], star[3] = window_x * (gain_x - 1), window_y * (gain_y - 1)
+    star[FLUX] = total * math.sqrt(gain_x * gain_y)
+    width_change = abs((star[2] + 1) / window_x - 1) + abs((star[3] + 1) / window_y - 1)
+    return float(abs(mean_x) + abs(mean_y) + width_change)
+
+
+@compile_loop
+def measure_stars(pixels: Pixels, saturation: float, positions: NDArray[np.float64], max_count: int) -> Stars:
+    """Measure the source near each (x, y) of `positions`, until `max_count` resolved ones have converged."""
+    stars = np.empty((len(positions), 5))
+    resolved_count = 0
+    for index in range(len(positions)):
+        x, y, star = positions[index, 0], positions[index, 1], stars[index]
+        star[0], star[1], star[2], star[3] = x, y, 3.0, 3.0
+        has_converged = False
+        for _ in range(12 if resolved_count < max_count else 0):
+            update = _refine_star(pixels, saturation, star)
+            drift = math.hypot(star[0] - x, star[1] - y)
+            if math.isnan(update) or drift > _MAX_DRIFT_PIXELS or max(star[2], star[3]) > _MAX_VARIANCE:
+                break
+            if update < 0.03:
+                has_converged = True
+                break
+        if not has_converged:
+            for column in range(5):
+                star[column] = math.nan
+        elif min(star[2], star[3]) > MIN_RESOLVED_VARIANCE:
+            resolved_count += 1
+    return stars
