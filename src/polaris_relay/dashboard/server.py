@@ -44,7 +44,7 @@ async def serve_dashboard(
     tls_context: ssl.SSLContext | None = None,
     faults: FaultController | None = None,
 ) -> AsyncIterator[str]:
-    """Serve the dashboard and yield its URL, which includes the access token. `faults` enables the buttons."""
+    """Serve the dashboard and yield its URL, with the access token. `faults` enables the fault buttons."""
     if tls_context is None and host not in LOOPBACK_HOSTS:
         raise InvalidInputError(f"serving the dashboard on host {host!r} requires --certificate and --key")
     token = secrets.token_urlsafe(18)

@@ -67,7 +67,7 @@ def _create_node(layout: HostLayout, node: PlannedNode, host: str, port_offset: 
         port=FIRST_PORT + port_offset,
         http_port=FIRST_HTTP_PORT + port_offset,
         data_directory=f"{layout.data_root}/{node.name}",
-        listen_host=host if host == LOOPBACK_HOST else "::" if ":" in host else "0.0.0.0",
+        listen_host=host if host.startswith("127.") else "::" if ":" in host else "0.0.0.0",
         public_host=layout.public_hosts.get(host) if node.role is NodeRole.GATEWAY else None,
         link_addresses=link_addresses,
     )

@@ -32,6 +32,8 @@ WatchdogSec={2 * config.cluster.watchdog_timeout_s:.1f}
 OOMPolicy=continue
 KillMode=mixed
 LimitNOFILE={OPEN_FILE_LIMIT}
+CacheDirectory=polaris
+Environment=NUMBA_CACHE_DIR=%C/polaris
 UMask=0027
 NoNewPrivileges=yes
 PrivateTmp=yes

@@ -2,6 +2,7 @@
 
 import difflib
 import enum
+import re
 import tomllib
 from collections.abc import Collection
 from pathlib import Path
@@ -23,13 +24,11 @@ def load_toml(path: Path, struct_type: type[StructT]) -> StructT:
             data = file.read(MAX_FILE_BYTES + 1)
         if len(data) > MAX_FILE_BYTES:
             raise ConfigError(f"the file exceeds the limit of {MAX_FILE_BYTES} bytes")
-        return _convert_table(tomllib.loads(data.decode("utf-8-sig")), struct_type, "")
+        return _convert_table(_parse_toml(data.decode("utf-8-sig")), struct_type, "")
     except OSError as error:
         raise ConfigError(f"{path}: cannot read the file: {error.strerror}") from error
     except UnicodeDecodeError as error:
         raise ConfigError(f"{path}: invalid UTF-8 at byte {error.start}; save the file as UTF-8") from error
-    except (ValueError, RecursionError) as error:
-        raise ConfigError(f"{path}: invalid TOML: {error}") from error
     except ConfigError as error:
         raise ConfigError(f"{path}: {error}") from error
 
@@ -38,6 +37,16 @@ def suggest_choice(value: str, choices: Collection[str]) -> str:
     """Return the end of an error message about `value`, which is not among `choices`."""
     matches = difflib.get_close_matches(value.strip().lower(), choices, n=1)
     return f"did you mean {matches[0]!r}?" if matches else f"expected one of: {', '.join(choices)}"
+
+
+def _parse_toml(text: str) -> dict[str, Any]:
+    try:
+        return tomllib.loads(text)
+    except (ValueError, RecursionError) as error:
+        # The ASCII form of the line reveals typographic quotes and non-breaking spaces.
+        position = re.search(r"at line (\d+)", str(error))
+        line = text.split("\n")[int(position[1]) - 1] if position else text.rstrip().rpartition("\n")[2]
+        raise ConfigError(f"invalid TOML: {error}: {line[:100]!a}") from error
 
 
 def _convert_table(table: dict[str, Any], struct_type: type[StructT], key_prefix: str) -> StructT:

@@ -41,7 +41,6 @@ def run_node(config: ClusterConfig, node_name: str, log_level: str = "info") -> 
     record_process_metrics(config, node_name)
     configure_logging(node_name, log_level)
     faulthandler.enable()
-    threading.excepthook = lambda arguments: _exit_after_crash(arguments.exc_value)
     raise_open_file_limit()
     # Only this role's modules are imported, which bounds start-up time and memory.
     run_role = getattr(importlib.import_module(f"polaris_relay.node.{node.role}"), f"run_{node.role}")
@@ -53,10 +52,12 @@ def run_node(config: ClusterConfig, node_name: str, log_level: str = "info") -> 
 
 def run_until_signal(run_role: Callable[[], Awaitable[None]], watchdog_timeout_s: float) -> None:
     """Run `run_role` under the watchdog, and cancel it on SIGINT or SIGTERM."""
+    threading.excepthook = lambda arguments: _exit_after_crash(arguments.exc_value)
     start_watchdog(watchdog_timeout_s)
     with contextlib.ExitStack() as shutdown_monitor:
 
         async def supervise_role() -> None:
+            monitor_task = asyncio.create_task(monitor_event_loop(watchdog_timeout_s))
             role_task = asyncio.ensure_future(run_role())
 
             def handle_signal() -> None:
@@ -66,7 +67,6 @@ def run_until_signal(run_role: Callable[[], Awaitable[None]], watchdog_timeout_s
 
             for signal_number in (signal.SIGINT, signal.SIGTERM):
                 asyncio.get_running_loop().add_signal_handler(signal_number, handle_signal)
-            monitor_task = asyncio.create_task(monitor_event_loop(watchdog_timeout_s))
             await _wait_for_role(role_task)
             monitor_task.cancel()
 

@@ -23,7 +23,6 @@ class ClusterFaultController:
 
     async def set_site_up(self, site: str, is_up: bool) -> None:
         if is_up:
-            await self._cluster.resume_nodes(site)
             await self._cluster.start_nodes(site)
         else:
             await self._cluster.kill_nodes(site)

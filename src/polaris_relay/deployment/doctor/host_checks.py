@@ -3,7 +3,6 @@
 import os
 import resource
 import shutil
-import socket
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from functools import partial
@@ -15,18 +14,15 @@ from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.credentials import CA_NAME, create_client_context
 from polaris_relay.model.errors import ConfigError
 from polaris_relay.storage.space import get_reserved_bytes
+from polaris_relay.transport.sockets import is_bbr_available
 
 MIN_OPEN_FILES = 65_536
 EXPIRY_WARNING_DAYS = 30
 
 
 def check_bbr() -> CheckResult:
-    """Select BBR on a socket, which also detects a kernel that has BBR but denies it to this user."""
     create_result = partial(CheckResult, "bbr", "host")
-    try:
-        with socket.socket() as probe:
-            probe.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
-    except (OSError, AttributeError):
+    if not is_bbr_available():
         return create_result(
             Severity.WARNING,
             "unavailable, so a lossy link carries a small fraction of its capacity; run `modprobe tcp_bbr` "

@@ -1,0 +1,71 @@
+import json
+import socket
+import time
+from datetime import timedelta
+from email.utils import formatdate
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.deployment import authority
+from polaris_relay.deployment.certificates import issue_certificates
+from polaris_relay.deployment.doctor import host_checks
+from polaris_relay.deployment.doctor.runner import run_checks
+from polaris_relay.model.credentials import get_key_path
+from tests.deployment.loopback import run_polaris
+from tests.deployment.servers import serve_monitoring
+
+NODE_NAME = "base-relay-0"
+
+
+async def describe_check(config, check, subject=NODE_NAME):
+    results = await run_checks(config, [NODE_NAME])
+    result = next(result for result in results if (result.check, result.subject) == (check, subject))
+    return f"{result.severity}: {result.detail}"
+
+
+def test_exit_status_is_1_only_after_an_error(config, config_path):
+    assert "Errors: 0" in run_polaris("doctor", "--config", config_path)
+    get_key_path(config, NODE_NAME).chmod(0o644)
+    results = json.loads(run_polaris("doctor", "--config", config_path, "--json", expected_status=1))
+    assert [result["subject"] for result in results if result["severity"] == "error"] == [f"{NODE_NAME}.key"]
+
+
+@pytest.mark.parametrize(("days", "expected"), [(-1, "error: expired"), (9, "warning: expires"), (99, "ok")])
+async def test_certificate_expiry_is_reported(config, monkeypatch, days, expected):
+    monkeypatch.setattr(authority, "CERTIFICATE_VALIDITY", timedelta(days=days))
+    issue_certificates(config, [NODE_NAME])
+    assert (await describe_check(config, "certificate")).startswith(expected)
+
+
+async def test_certificate_without_a_configured_address_is_an_error(config):
+    config.nodes[NODE_NAME] = replace(config.nodes[NODE_NAME], public_host=config.nodes["main-ledger"].host)
+    assert (await describe_check(config, "certificate")).startswith("error: it lacks a configured")
+
+
+async def test_occupied_port_is_an_error(config):
+    node = config.nodes[NODE_NAME]
+    with socket.create_server((node.host, node.port)):
+        assert (await describe_check(config, "ports")).startswith(f"error: cannot listen on {node.host}")
+    assert (await describe_check(config, "ports")).startswith("ok: not running")
+
+
+@pytest.mark.parametrize(("offset_s", "expected"), [(-600, "differs by -"), (600, "differs by +"), (0, "ok")])
+async def test_clock_offset_of_another_node_is_reported(config, offset_s, expected):
+    headers = {"Date": formatdate(time.time() + offset_s, usegmt=True)} if offset_s else {}
+    async with serve_monitoring(config, "main-ledger", headers=headers):
+        assert expected in await describe_check(config, "clock", "host")
+
+
+async def test_backup_link_on_the_primary_route_is_a_warning(config):
+    assert (await describe_check(config, "link", "base-main-backup")).startswith("warning: shares its route")
+
+
+async def test_host_limits_are_warnings(config, monkeypatch):
+    monkeypatch.setattr(host_checks, "is_bbr_available", lambda: False)
+    monkeypatch.setattr("resource.getrlimit", lambda _: (1024, 4096))
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=10**12, free=10**6))
+    assert (await describe_check(config, "bbr", "host")).startswith("warning: unavailable")
+    assert (await describe_check(config, "open files", "host")).startswith("warning: hard limit 4096")
+    assert (await describe_check(config, "disk")).startswith("warning: 0.0 of 1000.0 GB free")

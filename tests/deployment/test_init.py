@@ -1,0 +1,92 @@
+import shutil
+import subprocess
+import sys
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.deployment.bundles import write_bundles
+from polaris_relay.deployment.systemd import EXECUTABLE_PATH, format_unit
+from polaris_relay.model.config_file import get_link_address, load_config
+from tests.deployment.loopback import run_polaris
+
+HOST_OPTIONS = [
+    "--host=summit=s.test",
+    "--host=base=b.test",
+    "--host=main=m0.test, m1.test",
+    "--host=archive=a.test",
+]
+
+
+def list_key_names(bundle):
+    return sorted(path.stem for path in bundle.rglob("*.key"))
+
+
+def test_each_bundle_holds_only_its_own_private_keys(tmp_path):
+    run_polaris("init", "--directory", tmp_path, *HOST_OPTIONS)
+    bundles = [*tmp_path.glob("hosts/*"), *tmp_path.glob("clients/*")]
+    assert {bundle.name: list_key_names(bundle) for bundle in bundles} == {
+        "s.test": ["summit-ledger", "summit-relay-0"],
+        "b.test": ["base-gateway-0", "base-ledger", "base-relay-0"],
+        "m0.test": ["main-ledger", "main-relay-0"],
+        "m1.test": ["main-gateway-0", "main-relay-1"],
+        "a.test": ["archive-ledger", "archive-relay-0"],
+        "admin": ["admin"],
+        "ingest": ["ingest"],
+        "monitor": ["monitor"],
+    }
+    secret_paths = [*tmp_path.rglob("*.key"), *tmp_path.rglob("*.token")]
+    assert {path.stat().st_mode & 0o777 for path in secret_paths} == {0o600}
+
+
+def test_node_counts_and_link_addresses_reach_the_bundles(tmp_path):
+    options = [
+        "--relays-per-site=4",
+        "--gateways-per-site=3",
+        "--link-address=m1.test/base-main-backup=x.test",
+    ]
+    run_polaris("init", "--directory", tmp_path, *HOST_OPTIONS, *options, "--public-host=m1.test=alerts.test")
+    config = load_config(tmp_path / "hosts/b.test/polaris.toml")
+    assert len(config.nodes) == 4 + 4 * 4 + 2 * 3
+    assert get_link_address(config, "main-relay-3", "base-main-backup") == ("x.test", 7401)
+    assert get_link_address(config, "main-relay-3", "base-main-primary") == ("m1.test", 7401)
+    assert config.nodes["main-gateway-0"].url == "https://alerts.test:8402"
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_message"),
+    [
+        (HOST_OPTIONS[1:], "add --host summit=ADDRESS"),
+        (["--host=s.test"], "expected --host SITE=HOST"),
+        ([*HOST_OPTIONS, "--link-address=m0.test/main-backup=x.test"], "did you mean 'base-main-backup'?"),
+    ],
+)
+def test_invalid_options_write_nothing(tmp_path, options, expected_message):
+    assert expected_message in run_polaris("init", "--directory", tmp_path, *options, expected_status=1)
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_existing_configuration_is_never_overwritten(config_path):
+    text = config_path.read_text()
+    assert "exists" in run_polaris(
+        "init", "--directory", config_path.parent, *HOST_OPTIONS, expected_status=1
+    )
+    assert config_path.read_text() == text
+
+
+def test_removed_node_leaves_its_bundle(config, tmp_path):
+    write_bundles(config, tmp_path)
+    bundle = tmp_path / "hosts" / config.nodes.pop("main-gateway-0").host
+    write_bundles(config, tmp_path)
+    assert list_key_names(bundle) == ["main-ledger", "main-relay-0"]
+    assert list(bundle.rglob("*gateway*")) == []
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd-analyze is not installed")
+@pytest.mark.parametrize("data_directory", ["/var/lib/polaris/main-relay-0", '/data/100% "full" $disk'])
+def test_systemd_accepts_the_unit(config, tmp_path, data_directory):
+    config.nodes["main-relay-0"] = replace(config.nodes["main-relay-0"], data_directory=data_directory)
+    unit_path = tmp_path / "polaris-main-relay-0.service"
+    unit_path.write_text(format_unit(config, "main-relay-0").replace(EXECUTABLE_PATH, sys.executable))
+    result = subprocess.run(["systemd-analyze", "verify", unit_path], capture_output=True, text=True)
+    assert result.returncode == 0 and unit_path.name not in result.stderr, result.stderr
