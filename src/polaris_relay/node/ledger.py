@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+from polaris_relay.gateway.revocations import RevocationSet
 from polaris_relay.model.api import LinkStatus, SiteStatus
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.custody_messages import RelayTelemetry
@@ -19,6 +20,7 @@ class Ledger:
     def __init__(self, config: ClusterConfig, node_name: str) -> None:
         self.driver = LedgerDriver(config, node_name, self._send_messages)
         self.mesh = Mesh(config, node_name, on_message=self._handle_message, on_view=self._handle_view)
+        self._revocations = RevocationSet(config, node_name, self.mesh.send)
         self._telemetry: dict[str, RelayTelemetry] = {}
 
     async def collect_status(self) -> SiteStatus:
@@ -37,6 +39,7 @@ class Ledger:
             self.mesh.send(outgoing.destination, outgoing.message, outgoing.priority)
 
     def _handle_message(self, envelope: Envelope) -> None:
+        self._revocations.handle_message(envelope)
         if isinstance(envelope.message, RelayTelemetry):
             self._telemetry[envelope.source] = envelope.message
         else:

@@ -57,6 +57,7 @@ class LedgerApi:
             web.get(objects_path + "/{id}", require_role(self._get_object, ingest)),
             web.get(objects_path, require_role(self._list_objects, CredentialRole.GATEWAY)),
             web.get("/v1/status", require_role(self._get_status)),
+            web.get("/v1/outages", require_role(self._list_outages)),
             web.post("/v1/verify", require_role(self._verify_site)),
             web.put("/v1/pipeline", require_role(self._activate_pipeline)),
         ]
@@ -97,6 +98,11 @@ class LedgerApi:
 
     async def _get_status(self, request: web.Request) -> web.Response:
         return create_json_response(await self._collect_status())
+
+    async def _list_outages(self, request: web.Request) -> web.Response:
+        return create_json_response(
+            await self._driver.call_core(lambda core, now: core.outages.list_outages())
+        )
 
     async def _verify_site(self, request: web.Request) -> web.Response:
         verify_request = await read_json_body(request, VerifyRequest)

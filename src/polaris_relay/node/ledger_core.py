@@ -40,6 +40,7 @@ from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Manifest, Stamp
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.node.outage_log import OutageLog
 from polaris_relay.publication.publisher import Publisher
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.catalog import Catalog
@@ -72,6 +73,7 @@ class LedgerCore:
         self.publisher = Publisher(
             config, node_name, incarnation, registers, batches, outbox, rng, get_wall_time
         )
+        self.outages = OutageLog(config, site, catalog, get_wall_time())
         self.acquirer = Acquirer(self.state)
         self.verifier = Verifier(self.state, self._check_batch)
         self.sealer = Sealer(self.state, self.acquirer) if self.state.role is SiteRole.SOURCE else None
@@ -125,6 +127,7 @@ class LedgerCore:
             if machine is not None:
                 machine.handle_tick(now)
         self._scrubber.handle_tick(now)
+        self.outages.record_view(self.state.view, self.state.get_wall_time())
         self.publisher.handle_tick(now)
 
     def finish_step(self, now: float) -> None:
