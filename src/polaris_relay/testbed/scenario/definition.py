@@ -1,0 +1,174 @@
+"""The scenario file format. docs/scenarios.md describes each key."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from polaris_relay.model.config import ClusterConfig, NodeRole, PositiveFloat, PositiveInt
+from polaris_relay.model.errors import ConfigError
+from polaris_relay.model.toml_tables import load_toml, suggest_choice
+from polaris_relay.testbed.network.conditions import LinkChange, Mtu
+
+BUILTIN_DIRECTORY = Path(__file__).with_name("builtin")
+
+Count = Annotated[int, msgspec.Meta(ge=0)]
+Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+Stage = Literal[
+    "declared",
+    "first_file",
+    "last_file",
+    "manifest",
+    "receipt",
+    "saved",
+    "processed",
+    "proposed",
+    "committed",
+]
+
+
+class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class ClusterTable(_Table, frozen=True):
+    profile: Literal["standin", "full", "tiny"] = "standin"
+    relays_per_site: PositiveInt = 2
+    gateways_per_site: PositiveInt = 1
+    rate_scale: PositiveFloat = 1.0
+    mtu: Mtu = 1500
+    settings: dict[str, bool | int | float | str] = {}
+
+
+class FrameTable(_Table, frozen=True):
+    alert_count: Count | None = None
+    crowded_detector_count: PositiveInt | None = None
+
+
+class CameraTable(_Table, frozen=True):
+    exposure_count: PositiveInt
+    cadence_s: Seconds = 35.0
+    start_s: Seconds = 0.0
+    seed: Count = 0
+    frames: Annotated[tuple[FrameTable, ...], msgspec.Meta(min_length=1)] = (FrameTable(), FrameTable())
+    """Generated before the run, and used in rotation under new image IDs."""
+
+
+class SubscriberTable(_Table, frozen=True):
+    kind: Literal["library", "sse"] = "library"
+    site: str = "main"
+    """A library subscriber starts at this site and may move. An SSE subscriber stays."""
+    count: PositiveInt = 1
+    filter: str | None = None
+
+
+class StageTrigger(_Table, frozen=True):
+    image_index: Count
+    site: str
+    stage: Stage
+
+
+class Fault(_Table, frozen=True):
+    at_s: Seconds = 0.0
+    """Delay from the start of the run or, with `after`, from that stage."""
+    after: StageTrigger | None = None
+    duration_s: PositiveFloat | None = None
+    """None leaves the fault in effect."""
+    links: tuple[str, ...] = ()
+    change: LinkChange = LinkChange(state="blackhole")
+    nodes: tuple[str, ...] = ()
+    action: Literal["kill", "pause"] = "kill"
+
+    def __post_init__(self) -> None:
+        if bool(self.links) == bool(self.nodes):
+            raise ValueError("a fault needs either links or nodes")
+
+    def __str__(self) -> str:
+        if self.nodes:
+            return f"{self.action} {', '.join(self.nodes)}"
+        values = " ".join(f"{name}={value}" for name, value in msgspec.to_builtins(self.change).items())
+        return f"{', '.join(self.links)}: {values}"
+
+
+class Bounds(_Table, frozen=True):
+    min: float = float("-inf")
+    max: float = float("inf")
+
+
+class Scenario(_Table, frozen=True):
+    camera: CameraTable
+    description: str = ""
+    cluster: ClusterTable = ClusterTable()
+    subscribers: Annotated[tuple[SubscriberTable, ...], msgspec.Meta(min_length=1)] = (
+        SubscriberTable("library", "main"),
+        SubscriberTable("sse", "main"),
+        SubscriberTable("sse", "base"),
+    )
+    faults: tuple[Fault, ...] = ()
+    expect: dict[str, Bounds] = {}
+    """Bounds on the report's metrics, by name."""
+    drain_timeout_s: PositiveFloat = 180.0
+    """Time allowed, after the last exposure and fault, for every batch and copy to arrive."""
+    format_version: Literal[1] = 1
+
+
+def list_builtin_names() -> list[str]:
+    return sorted(path.stem for path in BUILTIN_DIRECTORY.glob("*.toml"))
+
+
+def load_scenario(name_or_path: str) -> Scenario:
+    names = list_builtin_names()
+    path = BUILTIN_DIRECTORY / f"{name_or_path}.toml" if name_or_path in names else Path(name_or_path)
+    if not path.exists():
+        raise ConfigError(
+            f"no scenario or file named {name_or_path!r}; {suggest_choice(name_or_path, names)}"
+        )
+    return load_toml(path, Scenario)
+
+
+def scale_scenario(scenario: Scenario, speedup: float) -> Scenario:
+    """Divide the cadence and fault times by `speedup`, and multiply link rates by it. The deadline stays."""
+    camera, cluster = scenario.camera, scenario.cluster
+    faults = tuple(
+        replace(
+            fault,
+            at_s=fault.at_s / speedup,
+            duration_s=fault.duration_s and fault.duration_s / speedup,
+            change=replace(
+                fault.change, rate_mbps=fault.change.rate_mbps and fault.change.rate_mbps * speedup
+            ),
+        )
+        for fault in scenario.faults
+    )
+    return replace(
+        scenario,
+        camera=replace(camera, cadence_s=camera.cadence_s / speedup, start_s=camera.start_s / speedup),
+        cluster=replace(cluster, rate_scale=cluster.rate_scale * speedup),
+        faults=faults,
+    )
+
+
+def check_choice(key: str, value: str, choices: list[str]) -> None:
+    if value not in choices:
+        raise ConfigError(f"{key}: unknown name {value!r}; {suggest_choice(value, choices)}")
+
+
+def check_names(scenario: Scenario, config: ClusterConfig) -> None:
+    """Raise ConfigError if `scenario` names a link, node, site or image that the run will not have."""
+    gateway_sites = [site for site in config.sites if config.list_nodes(site, NodeRole.GATEWAY)]
+    for index, subscriber in enumerate(scenario.subscribers):
+        check_choice(f"subscribers[{index}].site", subscriber.site, gateway_sites)
+    for index, fault in enumerate(scenario.faults):
+        for link in fault.links:
+            check_choice(f"faults[{index}].links", link, list(config.links))
+        for target in fault.nodes:
+            check_choice(f"faults[{index}].nodes", target, [*config.sites, *config.nodes])
+        if fault.after is None:
+            continue
+        check_choice(f"faults[{index}].after.site", fault.after.site, list(config.sites))
+        if fault.after.image_index >= scenario.camera.exposure_count:
+            raise ConfigError(
+                f"faults[{index}].after.image_index: {fault.after.image_index} must be less than "
+                f"camera.exposure_count={scenario.camera.exposure_count}"
+            )

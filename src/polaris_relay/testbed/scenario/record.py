@@ -1,0 +1,93 @@
+"""What clients and the disk monitor observe during a run. Times are seconds since the run started."""
+
+import time
+
+import msgspec
+
+from polaris_relay.model.api import StageEvent
+
+
+class RunClock:
+    def __init__(self) -> None:
+        self._start_time = time.monotonic()
+
+    @property
+    def elapsed_s(self) -> float:
+        return time.monotonic() - self._start_time
+
+
+class ImageRecord(msgspec.Struct):
+    image_id: str
+    frame_index: int
+    readout_s: float
+    held_s: float | None = None
+    """When the summit confirmed the ingest."""
+    saved_s: float | None = None
+    """When the summit reported the image as saved."""
+    fewest_sites: list[str] | None = None
+    """The smallest set of sites that was seen with every file on disk, from `saved_s` on."""
+    was_discarded_unsaved: bool = False
+    """After `held_s`, the files were once seen neither at the summit nor at two other sites."""
+    arrival_s: dict[str, float] = {}
+    """By site, when every file was first seen on disk."""
+    verified_sites: list[str] = []
+    """Sites whose files equalled the camera's at the end of the run."""
+    completeness: float | None = None
+    """Share of the significant injected changes that have an alert."""
+    purity: float | None = None
+    """Share of the significant alerts that are injected changes."""
+    events: dict[str, list[StageEvent]] = {}
+    """Each ledger's own account. It explains latencies, and no promise is judged from it."""
+
+
+class Delivery(msgspec.Struct, frozen=True):
+    image_id: str
+    received_s: float
+    batch_digest: str
+    content_digest: str
+    """Computed by the subscriber from the alerts as they were encoded on the wire."""
+    alert_count: int
+    is_late: bool
+    processing_site: str
+
+
+class SubscriberRecord(msgspec.Struct):
+    name: str
+    content_group: str
+    """Subscribers with the same filter and encoding, whose alerts must be identical."""
+    fixed_site: str | None
+    """None if the subscriber can move between sites."""
+    deliveries: list[Delivery] = []
+
+
+class PathChange(msgspec.Struct, frozen=True):
+    time_s: float
+    sites: list[str]
+    """The running processing sites to which the summit has a path from `time_s` on."""
+
+
+class DiskSample(msgspec.Struct, frozen=True):
+    time_s: float
+    stored_bytes: dict[str, int]
+    """By site, the size of the distinct complete image files that have been seen."""
+    backlog_counts: dict[str, int]
+    """By site, the images that have been read out and have not arrived."""
+
+
+class RunEvent(msgspec.Struct, frozen=True):
+    time_s: float
+    description: str
+
+
+class RunRecord(msgspec.Struct):
+    sites: list[str]
+    deadline_s: float
+    images: dict[str, ImageRecord] = {}
+    subscribers: list[SubscriberRecord] = []
+    path_changes: list[PathChange] = []
+    samples: list[DiskSample] = []
+    fault_events: list[RunEvent] = []
+    counters: dict[str, dict[str, int]] = {}
+    """By node, at the end of the run."""
+    problems: list[str] = []
+    """Failures of the run itself, such as a node that exited or a fault that was never triggered."""

@@ -1,0 +1,155 @@
+"""The result of a run: metrics, check results and one row per image."""
+
+import itertools
+import math
+import statistics
+from collections import defaultdict
+from collections.abc import Iterator
+
+import msgspec
+
+from polaris_relay.testbed.scenario.checker import CHECKS, compute_alert_latencies
+from polaris_relay.testbed.scenario.definition import Bounds
+from polaris_relay.testbed.scenario.record import Delivery, DiskSample, ImageRecord, RunEvent, RunRecord
+
+_STANDBY_SITE, _PRIMARY_SITE = "base", "main"
+_MIN_GOODPUT_WINDOW_S = 2.0
+
+
+class Metrics(msgspec.Struct, frozen=True, kw_only=True):
+    """docs/scenarios.md defines each metric. None means that the run gave no data for it."""
+
+    latency_p50_s: float | None
+    latency_p99_s: float | None
+    latency_max_s: float | None
+    latency_growth_s: float | None
+    saved_max_s: float | None
+    late_batch_count: int
+    failover_batch_count: int
+    peak_backlog_count: int
+    overtaking_count: int
+    duplicate_bytes: int
+    goodput_mbps: float | None
+
+
+class ImageReport(msgspec.Struct, frozen=True):
+    image: ImageRecord
+    alert_latency_s: float | None
+    """None if no subscriber was reachable."""
+    first_delivery: Delivery | None
+    last_delivery: Delivery | None
+
+
+class Report(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = 1
+    is_passed: bool
+    network: str
+    violations: dict[str, list[str]]
+    """By check. An empty list is a pass."""
+    metrics: Metrics
+    images: list[ImageReport]
+    fault_events: list[RunEvent]
+    samples: list[DiskSample]
+    counters: dict[str, dict[str, int]]
+
+
+def create_report(record: RunRecord, expected: dict[str, Bounds], network: str) -> Report:
+    images = _list_image_reports(record)
+    metrics = _compute_metrics(record, images)
+    violations = {name: list(check(record)) for name, check in CHECKS.items()}
+    violations["Scenario expectations"] = [*record.problems, *_check_bounds(metrics, expected)]
+    return Report(
+        is_passed=not any(violations.values()),
+        network=network,
+        violations=violations,
+        metrics=metrics,
+        images=images,
+        fault_events=record.fault_events,
+        samples=record.samples,
+        counters=record.counters,
+    )
+
+
+def _list_image_reports(record: RunRecord) -> list[ImageReport]:
+    latencies = compute_alert_latencies(record)
+    deliveries: dict[str, list[Delivery]] = defaultdict(list)
+    for subscriber in record.subscribers:
+        for delivery in subscriber.deliveries:
+            deliveries[delivery.image_id].append(delivery)
+    return [
+        ImageReport(
+            image,
+            latencies.get(image_id),
+            min(deliveries[image_id], key=lambda delivery: delivery.received_s, default=None),
+            max(deliveries[image_id], key=lambda delivery: delivery.received_s, default=None),
+        )
+        for image_id, image in record.images.items()
+    ]
+
+
+def _check_bounds(metrics: Metrics, expected: dict[str, Bounds]) -> Iterator[str]:
+    for name, bounds in expected.items():
+        value = getattr(metrics, name)
+        if value is None or not bounds.min <= value <= bounds.max:
+            yield f"{name}={value} is outside [{bounds.min:g}, {bounds.max:g}]"
+
+
+def _compute_metrics(record: RunRecord, rows: list[ImageReport]) -> Metrics:
+    images = list(record.images.values())
+    latencies = [row.alert_latency_s for row in rows if row.alert_latency_s is not None]
+    deliveries = [row.first_delivery for row in rows if row.first_delivery]
+    return Metrics(
+        latency_p50_s=_get_percentile(latencies, 50),
+        latency_p99_s=_get_percentile(latencies, 99),
+        latency_max_s=max(latencies, default=None),
+        latency_growth_s=_compute_growth(latencies),
+        saved_max_s=max((image.saved_s - image.readout_s for image in images if image.saved_s), default=None),
+        late_batch_count=sum(delivery.is_late for delivery in deliveries),
+        failover_batch_count=sum(delivery.processing_site != _PRIMARY_SITE for delivery in deliveries),
+        peak_backlog_count=max(
+            (sample.backlog_counts[_PRIMARY_SITE] for sample in record.samples), default=0
+        ),
+        overtaking_count=_count_overtaking_images(images),
+        duplicate_bytes=sum(counters.get("duplicate_bytes", 0) for counters in record.counters.values()),
+        goodput_mbps=compute_goodput_mbps(record.samples),
+    )
+
+
+def _get_percentile(values: list[float], percent: int) -> float | None:
+    """Nearest-rank method: below 100 values, the 99th percentile is the maximum."""
+    return sorted(values)[math.ceil(len(values) * percent / 100) - 1] if values else None
+
+
+def _compute_growth(latencies: list[float]) -> float | None:
+    count = len(latencies) // 3
+    return statistics.median(latencies[-count:]) - statistics.median(latencies[:count]) if count else None
+
+
+def _count_overtaking_images(images: list[ImageRecord]) -> int:
+    arrivals = [image.arrival_s.get(_PRIMARY_SITE, math.inf) for image in images]
+    running_maxima = itertools.accumulate(arrivals, max)
+    return sum(arrival_s < maximum_s for arrival_s, maximum_s in zip(arrivals, running_maxima, strict=True))
+
+
+def compute_goodput_mbps(samples: list[DiskSample]) -> float | None:
+    """Return the rate at which complete files appeared at main during its largest catch-up.
+
+    A catch-up lasts while base holds more than main. It is timed from 5% to 95% of its bytes.
+    """
+    groups = itertools.groupby(
+        samples, lambda sample: sample.stored_bytes[_STANDBY_SITE] > sample.stored_bytes[_PRIMARY_SITE]
+    )
+    periods = [
+        [(sample.time_s, sample.stored_bytes[_PRIMARY_SITE]) for sample in group]
+        for is_behind, group in groups
+        if is_behind
+    ]
+    if not periods:
+        return None
+    points = max(periods, key=lambda points: points[-1][1] - points[0][1])
+    margin_bytes = (points[-1][1] - points[0][1]) // 20
+    start_s, start_bytes = next(point for point in points if point[1] >= points[0][1] + margin_bytes)
+    stop_s, stop_bytes = next(point for point in points if point[1] >= points[-1][1] - margin_bytes)
+    if stop_s - start_s < _MIN_GOODPUT_WINDOW_S:
+        return None
+    return (stop_bytes - start_bytes) * 8 / 1e6 / (stop_s - start_s)

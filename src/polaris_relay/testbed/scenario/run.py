@@ -1,0 +1,191 @@
+"""One run of a scenario on a cluster that is ready and holds the reference."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+
+from polaris_relay.client.ingest import AsyncIngestClient
+from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
+from polaris_relay.model.errors import PolarisError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.testbed.cluster import LocalCluster
+from polaris_relay.testbed.scenario.camera import Camera, get_image_key
+from polaris_relay.testbed.scenario.definition import Fault, Scenario, StageTrigger
+from polaris_relay.testbed.scenario.disk_monitor import DiskMonitor
+from polaris_relay.testbed.scenario.faults import apply_fault, list_reachable_sites, wait_for_stage
+from polaris_relay.testbed.scenario.frames import Frame, score_alerts
+from polaris_relay.testbed.scenario.record import (
+    Delivery,
+    ImageRecord,
+    PathChange,
+    RunClock,
+    RunEvent,
+    RunRecord,
+)
+from polaris_relay.testbed.scenario.subscribers import RecordingSubscriber
+
+_POLL_INTERVAL_S = 0.1
+_TRACE_DELAY_S = 2.0
+"""Ledgers keep stage events in memory, so they are read this long after a batch as well as at the end."""
+
+ProgressCallback = Callable[[str], None]
+
+
+class ScenarioRun:
+    def __init__(
+        self,
+        scenario: Scenario,
+        cluster: LocalCluster,
+        operator: AsyncOperatorClient,
+        frames: list[Frame],
+        on_progress: ProgressCallback,
+    ) -> None:
+        self._scenario = scenario
+        self._cluster = cluster
+        self._operator = operator
+        self._frames = frames
+        self._on_progress = on_progress
+        self._record = RunRecord(list(cluster.config.sites), cluster.config.cluster.deadline_s)
+        self._monitor = DiskMonitor(cluster.config, [frame.files for frame in frames])
+        self._delivered_ids: set[str] = set()
+        self._tasks = asyncio.TaskGroup()
+        self._clock = RunClock()
+
+    async def record_run(self, ingest_client: AsyncIngestClient) -> RunRecord:
+        camera = Camera(ingest_client, self._frames, self._monitor, self._clock)
+        record, exposure_count = self._record, self._scenario.camera.exposure_count
+        async with self._tasks as tasks:
+            fault_tasks = [tasks.create_task(self._inject_fault(fault)) for fault in self._scenario.faults]
+            background_tasks = [
+                *self._start_subscribers(),
+                tasks.create_task(self._monitor_paths()),
+                tasks.create_task(self._monitor.sample_periodically(record, self._clock)),
+                tasks.create_task(camera.take_exposures(self._scenario.camera, record)),
+            ]
+            await _wait_until(lambda: len(record.images) == exposure_count)
+            await _wait_until(lambda: all(task.done() for task in fault_tasks))
+            await self._wait_until_drained()
+            # Subscribers stay connected meanwhile, so that a trailing duplicate is recorded.
+            await self._collect_results()
+            for task in background_tasks:
+                task.cancel()
+        return record
+
+    def _report_progress(self, message: str) -> None:
+        self._on_progress(f"{self._clock.elapsed_s:6.1f} s  {message}")
+
+    def _start_subscribers(self) -> list[asyncio.Task[None]]:
+        tables = [table for table in self._scenario.subscribers for _ in range(table.count)]
+        subscribers = [
+            RecordingSubscriber(
+                f"{table.kind}-{table.site}-{index}", table, self._clock, self._handle_delivery
+            )
+            for index, table in enumerate(tables)
+        ]
+        self._record.subscribers += [subscriber.record for subscriber in subscribers]
+        return [
+            self._tasks.create_task(subscriber.receive_batches(self._cluster)) for subscriber in subscribers
+        ]
+
+    def _handle_delivery(self, delivery: Delivery) -> None:
+        image = self._record.images.get(delivery.image_id)
+        if image is None or image.image_id in self._delivered_ids:
+            return
+        self._delivered_ids.add(image.image_id)
+        self._tasks.create_task(self._collect_trace(image, _TRACE_DELAY_S))
+        self._report_progress(
+            f"{image.image_id}: {delivery.alert_count:,} alerts from {delivery.processing_site} "
+            f"after {delivery.received_s - image.readout_s:.2f} s{' (late)' if delivery.is_late else ''}"
+        )
+
+    async def _inject_fault(self, fault: Fault) -> None:
+        if fault.after and not await self._wait_for_trigger(fault.after):
+            self._record.problems.append(f"a fault was never triggered: {fault.after}")
+            return
+        await asyncio.sleep(fault.at_s)
+        undo_actions = await apply_fault(self._cluster, fault)
+        self._record_fault_event(f"FAULT   {fault}")
+        if fault.duration_s is not None:
+            await asyncio.sleep(fault.duration_s)
+            for undo_action in undo_actions:
+                await undo_action()
+            self._record_fault_event(f"RESTORE {', '.join(fault.links + fault.nodes)}")
+
+    async def _wait_for_trigger(self, trigger: StageTrigger) -> bool:
+        await _wait_until(lambda: get_image_key(trigger.image_index).object_id in self._record.images)
+        try:
+            await asyncio.wait_for(wait_for_stage(self._operator, trigger), self._scenario.drain_timeout_s)
+        except TimeoutError:
+            return False
+        return True
+
+    def _record_fault_event(self, description: str) -> None:
+        self._record.fault_events.append(RunEvent(self._clock.elapsed_s, description))
+        self._record_paths()
+        self._report_progress(description)
+
+    def _record_paths(self) -> None:
+        sites, changes = list_reachable_sites(self._cluster), self._record.path_changes
+        if not changes or changes[-1].sites != sites:
+            changes.append(PathChange(self._clock.elapsed_s, sites))
+
+    async def _monitor_paths(self) -> None:
+        """Also record faults that come from the dashboard or from `polaris cluster`."""
+        while True:
+            self._record_paths()
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def _wait_until_drained(self) -> None:
+        self._report_progress("Waiting for the remaining batches and copies")
+        timeout_s = self._scenario.drain_timeout_s
+        try:
+            await asyncio.wait_for(_wait_until(self._is_drained), timeout_s)
+        except TimeoutError:
+            self._record.problems.append(
+                f"batches or copies were outstanding after drain_timeout_s={timeout_s:g}"
+            )
+
+    def _is_drained(self) -> bool:
+        record = self._record
+        return all(
+            image.fewest_sites is not None and len(image.arrival_s) == len(record.sites)
+            for image in record.images.values()
+        ) and all(len(subscriber.deliveries) >= len(record.images) for subscriber in record.subscribers)
+
+    async def _collect_results(self) -> None:
+        self._report_progress("Comparing every copy with the camera's files, and every batch with the sky")
+        async with AsyncSubscriber(*get_gateway_access(self._cluster.config)) as subscriber:
+            for image in self._record.images.values():
+                await asyncio.gather(
+                    asyncio.to_thread(self._monitor.verify_image, image),
+                    self._collect_trace(image),
+                    self._score_batch(subscriber, image),
+                )
+        for status in (await self._operator.query_sites(self._operator.get_site_status)).values():
+            if not isinstance(status, PolarisError):
+                self._record.counters |= {node.name: node.counters for node in status.nodes}
+        for name in self._cluster.list_nodes():
+            if restart_count := self._cluster.get_restart_count(name):
+                self._record.problems.append(f"{name} exited by itself: restart_count={restart_count}")
+
+    async def _score_batch(self, subscriber: AsyncSubscriber, image: ImageRecord) -> None:
+        with contextlib.suppress(PolarisError):  # An image without a score fails `check_alerts`.
+            batch = await subscriber.fetch_batch(image.image_id)
+            score = score_alerts(batch.alerts, self._frames[image.frame_index].exposure)
+            image.completeness, image.purity = score.completeness, score.purity
+
+    async def _collect_trace(self, image: ImageRecord, delay_s: float = 0.0) -> None:
+        await asyncio.sleep(delay_s)
+        key = ObjectKey(ObjectKind.IMAGE, image.image_id)
+        statuses = await self._operator.query_sites(lambda site: self._operator.get_object_status(site, key))
+        for site, status in statuses.items():
+            if not isinstance(status, PolarisError):
+                events = image.events.setdefault(site, [])
+                known_stages = {event.stage for event in events}
+                events += [event for event in status.events if event.stage not in known_stages]
+
+
+async def _wait_until(predicate: Callable[[], bool]) -> None:
+    while not predicate():
+        await asyncio.sleep(_POLL_INTERVAL_S)

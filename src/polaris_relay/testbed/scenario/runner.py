@@ -1,0 +1,98 @@
+"""Sets up the frames, the cluster and the reference for a scenario, runs it, and removes them."""
+
+import contextlib
+import dataclasses
+import tempfile
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from polaris_relay.client.ingest import AsyncIngestClient
+from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.dashboard.server import serve_dashboard
+from polaris_relay.model.config import ClusterConfig, Settings
+from polaris_relay.model.errors import ConfigError, InvalidInputError
+from polaris_relay.testbed.cluster import LocalCluster
+from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
+from polaris_relay.testbed.fault_controller import ClusterFaultController
+from polaris_relay.testbed.scenario.definition import Scenario, check_choice, check_names
+from polaris_relay.testbed.scenario.frames import generate_frames
+from polaris_relay.testbed.scenario.report import Metrics, Report, create_report
+from polaris_relay.testbed.scenario.run import ProgressCallback, ScenarioRun
+
+_REFERENCE_ID = "reference-0"
+_REFERENCE_TIMEOUT_S = 600.0
+
+
+async def run_scenario(
+    scenario: Scenario,
+    directory: Path | None = None,
+    *,
+    options: ClusterOptions | None = None,
+    dashboard_port: int | None = None,
+    on_progress: ProgressCallback = lambda message: None,
+) -> Report:
+    """Run `scenario` in the empty `directory`, or in a temporary one that is removed afterwards.
+
+    `options` supplies what a scenario does not define, such as the emulator. With `dashboard_port` (0 for any
+    free port), the dashboard is served during the run.
+    """
+    options = _create_options(scenario, options or ClusterOptions())
+    check_names(scenario, plan_cluster(options).config)
+    for name in scenario.expect:
+        check_choice("expect", name, list(Metrics.__struct_fields__))
+    async with contextlib.AsyncExitStack() as stack:
+        directory = stack.enter_context(_open_directory(directory))
+        on_progress(f"Generating synthetic frames in {directory}")
+        reference_paths, frames = await generate_frames(scenario, directory / "camera")
+        on_progress("Starting the cluster")
+        cluster = await stack.enter_async_context(LocalCluster(directory, options))
+        config = cluster.config
+        on_progress(f"{len(config.nodes)} nodes are ready on {cluster.network_name} links")
+        if cluster.network_notice:
+            on_progress(cluster.network_notice)
+        if dashboard_port is not None:
+            dashboard = serve_dashboard(config, port=dashboard_port, faults=ClusterFaultController(cluster))
+            on_progress(f"Dashboard: {await stack.enter_async_context(dashboard)}")
+        operator = await stack.enter_async_context(AsyncOperatorClient(config))
+        ingest_client = await stack.enter_async_context(AsyncIngestClient(config, directory / "camera"))
+        on_progress("Distributing the reference image")
+        await ingest_client.add_reference(reference_paths, _REFERENCE_ID, timeout_s=_REFERENCE_TIMEOUT_S)
+        try:
+            record = await ScenarioRun(scenario, cluster, operator, frames, on_progress).record_run(
+                ingest_client
+            )
+        except ExceptionGroup as group:
+            raise _get_first_error(group) from None
+    return create_report(record, scenario.expect, cluster.network_name)
+
+
+def _get_first_error(error: Exception) -> Exception:
+    return _get_first_error(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error
+
+
+@contextlib.contextmanager
+def _open_directory(directory: Path | None) -> Iterator[Path]:
+    if directory is None:
+        with tempfile.TemporaryDirectory(prefix="polaris-") as temporary_directory:
+            yield Path(temporary_directory)
+    elif directory.exists() and any(directory.iterdir()):
+        raise InvalidInputError(f"directory {directory} is not empty; a scenario needs a new cluster")
+    else:
+        yield directory
+
+
+def _create_options(scenario: Scenario, options: ClusterOptions) -> ClusterOptions:
+    values = msgspec.structs.asdict(scenario.cluster)
+    edit_config = partial(_apply_settings, values.pop("settings"))
+    return dataclasses.replace(options, edit_config=edit_config, **values)
+
+
+def _apply_settings(values: dict[str, object], config: ClusterConfig) -> ClusterConfig:
+    try:
+        settings = msgspec.convert(msgspec.structs.asdict(config.cluster) | values, Settings)
+    except msgspec.ValidationError as error:
+        raise ConfigError(f"cluster.settings: {error}") from None
+    return msgspec.structs.replace(config, cluster=settings)

@@ -1,0 +1,129 @@
+"""Each check passes a correct record, and fails the same record with one defect."""
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.deployment.topology import STANDARD_SITES
+from polaris_relay.model.config import ClusterConfig, NodeConfig, NodeRole
+from polaris_relay.storage.layout import StoreLayout
+from polaris_relay.testbed.scenario.camera import get_image_key
+from polaris_relay.testbed.scenario.definition import Bounds
+from polaris_relay.testbed.scenario.disk_monitor import DiskMonitor
+from polaris_relay.testbed.scenario.frames import hash_files
+from polaris_relay.testbed.scenario.record import (
+    Delivery,
+    DiskSample,
+    ImageRecord,
+    PathChange,
+    RunRecord,
+    SubscriberRecord,
+)
+from polaris_relay.testbed.scenario.report import compute_goodput_mbps, create_report
+
+SITES = list(STANDARD_SITES)
+IMAGE_ID = get_image_key(0).object_id
+DELIVERY = Delivery(IMAGE_ID, 12.0, "batch", "content", 5, False, "main")
+LATE_DELIVERY = replace(DELIVERY, received_s=100.0, is_late=True)
+
+
+def create_record(deliveries=(DELIVERY,), **image_values):
+    """Return a run of one image. `deliveries` are those of a subscriber that stays at main."""
+    image = ImageRecord(
+        IMAGE_ID, 0, 10.0, 10.5, 11.0, SITES[:2], verified_sites=SITES, completeness=1, purity=1
+    )
+    subscribers = [
+        SubscriberRecord("a", "all", "base", [DELIVERY]),
+        SubscriberRecord("b", "all", "main", list(deliveries)),
+    ]
+    return RunRecord(
+        SITES,
+        60.0,
+        {IMAGE_ID: replace(image, **image_values)},
+        subscribers,
+        [PathChange(0, ["main", "base"])],
+    )
+
+
+def list_failed_checks(record, expected=None):
+    report = create_report(record, expected or {}, "proxy")
+    names = [name.split()[0] for name, messages in report.violations.items() if messages]
+    assert report.is_passed == (not names)
+    return names
+
+
+@pytest.mark.parametrize(
+    ("values", "expected"),
+    [
+        ({}, []),
+        ({"saved_s": None}, ["P1"]),
+        ({"deliveries": []}, ["P3", "P4"]),
+        ({"deliveries": [DELIVERY, DELIVERY]}, ["P3"]),
+        ({"deliveries": [DELIVERY, replace(DELIVERY, image_id="unknown")]}, ["P3"]),
+        ({"deliveries": [replace(DELIVERY, batch_digest="other")]}, ["P3"]),
+        ({"deliveries": [replace(DELIVERY, content_digest="other")]}, ["P3"]),
+        ({"deliveries": [LATE_DELIVERY]}, ["P4"]),
+        ({"deliveries": [replace(DELIVERY, is_late=True)]}, ["P4"]),
+        ({"completeness": 0.9}, ["Alerts"]),
+        ({"purity": None}, ["Alerts"]),
+    ],
+)
+def test_defect_fails_exactly_its_checks(values, expected):
+    assert list_failed_checks(create_record(**values)) == expected
+
+
+@pytest.mark.parametrize(
+    ("delivery", "outage", "reachable_sites", "expected"),
+    [
+        (LATE_DELIVERY, (11, 99), ["base"], []),
+        (replace(LATE_DELIVERY, is_late=False), (11, 99), ["base"], ["P4"]),
+        (LATE_DELIVERY, (11, 99), ["main"], ["P4"]),
+        (LATE_DELIVERY, (1, 9), [], ["P4"]),
+        (LATE_DELIVERY, (71, 99), [], ["P4"]),
+    ],
+)
+def test_only_an_outage_of_its_own_path_excuses_a_late_batch(delivery, outage, reachable_sites, expected):
+    record = create_record([delivery])
+    record.path_changes += [PathChange(outage[0], reachable_sites), PathChange(outage[1], ["main", "base"])]
+    assert list_failed_checks(record) == expected
+
+
+def test_metric_outside_its_bounds_fails_the_run():
+    assert list_failed_checks(create_record(), {"latency_max_s": Bounds(max=2)}) == []
+    assert list_failed_checks(create_record(), {"latency_max_s": Bounds(max=1)}) == ["Scenario"]
+    assert list_failed_checks(create_record(), {"goodput_mbps": Bounds(min=0)}) == ["Scenario"]
+
+
+@pytest.mark.parametrize(
+    ("contents", "expected"),
+    [
+        ([b"good", b"good", b"good", b"good"], []),
+        ([b"good", b"good", b"g00d", b"good"], ["P2"]),
+        ([None, b"good", b"good", None], ["P2"]),
+        ([b"good", None, None, None], ["P1", "P2"]),
+        ([None, b"good", None, None], ["P1", "P2"]),
+    ],
+)
+def test_copies_are_judged_from_the_bytes_on_disk(tmp_path, contents, expected):
+    (tmp_path / "a.fits").write_bytes(b"good")
+    for site, content in zip(SITES, contents, strict=True):
+        if content:
+            directory = StoreLayout(tmp_path / site).get_object_directory(get_image_key(0))
+            directory.mkdir(parents=True)
+            (directory / "a.fits").write_bytes(content)
+    nodes = {site: NodeConfig(site, NodeRole.RELAY, "", 1, 2, str(tmp_path / site)) for site in SITES}
+    monitor = DiskMonitor(ClusterConfig(STANDARD_SITES, nodes, {}), [hash_files([tmp_path / "a.fits"])])
+    record = create_record(fewest_sites=None)
+    image = record.images[IMAGE_ID]
+    monitor.inspect_image(image, 11.0)
+    monitor.verify_image(image)
+    assert list_failed_checks(record) == expected
+    assert image.was_discarded_unsaved == (contents[0] is None and "P1" in expected)
+
+
+def test_goodput_excludes_the_outage_before_the_catch_up():
+    stored_mb = [0, 0, 0, 0, 10, 20, 30, 40, 50]
+    samples = [
+        DiskSample(time_s, {"base": 50 * 10**6, "main": size * 10**6}, {})
+        for time_s, size in enumerate(stored_mb)
+    ]
+    assert compute_goodput_mbps(samples) == 80
