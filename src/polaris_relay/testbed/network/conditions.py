@@ -53,16 +53,20 @@ class LinkChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     def directions(self) -> tuple[Direction, ...]:
         return DIRECTIONS if self.direction is None else (self.direction,)
 
+    def check_ranges(self) -> None:
+        """Raise InvalidInputError for a value that is out of range. Decoding makes the same checks."""
+        for field in msgspec.structs.fields(LinkChange):
+            value = getattr(self, field.name)
+            try:
+                msgspec.convert(value, field.type)
+            except msgspec.ValidationError as error:
+                raise InvalidInputError(f"invalid {field.name}={value!r}: {error}") from None
+
     def apply_to(self, conditions: LinkConditions) -> LinkConditions:
-        """Return the changed conditions. Raise InvalidInputError for a value that is out of range."""
-        values = {
-            name: current if getattr(self, name) is None else getattr(self, name)
-            for name, current in msgspec.structs.asdict(conditions).items()
-        }
-        try:
-            return msgspec.convert(values, LinkConditions)
-        except msgspec.ValidationError as error:
-            raise InvalidInputError(f"invalid link change {msgspec.to_builtins(self)}: {error}") from None
+        self.check_ranges()
+        values = {name: getattr(self, name) for name in LinkConditions.__struct_fields__}
+        changed_values = {name: value for name, value in values.items() if value is not None}
+        return msgspec.structs.replace(conditions, **changed_values)
 
 
 class LinkCounters(msgspec.Struct, frozen=True):

@@ -44,6 +44,9 @@ class LinkProcess:
         self._replies = process.stdout
         self._lock = asyncio.Lock()
 
+    async def wait_until_ready(self) -> None:
+        await self.get_counters("forward")
+
     async def set_conditions(self, direction: Direction, conditions: LinkConditions) -> None:
         await asyncio.shield(
             self._run_command(
@@ -89,6 +92,7 @@ class NetworkEmulator(abc.ABC):
     async def start(self, conditions: dict[str, LinkConditions]) -> None:
         """Start every link with its `conditions`. The caller calls `close` even if this fails."""
         await self._create_sites()
+        self._exit_stack.push_async_callback(self._close_links)
         for link_name in self.config.links:
             process = await asyncio.create_subprocess_exec(
                 *self._get_link_command(link_name),
@@ -97,8 +101,9 @@ class NetworkEmulator(abc.ABC):
                 start_new_session=True,
             )
             self._links[link_name] = LinkProcess(link_name, process)
-            self._exit_stack.push_async_callback(self._links[link_name].close)
-        for link_name in self.config.links:
+        for link_name, link in self._links.items():
+            await link.wait_until_ready()
+            await self._configure_link(link_name)
             for direction in DIRECTIONS:
                 await self._set_conditions(link_name, direction, conditions[link_name])
 
@@ -135,6 +140,13 @@ class NetworkEmulator(abc.ABC):
     @abc.abstractmethod
     def _get_link_command(self, link_name: str) -> list[str]:
         """Return the command line of the process that carries the link."""
+
+    @abc.abstractmethod
+    async def _configure_link(self, link_name: str) -> None:
+        """Complete the setup of a link whose process is ready."""
+
+    async def _close_links(self) -> None:
+        await asyncio.gather(*(link.close() for link in self._links.values()))
 
     async def _set_conditions(self, link_name: str, direction: Direction, conditions: LinkConditions) -> None:
         await self._links[link_name].set_conditions(direction, conditions)

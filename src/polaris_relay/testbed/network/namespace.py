@@ -1,43 +1,53 @@
 """Anonymous Linux network namespaces.
 
-A namespace is held by a file descriptor instead of a name under /run/netns, so the kernel removes it, with
-its devices and routes, once its owner and the processes inside it have ended for any reason.
+A namespace has no name under /run/netns. A holder process inside it waits for the end of its standard input,
+which comes when the owner closes the namespace or ends for any reason. The kernel removes the namespace, with
+its devices and routes, after the last process and the last socket in it.
 """
 
 import asyncio
-import os
 import shlex
 from collections.abc import Sequence
 from typing import Self
 
 from polaris_relay.testbed.network.emulator import EmulatorError
 
+HOLDER_SCRIPT = """
+echo
+read line
+exec >/dev/null 2>&1
+echo 1 >/proc/sys/net/ipv4/tcp_orphan_retries
+ss --kill --tcp --all --numeric
+"""
+"""Closed sockets with unacknowledged data would otherwise keep the namespace for minutes."""
+
 
 class NetworkNamespace:
-    def __init__(self, descriptor: int) -> None:
-        self._descriptor = descriptor
-        self.path = f"/proc/{os.getpid()}/fd/{descriptor}"
+    def __init__(self, holder: asyncio.subprocess.Process) -> None:
+        self._holder = holder
+        self.path = f"/proc/{holder.pid}/ns/net"
 
     @classmethod
     async def create(cls) -> Self:
-        pipe = asyncio.subprocess.PIPE
         holder = await asyncio.create_subprocess_exec(
-            "unshare", "--net", "sh", "-c", "echo && read line", stdin=pipe, stdout=pipe, stderr=pipe
+            *("unshare", "--net", "sh", "-c", HOLDER_SCRIPT),
+            stdin=asyncio.subprocess.PIPE,
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.STDOUT,
+            start_new_session=True,
         )
-        assert holder.stdout is not None and holder.stderr is not None
-        try:
-            if not await holder.stdout.readline():
-                reason = (await holder.stderr.read()).decode().strip()
-                raise EmulatorError(f"cannot create a network namespace: {reason}")
-            return cls(os.open(f"/proc/{holder.pid}/ns/net", os.O_RDONLY))
-        finally:
-            await holder.communicate(b"\n")
+        assert holder.stdout is not None
+        first_line = await holder.stdout.readline()
+        if first_line != b"\n":
+            await holder.wait()
+            raise EmulatorError(f"cannot create a network namespace: {first_line.decode().strip()}")
+        return cls(holder)
 
     def wrap_command(self, command: Sequence[str]) -> list[str]:
         return ["nsenter", f"--net={self.path}", *command]
 
-    def close(self) -> None:
-        os.close(self._descriptor)
+    async def close(self) -> None:
+        await self._holder.communicate(b"\n")
 
 
 async def run_setup_command(command: Sequence[str], input_lines: Sequence[str] = ()) -> None:

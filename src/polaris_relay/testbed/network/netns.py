@@ -24,12 +24,13 @@ from polaris_relay.testbed.network.conditions import DIRECTIONS, Direction, Link
 from polaris_relay.testbed.network.emulator import EmulatorError, NetworkEmulator
 from polaris_relay.testbed.network.namespace import NetworkNamespace, run_setup_command
 
+REQUIRED_PROGRAMS = ("ip", "ss", "unshare", "nsenter", "cc")
 IP_BATCH_COMMAND = ("ip", "-batch", "-")
 PACKET_LINK_SOURCE = Path(__file__).with_name("packet_link.c")
 CACHE_DIRECTORY = Path("/var/cache/polaris-relay")
 """Holds the compiled link program. Root runs that program, so no other user may be able to replace it."""
-TUN_QUEUE_PACKETS = 20_000
-"""Large enough that a link thread that waits for a CPU causes no loss of its own."""
+TUN_QUEUE_PACKETS = 2000
+"""Buffers packets while a link thread waits for a CPU. Each slot costs 6 KB of kernel memory per device."""
 
 
 async def check_netns_support() -> None:
@@ -38,7 +39,7 @@ async def check_netns_support() -> None:
         raise EmulatorError(f"network namespaces need Linux: platform={sys.platform}")
     if os.geteuid() != 0:
         raise EmulatorError(f"network namespaces need root: uid={os.geteuid()}")
-    if missing := [program for program in ("ip", "unshare", "nsenter", "cc") if not shutil.which(program)]:
+    if missing := [program for program in REQUIRED_PROGRAMS if not shutil.which(program)]:
         raise EmulatorError(f"programs not found on PATH: {', '.join(missing)}")
     await run_setup_command(
         ["unshare", "--net", *IP_BATCH_COMMAND], ["tuntap add mode tun", "link add type veth"]
@@ -107,7 +108,7 @@ class NetnsEmulator(NetworkEmulator):
         self._executable = await compile_packet_link()
         for site in self.config.sites:
             self._namespaces[site] = await NetworkNamespace.create()
-            self._exit_stack.callback(self._namespaces[site].close)
+            self._exit_stack.push_async_callback(self._namespaces[site].close)
             await self._connect_host(site)
 
     async def _connect_host(self, site: str) -> None:
@@ -127,6 +128,17 @@ class NetnsEmulator(NetworkEmulator):
         namespace_paths = [self._namespaces[site].path for site in self.config.links[link_name].sites]
         return [str(self._executable), self._get_link_device(link_name), *namespace_paths]
 
+    async def _configure_link(self, link_name: str) -> None:
+        device = self._get_link_device(link_name)
+        for endpoint_index, site in enumerate(self.config.links[link_name].sites):
+            await run_setup_command(
+                self.wrap_command(site, IP_BATCH_COMMAND),
+                [
+                    f"address add {self.get_link_address(link_name, endpoint_index)}/32 dev {device}",
+                    f"link set {device} txqueuelen {TUN_QUEUE_PACKETS}",
+                ],
+            )
+
     async def _set_conditions(self, link_name: str, direction: Direction, conditions: LinkConditions) -> None:
         """Also configure the sender's device: its MTU, and a route that exists unless the link is down."""
         await super()._set_conditions(link_name, direction, conditions)
@@ -136,11 +148,7 @@ class NetnsEmulator(NetworkEmulator):
         route = f"unreachable {peer}" if conditions.state == "down" else f"{peer} dev {device}"
         await run_setup_command(
             self.wrap_command(self.config.links[link_name].sites[sender_index], IP_BATCH_COMMAND),
-            [
-                f"address replace {self.get_link_address(link_name, sender_index)}/32 dev {device}",
-                f"link set {device} mtu {conditions.mtu} txqueuelen {TUN_QUEUE_PACKETS} up",
-                f"route replace {route}",
-            ],
+            [f"link set {device} mtu {conditions.mtu} up", f"route replace {route}"],
         )
 
 

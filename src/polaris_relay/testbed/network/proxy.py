@@ -44,6 +44,9 @@ class ProxyEmulator(NetworkEmulator):
     async def _create_sites(self) -> None:
         """All sites share the host's network."""
 
+    async def _configure_link(self, link_name: str) -> None:
+        """A link's process listens on its ports by itself."""
+
     def _get_link_command(self, link_name: str) -> list[str]:
         port_pairs = [
             f"{node.link_addresses[link_name].rpartition(':')[2]}:{node.port}"

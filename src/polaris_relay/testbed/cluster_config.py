@@ -1,0 +1,213 @@
+"""Builds a local cluster's configuration and link conditions from a profile and a topology file."""
+
+import dataclasses
+import os
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import Annotated, Literal, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from polaris_relay.deployment.topology import STANDARD_LINKS, STANDARD_SITES, plan_site_nodes
+from polaris_relay.model.config import (
+    ClusterConfig,
+    LinkConfig,
+    NodeConfig,
+    NodeRole,
+    PositiveFloat,
+    PositiveInt,
+    Settings,
+    SiteConfig,
+    SiteRole,
+)
+from polaris_relay.model.errors import ConfigError, InvalidInputError
+from polaris_relay.model.toml_tables import load_toml, suggest_choice
+from polaris_relay.testbed.network.conditions import LinkChange, LinkConditions
+from polaris_relay.testbed.network.emulator import NetworkName
+
+
+class ClusterProfile(NamedTuple):
+    primary_rate_mbps: float
+    backup_rate_mbps: float
+    failover_threshold_s: float
+    max_worker_count: int
+    """Limit on the default number of worker processes of one node."""
+
+
+CLUSTER_PROFILES = {
+    "standin": ClusterProfile(1000, 10, failover_threshold_s=3, max_worker_count=6),
+    "full": ClusterProfile(100_000, 1000, failover_threshold_s=10, max_worker_count=64),
+    "tiny": ClusterProfile(100, 10, failover_threshold_s=3, max_worker_count=1),
+}
+
+
+@dataclasses.dataclass(frozen=True, kw_only=True)
+class ClusterOptions:
+    profile: str = "standin"
+    network: NetworkName | None = None
+    """None selects `netns` if the machine allows it, and otherwise `proxy`."""
+    relays_per_site: int = 2
+    gateways_per_site: int = 1
+    """Gateways at each of the two processing sites."""
+    worker_count: int | None = None
+    """Worker processes of each relay and gateway. None divides the machine's cores among them."""
+    rate_scale: float = 1.0
+    """Factor for the initial rate of every link, for runs with a shortened cadence."""
+    mtu: int = 1500
+    topology: Path | None = None
+    """A TOML file with the tables of Topology."""
+    edit_config: Callable[[ClusterConfig], ClusterConfig] | None = None
+    """Changes the configuration before the emulator assigns addresses."""
+    environments: Mapping[str, Mapping[str, str]] = dataclasses.field(default_factory=dict)
+    """Extra environment variables by node name, site name or "*"."""
+
+
+class TopologySite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    role: SiteRole | None = None
+    """Defaults to the role of the standard site with this name, and otherwise to archive."""
+    relay_count: PositiveInt | None = None
+    gateway_count: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    capacity_gb: PositiveFloat | None = None
+    """Capacity of each relay."""
+
+
+class TopologyLink(LinkChange, frozen=True):
+    """The keys of LinkConfig, and the initial conditions that differ from the profile's."""
+
+    sites: tuple[str, str] | None = None
+    cost: PositiveInt | None = None
+    role: Literal["relay", "gateway"] | None = None
+
+
+class Topology(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Additions and changes to the standard sites and links.
+
+    A file that lists `nodes` is a complete configuration, such as that of a real deployment. It replaces the
+    standard topology, and only its addresses and directories are ignored.
+    """
+
+    sites: dict[str, TopologySite] = {}
+    links: dict[str, TopologyLink] = {}
+    nodes: dict[str, NodeConfig] = {}
+    cluster: dict[str, bool | int | float | str] = {}
+    pipelines: dict[str, dict[str, bool | int | float | str]] = {}
+    format_version: Literal[1] = 1
+
+
+class ClusterPlan(NamedTuple):
+    config: ClusterConfig
+    """Has no addresses yet. Its paths are relative to the cluster's directory."""
+    link_conditions: dict[str, LinkConditions]
+
+
+def plan_cluster(options: ClusterOptions) -> ClusterPlan:
+    if options.profile not in CLUSTER_PROFILES:
+        suggestion = suggest_choice(options.profile, CLUSTER_PROFILES)
+        raise InvalidInputError(f"unknown profile {options.profile!r}; {suggestion}")
+    profile = CLUSTER_PROFILES[options.profile]
+    topology = _load_topology(options.topology)
+    config = ClusterConfig(
+        sites={name: SiteConfig(_get_site_role(name, site)) for name, site in topology.sites.items()},
+        nodes=topology.nodes or _plan_nodes(topology, options),
+        links={name: _plan_link(name, link) for name, link in topology.links.items()},
+        cluster=_plan_settings(topology, profile),
+        pipelines=topology.pipelines,
+    )
+    config = _assign_node_resources(config, options.worker_count, profile)
+    if options.edit_config is not None:
+        config = options.edit_config(config)
+    link_conditions = {}
+    for name in config.links:
+        conditions = replace(_get_profile_conditions(name, profile), mtu=options.mtu)
+        conditions = topology.links.get(name, TopologyLink()).apply_to(conditions)
+        link_conditions[name] = LinkChange(rate_mbps=conditions.rate_mbps * options.rate_scale).apply_to(
+            conditions
+        )
+    return ClusterPlan(config, link_conditions)
+
+
+def _load_topology(path: Path | None) -> Topology:
+    topology = Topology() if path is None else load_toml(path, Topology)
+    if topology.nodes:
+        return topology
+    return replace(
+        topology,
+        sites=dict.fromkeys(STANDARD_SITES, TopologySite()) | topology.sites,
+        links=dict.fromkeys(STANDARD_LINKS, TopologyLink()) | topology.links,
+    )
+
+
+def _get_profile_conditions(link_name: str, profile: ClusterProfile) -> LinkConditions:
+    primary = LinkConditions(profile.primary_rate_mbps, rtt_ms=150, loss_percent=1)
+    match link_name:
+        case "summit-base":
+            return LinkConditions(profile.primary_rate_mbps, rtt_ms=2)
+        case "base-main-backup" | "base-archive":
+            return replace(primary, rate_mbps=profile.backup_rate_mbps)
+        case "public-internet":
+            return replace(primary, state="down")
+    return primary
+
+
+def _get_site_role(name: str, site: TopologySite) -> SiteRole:
+    return site.role or STANDARD_SITES.get(name, SiteConfig(SiteRole.ARCHIVE)).role
+
+
+def _plan_link(name: str, link: TopologyLink) -> LinkConfig:
+    if link.direction is not None:
+        raise ConfigError(
+            f"links.{name}.direction: initial conditions apply to both directions; remove the key"
+        )
+    if name in STANDARD_LINKS:
+        default = STANDARD_LINKS[name]
+    elif link.sites is not None:
+        default = LinkConfig(link.sites)
+    else:
+        suggestion = suggest_choice(name, STANDARD_LINKS)
+        raise ConfigError(f"links.{name}.sites: required, because this is not a standard link; {suggestion}")
+    return LinkConfig(link.sites or default.sites, link.cost or default.cost, link.role or default.role)
+
+
+def _plan_settings(topology: Topology, profile: ClusterProfile) -> Settings:
+    values = {"failover_threshold_s": profile.failover_threshold_s, **topology.cluster}
+    # A local cluster must never reissue the certificates of the deployment whose file it was given.
+    values.pop("credentials_directory", None)
+    try:
+        return msgspec.convert(values, Settings)
+    except msgspec.ValidationError as error:
+        raise ConfigError(f"topology table [cluster]: {error}") from None
+
+
+def _plan_nodes(topology: Topology, options: ClusterOptions) -> dict[str, NodeConfig]:
+    nodes = {}
+    for site_name, site in topology.sites.items():
+        gateway_count = site.gateway_count
+        if gateway_count is None:
+            is_processing = _get_site_role(site_name, site) in (SiteRole.PRIMARY, SiteRole.STANDBY)
+            gateway_count = options.gateways_per_site if is_processing else 0
+        for node in plan_site_nodes(site_name, site.relay_count or options.relays_per_site, gateway_count):
+            capacity_gb = site.capacity_gb if node.role is NodeRole.RELAY else None
+            nodes[node.name] = NodeConfig(
+                site_name, node.role, host="", port=0, http_port=0, data_directory="", capacity_gb=capacity_gb
+            )
+    return nodes
+
+
+def _assign_node_resources(
+    config: ClusterConfig, worker_count: int | None, profile: ClusterProfile
+) -> ClusterConfig:
+    """Set data directories and worker counts. Each of the two processing sites gets half of the cores."""
+    site_core_count = get_core_count() // 2
+    nodes = {}
+    for name, node in config.nodes.items():
+        nodes[name] = replace(node, data_directory=f"data/{name}")
+        if node.role is not NodeRole.LEDGER and node.worker_count is None:
+            core_count = max(1, site_core_count // len(config.list_nodes(node.site, node.role)))
+            default_count = min(core_count, profile.max_worker_count)
+            nodes[name] = replace(nodes[name], worker_count=worker_count or default_count)
+    return replace(config, nodes=nodes)
+
+
+def get_core_count() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
