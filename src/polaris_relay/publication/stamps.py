@@ -3,7 +3,7 @@
 A voter that a stamp names cannot have forgotten a vote on that image, so it votes without recovering.
 
 Invariants:
-- The summit stamps only an image whose token is its own incarnation, so no earlier summit process has sent it.
+- The summit stamps only an image whose token is its own incarnation, so no earlier process has sent it.
 - The summit stamps an image once, when its manifest first leaves, with incarnations that it has received.
 """
 

@@ -1,0 +1,1 @@
+"""A deterministic simulator of the production state machines. See docs/simulator.md."""

@@ -1,0 +1,134 @@
+"""The safety promises, checked against the simulated disks at every step that can change them.
+
+P1: a custody signal names only synced blocks. Each file of a saved image is at two sites, and so is each file
+    of which a site has deleted its last copy.
+P3: every node stores the same complete batch for an image, its bytes are at two sites, and a sequence number
+    names one manifest.
+
+A copy that a fault destroyed still counts until it is repaired, because no protocol can prevent that
+loss. The fault injector damages one site at a time, so at least one counted copy is real.
+"""
+
+from polaris_relay.model.batch import CommittedBatch, DetectorStatus
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.custody_messages import CustodySignal
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.publication_messages import BatchHeader
+from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
+from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.testbed.simulation.ledger_stores import LedgerDisk
+from polaris_relay.testbed.simulation.relay_store import RelayDisk
+
+REQUIRED_SITE_COUNT = 2
+
+
+class PromiseViolationError(Exception):
+    """The simulated system has broken a promise. The message starts with P1, P2, P3 or "progress"."""
+
+
+class SafetyChecker:
+    def __init__(self, config: ClusterConfig) -> None:
+        self.relay_disks: dict[str, RelayDisk] = {}
+        self.ledger_disks: dict[str, LedgerDisk] = {}
+        self.published: dict[str, BatchHeader] = {}
+        self.saved_sequences: set[SequenceNumber] = set()
+        self._destroyed_files: set[tuple[str, FileKey]] = set()
+        """(relay, file) copies that a fault destroyed and that the relay has not stored again."""
+        self._lost_files: set[FileKey] = set()
+        """Files whose only copy a fault destroyed. Their batch may mark them as failed."""
+        self.unrecovered_ledgers: set[str] = set()
+        """Ledgers that have not recovered since a disk loss."""
+        self.eviction_count = 0
+        self._sites = {name: node.site for name, node in config.nodes.items()}
+        self._synced_blocks: dict[tuple[str, FileKey], RangeSet] = {}
+        self._manifests: dict[SequenceNumber, Manifest] = {}
+
+    def record_sync(self, relay: str, file: FileKey) -> None:
+        disk = self.relay_disks[relay]
+        self._synced_blocks[relay, file] = (
+            self._synced_blocks.get((relay, file), EMPTY_RANGES) | disk.blocks[file]
+        )
+        if disk.holds_file(file):
+            self._destroyed_files.discard((relay, file))
+
+    def record_destruction(self, relay: str, file: FileKey) -> None:
+        self._destroyed_files.add((relay, file))
+        if not any(disk.holds_file(file) for name, disk in self.relay_disks.items() if name != relay):
+            self._lost_files.add(file)
+
+    def find_file_sites(self, file: FileKey) -> set[str]:
+        return {self._sites[relay] for relay, disk in self.relay_disks.items() if disk.holds_file(file)}
+
+    def find_batch_holders(self, header: BatchHeader) -> set[str]:
+        return {ledger for ledger, disk in self.ledger_disks.items() if disk.holds_value(header)}
+
+    def find_damaged_sites(self) -> set[str]:
+        """Return the sites whose destroyed copies still count towards a promise."""
+        nodes = self.unrecovered_ledgers | {relay for relay, _ in self._destroyed_files}
+        for header in self.published.values():
+            if len(self.find_batch_holders(header)) < REQUIRED_SITE_COUNT:
+                nodes |= self._find_corrupt_holders(header)
+        return {self._sites[node] for node in nodes}
+
+    def check_signal(self, relay: str, signal: CustodySignal) -> None:
+        for custody in signal.files:
+            unsynced = custody.blocks - self._synced_blocks.get((relay, custody.file), EMPTY_RANGES)
+            if custody.is_durable and unsynced:
+                raise PromiseViolationError(
+                    f"P1: signal before sync: relay={relay} file={custody.file} blocks={unsynced.ranges}"
+                )
+
+    def check_saved(self, manifest: Manifest) -> None:
+        self.saved_sequences.add(manifest.sequence)
+        for entry in manifest.entries:
+            self._check_copies(entry.file, "reported as saved")
+
+    def check_deletion(self, relay: str, file: FileKey) -> None:
+        """Check the state after `relay` has deleted an intact copy of `file`."""
+        if self._sites[relay] not in self._find_counted_sites(file):
+            self.eviction_count += 1
+            self._check_copies(file, f"deleted by {relay}")
+
+    def check_publication(self, node: str, batch: CommittedBatch) -> None:
+        header = BatchHeader.from_batch(batch)
+        first = self.published.setdefault(header.image_id, header)
+        if header != first:
+            raise PromiseViolationError(f"P3: two batches for one image: first={first} {node}={header}")
+        statuses = {result.detector: result.status for result in batch.decode_batch().results}
+        for task in batch.manifest.list_tasks():
+            if statuses.get(task.detector) is not DetectorStatus.OK and task.science not in self._lost_files:
+                raise PromiseViolationError(f"P3: the batch omits the alerts of {task.science}")
+        self._check_batch_copies(header)
+
+    def check_ledger_commit(self, ledger: str) -> None:
+        disk = self.ledger_disks[ledger]
+        for sequence, manifest in disk.manifests.items():
+            if (
+                first := self._manifests.setdefault(sequence, manifest)
+            ) is not manifest and first != manifest:
+                raise PromiseViolationError(
+                    f"P3: sequence number {sequence} names both {first.object_key} and {manifest.object_key}"
+                )
+        for header in self.published.values():
+            if not disk.holds_value(header):
+                self._check_batch_copies(header)
+
+    def _find_counted_sites(self, file: FileKey) -> set[str]:
+        damaged = {self._sites[relay] for relay, destroyed in self._destroyed_files if destroyed == file}
+        return self.find_file_sites(file) | damaged
+
+    def _find_corrupt_holders(self, header: BatchHeader) -> set[str]:
+        indexed = {ledger for ledger, disk in self.ledger_disks.items() if header.sequence in disk.headers}
+        return indexed - self.find_batch_holders(header)
+
+    def _check_copies(self, file: FileKey, event: str) -> None:
+        if len(sites := self._find_counted_sites(file)) < REQUIRED_SITE_COUNT:
+            raise PromiseViolationError(f"P1: {file} was {event} with copies only at sites={sorted(sites)}")
+
+    def _check_batch_copies(self, header: BatchHeader) -> None:
+        holders = self.find_batch_holders(header)
+        if len(holders | self._find_corrupt_holders(header) | self.unrecovered_ledgers) < REQUIRED_SITE_COUNT:
+            raise PromiseViolationError(
+                f"P3: the published batch of {header.image_id} is durable only at ledgers={sorted(holders)}"
+            )

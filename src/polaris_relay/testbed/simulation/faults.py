@@ -1,0 +1,198 @@
+"""Random faults. Every combination is allowed, except that only one site at a time has destroyed data."""
+
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+from polaris_relay.model import custody_messages, publication_messages
+from polaris_relay.model.config import NodeRole
+from polaris_relay.model.network import Message
+from polaris_relay.model.wire import MESSAGE_TYPES
+from polaris_relay.testbed.simulation.checker import REQUIRED_SITE_COUNT
+from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, SimulatedCluster
+from polaris_relay.testbed.simulation.process import SimulatedProcess
+
+COMMIT_ANNOUNCEMENTS = (publication_messages.CommitNotice, publication_messages.BatchTransfer)
+_PROTOCOL_MODULES = (custody_messages.__name__, publication_messages.__name__)
+_PROTOCOL_MESSAGES = [message for message in MESSAGE_TYPES if message.__module__ in _PROTOCOL_MODULES]
+_MEAN_DURATIONS_S = (0.1, 2.0, 8.0)
+
+Repair = Callable[[], None]
+
+
+class FaultInjector:
+    """Each `_inject_` method applies one fault and returns the actions that end it."""
+
+    def __init__(self, cluster: SimulatedCluster) -> None:
+        self.counts: Counter[str] = Counter()
+        self._cluster = cluster
+        self._rng = cluster.scheduler.rng
+        self._snapshots = {name: [process.copy_disk()] for name, process in cluster.processes.items()}
+        self._active_faults: list[list[Repair]] = []
+        self._faults: dict[str, Callable[[], list[Repair] | None]] = {
+            "crash": self._inject_crash,
+            "pause": self._inject_pause,
+            "link_cut": self._inject_link_cut,
+            "partition": self._inject_partition,
+            "voter_isolation": self._inject_voter_isolation,
+            "message_filter": self._inject_message_filter,
+            "disk_loss": partial(self._inject_disk_loss, is_rollback=False),
+            "disk_rollback": partial(self._inject_disk_loss, is_rollback=True),
+            "full_disk": self._inject_full_disk,
+            "file_bit_rot": self._inject_file_bit_rot,
+            "batch_bit_rot": self._inject_batch_bit_rot,
+            "clock_step": self._inject_clock_step,
+            "resubmission": self._inject_resubmission,
+        }
+        # Each schedule favors a few kinds of fault, which makes their rare combinations common.
+        self._weights = [self._rng.choice((0.1, 1, 5)) for _ in self._faults]
+
+    def inject_fault(self) -> None:
+        process = self._rng.choice(list(self._cluster.processes.values()))
+        self._snapshots[process.name].append(process.copy_disk())
+        (kind,) = self._rng.choices(list(self._faults), self._weights)
+        if (repairs := self._faults[kind]()) is not None:
+            self.counts[kind] += 1
+            self._active_faults.append(repairs)
+            duration_s = self._rng.expovariate(1 / self._rng.choice(_MEAN_DURATIONS_S))
+            self._cluster.scheduler.trace_event("fault", kind, f"duration_s={duration_s:.3f}")
+            self._cluster.scheduler.call_later(duration_s, self._end_fault, repairs)
+
+    def end_faults(self) -> None:
+        for repairs in self._active_faults:
+            self._end_fault(repairs)
+
+    def _end_fault(self, repairs: list[Repair]) -> None:
+        while repairs:
+            repairs.pop(0)()
+
+    def _choose_processes(self) -> list[SimulatedProcess[Any]]:
+        """Return a voter, or any one process, or every process of a site."""
+        process = self._rng.choice(list(self._cluster.processes.values()))
+        voter = self._cluster.processes[self._rng.choice((SUMMIT, BASE, MAIN))]
+        return self._rng.choice(([voter], [process], self._cluster.list_site_processes(process.site)))
+
+    def _may_damage(self, site: str) -> bool:
+        return self._cluster.checker.find_damaged_sites() <= {site}
+
+    def _inject_crash(self) -> list[Repair]:
+        processes = self._choose_processes()
+        for process in processes:
+            process.crash_process()
+        return [process.start_process for process in processes]
+
+    def _inject_pause(self) -> list[Repair]:
+        processes = self._choose_processes()
+        for process in processes:
+            process.pause_process()
+        return [process.resume_process for process in processes]
+
+    def _cut_links(self, cuts: list[tuple[str, str]]) -> list[Repair]:
+        cluster = self._cluster
+        cluster.scheduler.trace_event("links are cut:", cuts)
+        cluster.network.cuts += cuts
+        cluster.update_topology()
+        return [*(partial(cluster.network.cuts.remove, cut) for cut in cuts), cluster.update_topology]
+
+    def _inject_link_cut(self) -> list[Repair]:
+        name, link = self._rng.choice(list(self._cluster.config.links.items()))
+        return self._cut_links(
+            [(name, site) for site in self._rng.sample(link.sites, self._rng.randint(1, 2))]
+        )
+
+    def _inject_partition(self) -> list[Repair]:
+        config = self._cluster.config
+        side = self._rng.sample(list(config.sites), self._rng.randint(1, len(config.sites) - 1))
+        senders = side if self._rng.random() < 0.3 else list(config.sites)
+        crossing = [
+            name for name, link in config.links.items() if (link.sites[0] in side) != (link.sites[1] in side)
+        ]
+        return self._cut_links(
+            [(name, site) for name in crossing for site in config.links[name].sites if site in senders]
+        )
+
+    def _withhold_messages(
+        self, *types: type[Message], source: str | None, destination: str | None
+    ) -> Repair:
+        """Add a filter. When the fault ends, the withheld messages are either lost or delivered late."""
+        network = self._cluster.network
+        self._cluster.scheduler.trace_event(
+            "withholding", source, "->", destination, [t.__name__ for t in types]
+        )
+        message_filter = network.add_filter(*types, source=source, destination=destination)
+        return partial(
+            network.release_filter if self._rng.random() < 0.3 else network.filters.remove, message_filter
+        )
+
+    def _inject_voter_isolation(self) -> list[Repair]:
+        voter = self._rng.choice((SUMMIT, BASE, MAIN))
+        return [
+            self._withhold_messages(source=voter, destination=None),
+            self._withhold_messages(source=None, destination=voter),
+        ]
+
+    def _inject_message_filter(self) -> list[Repair]:
+        # Without announcements only the proposer knows of a commit, so later ballots must preserve it.
+        types = COMMIT_ANNOUNCEMENTS if self._rng.random() < 0.5 else self._rng.sample(_PROTOCOL_MESSAGES, 4)
+        destination = self._rng.choice((None, None, SUMMIT, BASE, MAIN))
+        return [self._withhold_messages(*types, source=None, destination=destination)]
+
+    def _inject_disk_loss(self, *, is_rollback: bool) -> list[Repair] | None:
+        processes = self._choose_processes()
+        if not self._may_damage(processes[0].site):
+            return None
+        for process in processes:
+            snapshots = self._snapshots[process.name]
+            snapshot = self._rng.choice(snapshots) if is_rollback else None
+            snapshots.append(process.copy_disk())
+            process.replace_disk(snapshot)
+        return [process.start_process for process in processes]
+
+    def _inject_full_disk(self) -> list[Repair]:
+        cluster = self._cluster
+        processes = self._choose_processes()
+        if cluster.relays and self._rng.random() < 0.5:
+            evicting_relays = cluster.config.list_nodes(self._rng.choice(("summit", "base")), NodeRole.RELAY)
+            processes = [cluster.relays[name] for name in evicting_relays]
+        for process in processes:
+            cluster.scheduler.trace_event(process.name, "has a full disk")
+            process.set_disk_full(True)
+        return [partial(process.set_disk_full, False) for process in processes]
+
+    def _inject_file_bit_rot(self) -> list[Repair] | None:
+        relays = [relay for relay in self._cluster.relays.values() if self._may_damage(relay.site)]
+        copies = [
+            (relay, file) for relay in relays for file in relay.disk.blocks if relay.disk.holds_file(file)
+        ]
+        if not copies:
+            return None
+        relay, file = self._rng.choice(copies)
+        relay.corrupt_file(file)
+        return []
+
+    def _inject_batch_bit_rot(self) -> list[Repair] | None:
+        holder = self._rng.choice(self._cluster.batch_holders)
+        if not holder.disk.batches:
+            return None
+        sequence = self._rng.choice(list(holder.disk.batches))
+        other_holders = self._cluster.checker.find_batch_holders(holder.disk.headers[sequence]) - {
+            holder.name
+        }
+        if len(other_holders) < REQUIRED_SITE_COUNT and not self._may_damage(holder.site):
+            return None
+        holder.corrupt_batch(sequence)
+        return []
+
+    def _inject_clock_step(self) -> list[Repair]:
+        for process in self._choose_processes():
+            process.clock_error_s = self._rng.choice((-86_400, -90, 90, 86_400))
+            self._cluster.scheduler.trace_event(process.name, f"has clock_error_s={process.clock_error_s}")
+        return []
+
+    def _inject_resubmission(self) -> list[Repair] | None:
+        camera = self._cluster.camera
+        if not camera.submissions:
+            return None
+        camera.resubmit_object(self._rng.choice(camera.submissions))
+        return []

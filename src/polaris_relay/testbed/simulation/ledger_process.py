@@ -1,0 +1,121 @@
+"""The simulated drivers of a ledger's core and of a gateway's BatchReplicator."""
+
+import contextlib
+import random
+from functools import partial
+
+from polaris_relay.model.config import NodeRole
+from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.network import Outgoing
+from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.node.ledger_core import LedgerCore
+from polaris_relay.publication.replication import BatchReplicator
+from polaris_relay.testbed.simulation.commit_core import CommitCore
+from polaris_relay.testbed.simulation.ledger_stores import (
+    LedgerDisk,
+    MemoryBatchStore,
+    MemoryCatalog,
+    MemoryRegisterStore,
+)
+from polaris_relay.testbed.simulation.process import Environment, SimulatedProcess
+
+_SCRUB_INTERVAL_S = 3.0
+
+
+class BatchHolderProcess(SimulatedProcess[LedgerDisk]):
+    def __init__(self, environment: Environment, name: str) -> None:
+        super().__init__(environment, name, LedgerDisk())
+        self._checker = environment.checker
+
+    def set_disk_full(self, is_full: bool) -> None:
+        self.disk.is_full = is_full
+
+    def corrupt_batch(self, sequence: SequenceNumber) -> None:
+        self._scheduler.trace_event(self.name, "has bit rot in batch", sequence)
+        self.disk.batches[sequence] = None
+
+    def _open_batches(self) -> None:
+        self.batches = MemoryBatchStore(self.disk, partial(self._checker.check_publication, self.name))
+
+    def _scrub_batches(self) -> None:
+        for sequence in list(self.disk.batches):
+            self.batches.verify_batch(sequence)
+        self._scheduler.call_later(_SCRUB_INTERVAL_S, self.create_callback(self._scrub_batches))
+
+
+class GatewayProcess(BatchHolderProcess):
+    machine: BatchReplicator
+
+    def _create_machine(self, rng: random.Random) -> None:
+        self._open_batches()
+        self._scrub_batches()
+        self.machine = BatchReplicator(self._environment.config, self.name, self.batches, self._outbox)
+
+    def _record_disk_loss(self, replacement: LedgerDisk) -> None:
+        """No promise counts a gateway's copies."""
+
+    def _finish_step(self) -> list[Outgoing]:
+        self.machine.take_new_batches()
+        self.batches.commit()
+        return self._outbox.take_messages()
+
+
+class LedgerProcess(BatchHolderProcess):
+    """Runs LedgerCore, or CommitCore in a cluster without relays."""
+
+    machine: LedgerCore | CommitCore
+
+    def __init__(self, environment: Environment, name: str) -> None:
+        super().__init__(environment, name)
+        self._checker.ledger_disks[name] = self.disk
+
+    def crash_process(self) -> None:
+        """Crash before, between or after the commits of the open step, and before its messages are sent."""
+        if self.is_responsive:
+            with contextlib.suppress(RetryableError):
+                self._commit_stores(self._scheduler.rng.randint(0, len(self._stores)))
+        super().crash_process()
+
+    def _create_machine(self, rng: random.Random) -> None:
+        config = self._environment.config
+        self._open_batches()
+        catalog, registers = MemoryCatalog(self.disk), MemoryRegisterStore(self.disk)
+        self._stores = (self.batches, registers, catalog)
+        arguments = (
+            config,
+            self.name,
+            catalog,
+            registers,
+            self.batches,
+            self._outbox,
+            rng,
+            self.get_wall_time,
+        )
+        if config.list_nodes(self.site, NodeRole.RELAY):
+            self.machine = LedgerCore(*arguments, self._scheduler.now)
+        else:
+            self.machine = CommitCore(*arguments)
+            self._scrub_batches()
+
+    def _record_disk_loss(self, replacement: LedgerDisk) -> None:
+        self._checker.unrecovered_ledgers.add(self.name)
+
+    def _commit_stores(self, store_count: int) -> None:
+        self.machine.finish_step(self._scheduler.now)
+        for store in self._stores[:store_count]:
+            store.commit()
+
+    def _finish_step(self) -> list[Outgoing]:
+        try:
+            self._commit_stores(len(self._stores))
+        except RetryableError:
+            self._outbox.take_messages()
+        else:
+            if self.machine.publisher.is_recovered:
+                self._checker.unrecovered_ledgers.discard(self.name)
+        self._checker.check_ledger_commit(self.name)
+        if isinstance(self.machine, LedgerCore):
+            for sequence, manifest in self.disk.manifests.items():
+                if sequence not in self._checker.saved_sequences and self.machine.state.is_saved(sequence):
+                    self._checker.check_saved(manifest)
+        return self._outbox.take_messages()

@@ -1,0 +1,169 @@
+"""In-memory catalog, register store and batch store. A write reaches the disk only in `commit`."""
+
+import dataclasses
+import math
+from collections.abc import Callable
+
+from polaris_relay.model.api import BatchSummary
+from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.errors import StorageFullError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.publication_messages import BatchHeader, Register
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.storage.catalog import CatalogRow
+
+
+@dataclasses.dataclass
+class LedgerDisk:
+    """The durable state of a ledger or a gateway."""
+
+    manifests: dict[SequenceNumber, Manifest] = dataclasses.field(default_factory=dict)
+    state: dict[str, bytes] = dataclasses.field(default_factory=dict)
+    registers: dict[str, Register] = dataclasses.field(default_factory=dict)
+    headers: dict[SequenceNumber, BatchHeader] = dataclasses.field(default_factory=dict)
+    batches: dict[SequenceNumber, CommittedBatch | None] = dataclasses.field(default_factory=dict)
+    """None is a corrupt file that no read has detected yet."""
+    is_full: bool = False
+
+    def check_space(self) -> None:
+        if self.is_full:
+            raise StorageFullError("the simulated disk is full")
+
+    def holds_value(self, header: BatchHeader) -> bool:
+        """Return whether the bytes of `header` are intact here, as a batch or in a register."""
+        register = self.registers.get(header.image_id)
+        is_accepted = register and register.accepted and register.accepted.header == header
+        return bool(is_accepted or self.batches.get(header.sequence))
+
+
+def _is_between(time: float, since: float | None, until: float | None) -> bool:
+    return (since or 0) <= time < (math.inf if until is None else until)
+
+
+class MemoryCatalog:
+    def __init__(self, disk: LedgerDisk) -> None:
+        self._disk = disk
+        self._manifests = dict(disk.manifests)
+        self._state = dict(disk.state)
+        self._is_dirty = False
+
+    def put_manifest(self, manifest: Manifest) -> None:
+        self._manifests[manifest.sequence] = manifest
+        self._is_dirty = True
+
+    def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
+        return self._manifests.get(sequence)
+
+    def list_sequences(self, object_key: ObjectKey) -> list[SequenceNumber]:
+        return sorted(key for key, manifest in self._manifests.items() if manifest.object_key == object_key)
+
+    def list_objects(
+        self, kind: ObjectKind, since: float | None, until: float | None, limit: int | None
+    ) -> list[CatalogRow]:
+        rows = [
+            CatalogRow(
+                sequence, manifest.object_key, manifest.exposure, manifest.total_bytes, manifest.is_supplement
+            )
+            for sequence, manifest in self._manifests.items()
+            if manifest.object_key.kind is kind and _is_between(manifest.exposure.readout_time, since, until)
+        ]
+        return sorted(rows, key=lambda row: -row.exposure.readout_time)[:limit]
+
+    def find_references(self, field: str | None, band: str | None) -> list[CatalogRow]:
+        rows = self.list_objects(ObjectKind.REFERENCE, None, None, None)
+        matches = (row for row in rows if (row.exposure.field, row.exposure.band) == (field, band))
+        return sorted(matches, key=lambda row: row.sequence, reverse=True)
+
+    def sum_bytes(self, sequences: SequenceSet) -> int:
+        return sum(manifest.total_bytes for key, manifest in self._manifests.items() if key in sequences)
+
+    def put_state(self, key: str, value: bytes) -> None:
+        self._state[key] = value
+        self._is_dirty = True
+
+    def delete_state(self, key: str) -> None:
+        self._state.pop(key, None)
+        self._is_dirty = True
+
+    def list_state(self, prefix: str) -> dict[str, bytes]:
+        return {key: value for key, value in sorted(self._state.items()) if key.startswith(prefix)}
+
+    def commit(self) -> None:
+        if self._is_dirty:
+            self._disk.check_space()
+            self._disk.manifests, self._disk.state = dict(self._manifests), dict(self._state)
+            self._is_dirty = False
+
+    def close(self) -> None:
+        """There is no resource to release."""
+
+
+class MemoryRegisterStore:
+    def __init__(self, disk: LedgerDisk) -> None:
+        self._disk = disk
+        self.registers = dict(disk.registers)
+
+    def put_register(self, register: Register) -> None:
+        self.registers[register.image_id] = register
+
+    def delete_register(self, image_id: str) -> None:
+        del self.registers[image_id]
+
+    def commit(self) -> None:
+        if self.registers != self._disk.registers:
+            self._disk.check_space()
+            self._disk.registers = dict(self.registers)
+
+
+class MemoryBatchStore:
+    def __init__(self, disk: LedgerDisk, on_put: Callable[[CommittedBatch], None]) -> None:
+        self._disk = disk
+        self._on_put = on_put
+        self._headers = dict(disk.headers)
+        self._unwritten: dict[SequenceNumber, CommittedBatch] = {}
+        self.sequences = SequenceSet.from_numbers(disk.batches)
+        self.decided = SequenceSet.from_numbers(disk.headers)
+        self.is_writable = True
+
+    def put_batch(self, batch: CommittedBatch) -> None:
+        self._on_put(batch)
+        header = BatchHeader.from_batch(batch)
+        self._headers[header.sequence], self._unwritten[header.sequence] = header, batch
+        self.sequences = self.sequences.with_number(header.sequence)
+
+    def get_batch(self, sequence: SequenceNumber) -> CommittedBatch | None:
+        batch = self._unwritten.get(sequence) or self._disk.batches.get(sequence)
+        if batch is None and sequence in self.sequences:
+            del self._disk.batches[sequence]
+            self.sequences = self.sequences.without_number(sequence)
+        return batch
+
+    def verify_batch(self, sequence: SequenceNumber) -> bool:
+        return self.get_batch(sequence) is not None
+
+    def get_header(self, sequence: SequenceNumber) -> BatchHeader | None:
+        return self._headers.get(sequence)
+
+    def find_header(self, image_id: str) -> BatchHeader | None:
+        return next((header for header in self._headers.values() if header.image_id == image_id), None)
+
+    def find_sequence(self, image_id: str) -> SequenceNumber | None:
+        return header.sequence if (header := self.find_header(image_id)) else None
+
+    def get_summary(self, image_id: str) -> BatchSummary | None:
+        return header.summary if (header := self.find_header(image_id)) else None
+
+    def list_headers(self, since: float | None, until: float | None, limit: int) -> list[BatchHeader]:
+        headers = (
+            header for header in self._headers.values() if _is_between(header.readout_time, since, until)
+        )
+        return sorted(headers, key=lambda header: -header.readout_time)[:limit]
+
+    def commit(self) -> None:
+        self.is_writable = not (self._unwritten and self._disk.is_full)
+        if self._unwritten and self.is_writable:
+            self._disk.batches.update(self._unwritten)
+            self._disk.headers = dict(self._headers)
+            self.decided = SequenceSet.from_numbers(self._headers)
+            self._unwritten.clear()

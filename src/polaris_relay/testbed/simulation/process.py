@@ -1,0 +1,166 @@
+"""The life cycle of a simulated node process: start, steps, pause, crash and disk replacement."""
+
+import abc
+import copy
+import dataclasses
+import random
+from collections.abc import Callable
+from typing import Generic, Protocol, TypeVar
+
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.network import Envelope, NetworkView, Outbox, Outgoing
+from polaris_relay.testbed.simulation.checker import SafetyChecker
+from polaris_relay.testbed.simulation.ledger_stores import LedgerDisk
+from polaris_relay.testbed.simulation.network import SimulatedNetwork
+from polaris_relay.testbed.simulation.relay_store import RelayDisk
+from polaris_relay.testbed.simulation.scheduler import Arguments, Scheduler
+
+WALL_CLOCK_ORIGIN = 1_800_000_000.0
+
+Disk = TypeVar("Disk", LedgerDisk, RelayDisk)
+
+
+class StateMachine(Protocol):
+    def handle_message(self, envelope: Envelope, now: float) -> None: ...
+
+    def handle_view(self, view: NetworkView, now: float) -> None: ...
+
+    def handle_tick(self, now: float) -> None: ...
+
+
+@dataclasses.dataclass(frozen=True)
+class Environment:
+    config: ClusterConfig
+    scheduler: Scheduler
+    network: SimulatedNetwork
+    checker: SafetyChecker
+    tick_interval_s: float
+    max_sync_s: float
+    on_liveness_change: Callable[[], None]
+
+
+class SimulatedProcess(abc.ABC, Generic[Disk]):
+    """Events change the machine at once. Their writes and messages take effect when the step's sync ends."""
+
+    machine: StateMachine
+    disk: Disk
+
+    def __init__(self, environment: Environment, name: str, disk: Disk) -> None:
+        self.name = name
+        self.site = environment.config.nodes[name].site
+        self.disk = disk
+        self.is_running = self.is_paused = False
+        self.clock_error_s = 0.0
+        self._environment = environment
+        self._scheduler = environment.scheduler
+        self._outbox = Outbox()
+        self._start_count = 0
+        self._is_step_open = False
+        self._paused_events: list[Callable[[], object]] = []
+
+    @property
+    def is_responsive(self) -> bool:
+        return self.is_running and not self.is_paused
+
+    def get_wall_time(self) -> float:
+        return WALL_CLOCK_ORIGIN + self._scheduler.now + self.clock_error_s
+
+    def start_process(self) -> None:
+        if not self.is_running:
+            self._start_count += 1
+            self._outbox, self._is_step_open = Outbox(), False
+            self._create_machine(random.Random(self._scheduler.rng.getrandbits(64)))
+            self._change_state("starts", is_running=True)
+            self.update_view()
+            self._handle_tick()
+
+    def crash_process(self) -> None:
+        self._paused_events.clear()
+        self._change_state("crashes", is_running=False)
+
+    def pause_process(self) -> None:
+        if self.is_responsive:
+            self._change_state("pauses", is_running=True, is_paused=True)
+
+    def resume_process(self) -> None:
+        if self.is_paused:
+            self._change_state("resumes", is_running=True)
+            while self._paused_events:
+                self.run_event(self._paused_events.pop(0))
+
+    def copy_disk(self) -> Disk:
+        return type(self.disk)(**{name: copy.copy(value) for name, value in vars(self.disk).items()})
+
+    def replace_disk(self, snapshot: Disk | None) -> None:
+        """Crash, and roll the disk back to `snapshot`. None stands for an empty disk."""
+        self.crash_process()
+        self._scheduler.trace_event(self.name, "rolls its disk back" if snapshot else "loses its disk")
+        replacement = snapshot or type(self.disk)()
+        self._record_disk_loss(replacement)
+        vars(self.disk).update({name: copy.copy(value) for name, value in vars(replacement).items()})
+        self.set_disk_full(False)
+
+    def receive_message(self, envelope: Envelope) -> None:
+        self.run_event(self._handle_message, envelope)
+
+    def update_view(self) -> None:
+        network = self._environment.network
+        self.run_event(lambda: self.machine.handle_view(network.compute_view(self.name), self._scheduler.now))
+
+    def run_event(self, event: Callable[[*Arguments], object], *arguments: *Arguments) -> None:
+        """Run `event` as part of a step: now, or when a paused process resumes, or never after a crash."""
+        if self.is_paused:
+            self._paused_events.append(lambda: event(*arguments))
+        elif self.is_running:
+            event(*arguments)
+            if not self._is_step_open:
+                self._is_step_open = True
+                self._scheduler.call_later(self._draw_sync_s(), self._close_step, self._start_count)
+
+    def create_callback(self, event: Callable[[*Arguments], object]) -> Callable[[*Arguments], None]:
+        """Return a function that runs `event` in the current process, and does nothing after a restart."""
+        start_count = self._start_count
+
+        def run_callback(*arguments: *Arguments) -> None:
+            if start_count == self._start_count:
+                self.run_event(event, *arguments)
+
+        return run_callback
+
+    @abc.abstractmethod
+    def set_disk_full(self, is_full: bool) -> None: ...
+
+    @abc.abstractmethod
+    def _create_machine(self, rng: random.Random) -> None:
+        """Open the stores on `disk` and set `machine`."""
+
+    @abc.abstractmethod
+    def _finish_step(self) -> list[Outgoing]:
+        """Do what the production driver does after its events, and return the messages to send."""
+
+    @abc.abstractmethod
+    def _record_disk_loss(self, replacement: Disk) -> None:
+        """Tell the checker what is lost when `replacement` takes the place of `disk`."""
+
+    def _draw_sync_s(self) -> float:
+        return self._environment.max_sync_s * self._scheduler.rng.random()
+
+    def _change_state(self, description: str, *, is_running: bool, is_paused: bool = False) -> None:
+        self._scheduler.trace_event(self.name, description)
+        self.is_running, self.is_paused = is_running, is_paused
+        self._environment.on_liveness_change()
+
+    def _handle_message(self, envelope: Envelope) -> None:
+        self._scheduler.trace_event(envelope.source, "->", self.name, envelope.message)
+        self.machine.handle_message(envelope, self._scheduler.now)
+
+    def _handle_tick(self) -> None:
+        self.machine.handle_tick(self._scheduler.now)
+        interval_s = self._environment.tick_interval_s + self._draw_sync_s()
+        self._scheduler.call_later(interval_s, self.create_callback(self._handle_tick))
+
+    def _close_step(self, start_count: int) -> None:
+        if start_count == self._start_count:
+            self._is_step_open = False
+            for outgoing in self._finish_step() if self.is_responsive else ():
+                self._environment.network.send_message(self.name, outgoing.destination, outgoing.message)

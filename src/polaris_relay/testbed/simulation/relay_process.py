@@ -1,0 +1,155 @@
+"""The simulated driver of the production RelayCore: chunk transfers, disk operations and pipeline runs."""
+
+import random
+from collections.abc import Mapping
+from functools import partial
+from typing import assert_never
+
+from polaris_relay.custody.instructions import (
+    ConfirmShare,
+    DeleteFiles,
+    Instruction,
+    LoadManifest,
+    LookUpCustody,
+    RunTask,
+    VerifyFile,
+)
+from polaris_relay.custody.relay_core import RelayCore
+from polaris_relay.custody.tickets import Ticket
+from polaris_relay.model.batch import DETECTION_BYTES, DetectorResult, DetectorStatus
+from polaris_relay.model.custody_messages import Chunk, CustodySignal, Urgency
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.manifest import DetectorTask
+from polaris_relay.model.network import Outgoing
+from polaris_relay.testbed.simulation.process import Environment, SimulatedProcess
+from polaris_relay.testbed.simulation.relay_store import DEFAULT_CAPACITY_BYTES, MemoryFileStore, RelayDisk
+
+_CHUNK_BYTES = 4 * 1024**2
+_LOSS_DETECTION_S = 0.5
+_MEAN_TASK_S = 0.2
+
+
+def create_result(task: DetectorTask, rng: random.Random) -> DetectorResult:
+    """Return a result that differs in every run, so that only the commit can make batches agree."""
+    return DetectorResult(task.detector, DetectorStatus.OK, detections=rng.randbytes(DETECTION_BYTES))
+
+
+class RelayProcess(SimulatedProcess[RelayDisk]):
+    machine: RelayCore
+
+    def __init__(self, environment: Environment, name: str, relays: Mapping[str, "RelayProcess"]) -> None:
+        super().__init__(environment, name, RelayDisk())
+        self._relays = relays
+        self._checker = environment.checker
+        self._checker.relay_disks[name] = self.disk
+
+    def set_disk_full(self, is_full: bool) -> None:
+        """Leave between 0 and 30% of the used space free, which spans every threshold of the space policy."""
+        used_bytes = sum(file.size for file in self.disk.blocks)
+        limit_bytes = int(max(used_bytes, _CHUNK_BYTES) * self._scheduler.rng.uniform(1.0, 1.3))
+        self.disk.capacity_bytes = limit_bytes if is_full else DEFAULT_CAPACITY_BYTES
+
+    def corrupt_file(self, file: FileKey) -> None:
+        self._scheduler.trace_event(self.name, "has bit rot in", file)
+        self.disk.corrupt_files.add(file)
+        self._checker.record_destruction(self.name, file)
+
+    def store_upload(self, file: FileKey, ticket: Ticket) -> None:
+        now = self._scheduler.now
+        if self._store.write_blocks(file, file.all_blocks, Urgency.FRESH):
+            self.machine.handle_file_ingested(file, ticket.create_forwarding(file), now - ticket.age_s, now)
+
+    def receive_chunk(self, peer: str, chunk: Chunk, is_valid: bool, sent_time: float) -> None:
+        def store_chunk() -> None:
+            custody = self._store.write_chunk(chunk, is_valid)
+            self._scheduler.trace_event(
+                peer, "->", self.name, "chunk", chunk.file, chunk.blocks, custody.refusal
+            )
+            self.machine.handle_chunk_stored(peer, chunk, custody, sent_time, self._scheduler.now)
+
+        self._scheduler.call_later(self._draw_sync_s(), self.create_callback(store_chunk))
+
+    def _create_machine(self, rng: random.Random) -> None:
+        config = self._environment.config
+        self._store = MemoryFileStore(self.disk, partial(self._checker.record_sync, self.name))
+        self._busy_peers: set[str] = set()
+        self.machine = RelayCore(
+            config, self.name, self._store, [config.cluster.pipeline_id], self._outbox, rng
+        )
+
+    def _record_disk_loss(self, replacement: RelayDisk) -> None:
+        for file in filter(self.disk.holds_file, self.disk.blocks):
+            if not replacement.holds_file(file):
+                self._checker.record_destruction(self.name, file)
+
+    def _finish_step(self) -> list[Outgoing]:
+        for instruction in self.machine.take_instructions(self._scheduler.now):
+            is_task = isinstance(instruction, RunTask)
+            duration_s = self._scheduler.rng.expovariate(1 / _MEAN_TASK_S) if is_task else self._draw_sync_s()
+            self._scheduler.call_later(duration_s, self.create_callback(self._run_instruction), instruction)
+        for peer in self.machine.list_pending_peers():
+            self._send_chunk(peer)
+        messages = self._outbox.take_messages()
+        for outgoing in messages:
+            if isinstance(outgoing.message, CustodySignal):
+                self._checker.check_signal(self.name, outgoing.message)
+        return messages
+
+    def _send_chunk(self, peer: str) -> None:
+        now, priority = self._scheduler.now, self.machine.get_pending_priority(peer)
+        if peer in self._busy_peers or priority is None:
+            return
+        if (chunk := self.machine.take_chunk(peer, _CHUNK_BYTES, priority, now)) is None:
+            return
+        if (is_valid := self._store.read_chunk(chunk)) is None:
+            self.machine.handle_chunk_unreadable(chunk)
+            return
+        link = self._environment.network.find_direct_link(self.name, peer)
+        duration_s = _LOSS_DETECTION_S
+        if link and link.rate_bytes_per_s:
+            duration_s = link.rtt_s / 2 + chunk.size / link.rate_bytes_per_s
+        self._busy_peers.add(peer)
+        finish_transfer = self.create_callback(self._finish_transfer)
+        self._scheduler.call_later(duration_s, finish_transfer, peer, chunk, is_valid, now)
+
+    def _finish_transfer(self, peer: str, chunk: Chunk, is_valid: bool, sent_time: float) -> None:
+        """Deliver `chunk`. The chunk, or only its acknowledgement, can be lost."""
+        network, receiver, rng = self._environment.network, self._relays[peer], self._scheduler.rng
+        self._busy_peers.remove(peer)
+        is_connected = receiver.is_running and network.find_direct_link(self.name, peer) is not None
+        is_delivered = is_connected and rng.random() >= network.message_faults.loss
+        if is_delivered:
+            receiver.run_event(receiver.receive_chunk, self.name, chunk, is_valid, sent_time)
+        if not is_delivered or receiver.is_paused or rng.random() < network.message_faults.loss:
+            self.machine.handle_chunk_lost(peer, chunk)
+
+    def _run_instruction(self, instruction: Instruction) -> None:
+        store, now = self._store, self._scheduler.now
+        match instruction:
+            case LookUpCustody(files):
+                instruction.callback(
+                    [store.get_custody(file, instruction.accepts_transit) for file in files], now
+                )
+            case VerifyFile():
+                instruction.callback(store.verify_file(instruction.file), now)
+            case ConfirmShare():
+                instruction.callback(*store.confirm_share(instruction.manifest, instruction.verify), now)
+            case LoadManifest():
+                instruction.callback(self.disk.manifests.get(instruction.sequence), now)
+            case DeleteFiles():
+                for file in instruction.files:
+                    self._delete_file(file)
+            case RunTask(task):
+                unusable = [file for file in (task.science, task.reference) if not store.verify_file(file)]
+                instruction.callback(
+                    unusable[0] if unusable else create_result(task, self._scheduler.rng), now
+                )
+            case _:
+                assert_never(instruction)
+
+    def _delete_file(self, file: FileKey) -> None:
+        was_held = self.disk.holds_file(file)
+        self._store.delete_file(file)
+        if was_held:
+            self._scheduler.trace_event(self.name, "deletes", file)
+            self._checker.check_deletion(self.name, file)

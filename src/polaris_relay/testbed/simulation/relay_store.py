@@ -1,0 +1,114 @@
+"""An in-memory model of storage.file_store.FileStore. It tracks blocks and corruption, and holds no bytes."""
+
+import dataclasses
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from polaris_relay.model.custody_messages import Chunk, FileCustody, Refusal, Urgency
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.storage.space import get_reserved_bytes, is_needed_for_alerts
+
+DEFAULT_CAPACITY_BYTES = 10**12
+
+
+@dataclasses.dataclass
+class RelayDisk:
+    """The durable state of a relay."""
+
+    blocks: dict[FileKey, RangeSet] = dataclasses.field(default_factory=dict)
+    corrupt_files: set[FileKey] = dataclasses.field(default_factory=set)
+    manifests: dict[SequenceNumber, Manifest] = dataclasses.field(default_factory=dict)
+    intact: SequenceSet = dataclasses.field(default_factory=SequenceSet)
+    capacity_bytes: int = DEFAULT_CAPACITY_BYTES
+
+    def is_complete(self, file: FileKey) -> bool:
+        return file in self.blocks and self.blocks[file] == file.all_blocks
+
+    def holds_file(self, file: FileKey) -> bool:
+        return self.is_complete(file) and file not in self.corrupt_files
+
+
+class MemoryFileStore:
+    """The relay calls a method at the instant its sync completes, so a crash drops the unfinished calls."""
+
+    def __init__(self, disk: RelayDisk, on_sync: Callable[[FileKey], None]) -> None:
+        self._disk = disk
+        self._on_sync = on_sync
+        self._transit: dict[FileKey, RangeSet] = {}
+        self.manifests = SequenceSet.from_numbers(disk.manifests)
+
+    @property
+    def intact(self) -> SequenceSet:
+        return self._disk.intact
+
+    @property
+    def capacity_bytes(self) -> int:
+        return self._disk.capacity_bytes
+
+    @property
+    def free_bytes(self) -> int:
+        return max(0, self.capacity_bytes - sum(file.size for file in self._disk.blocks))
+
+    def write_blocks(self, file: FileKey, blocks: RangeSet, urgency: Urgency) -> bool:
+        """Store `blocks` durably. Returns False if the disk has no space for `file`."""
+        reserved_bytes = 0 if is_needed_for_alerts(urgency) else get_reserved_bytes(self.capacity_bytes)
+        if file not in self._disk.blocks and file.size > self.free_bytes - reserved_bytes:
+            return False
+        self._disk.blocks[file] = self._disk.blocks.get(file, EMPTY_RANGES) | blocks
+        self._on_sync(file)
+        return True
+
+    def write_chunk(self, chunk: Chunk, is_valid: bool) -> FileCustody:
+        file, accepts_transit = chunk.file, is_needed_for_alerts(chunk.urgency)
+        if not is_valid:
+            return replace(self.get_custody(file, accepts_transit), refusal=Refusal.CHECKSUM_MISMATCH)
+        is_stored = self.write_blocks(file, chunk.blocks, chunk.urgency)
+        if accepts_transit and (not is_stored or file in self._transit):
+            durable_blocks = self._disk.blocks.get(file, EMPTY_RANGES)
+            self._transit[file] = self._transit.get(file, EMPTY_RANGES) | durable_blocks | chunk.blocks
+        custody = self.get_custody(file, accepts_transit)
+        return custody if is_stored or accepts_transit else replace(custody, refusal=Refusal.DEPLETED_STORAGE)
+
+    def get_custody(self, file: FileKey, accepts_transit: bool = True) -> FileCustody:
+        blocks = self._disk.blocks.get(file, EMPTY_RANGES)
+        if accepts_transit and file in self._transit and self._transit[file] - blocks:
+            return FileCustody(file, self._transit[file], is_durable=False)
+        return FileCustody(file, blocks)
+
+    def read_chunk(self, chunk: Chunk) -> bool | None:
+        """Return whether the chunk's bytes match their digests, or None if they are not held."""
+        if not chunk.blocks - self._transit.get(chunk.file, EMPTY_RANGES):
+            return True
+        if chunk.blocks - self._disk.blocks.get(chunk.file, EMPTY_RANGES):
+            return None
+        return chunk.file not in self._disk.corrupt_files
+
+    def verify_file(self, file: FileKey) -> bool:
+        if file in self._disk.corrupt_files:
+            self.delete_file(file)
+        return self.get_custody(file).is_complete
+
+    def confirm_share(self, manifest: Manifest, verify: bool) -> tuple[list[int], list[int]]:
+        """Return the indexes of the held entries and of the entries that this call has quarantined."""
+        self._disk.manifests[manifest.sequence] = manifest
+        if manifest.sequence not in self.intact:
+            self.manifests = self.manifests.with_number(manifest.sequence)
+            self._disk.intact = self.intact.with_number(manifest.sequence)
+        held: list[int] = []
+        corrupt: list[int] = []
+        for index, entry in enumerate(manifest.entries):
+            if self._disk.is_complete(entry.file):
+                (held if not verify or self.verify_file(entry.file) else corrupt).append(index)
+        return held, corrupt
+
+    def delete_file(self, file: FileKey) -> None:
+        self._disk.blocks.pop(file, None)
+        self._disk.corrupt_files.discard(file)
+        self._transit.pop(file, None)
+        manifests = self._disk.manifests.values()
+        revoked = (manifest.sequence for manifest in manifests if manifest.object_key == file.object_key)
+        self._disk.intact -= SequenceSet.from_numbers(revoked)

@@ -1,0 +1,96 @@
+"""One random fault schedule: a cluster, its load and its faults, all drawn from one seed."""
+
+import random
+from collections import Counter
+from collections.abc import Callable
+
+import msgspec
+from blake3 import blake3
+
+from polaris_relay.model.config import Settings
+from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.testbed.simulation.checker import PromiseViolationError
+from polaris_relay.testbed.simulation.cluster import Scope, SimulatedCluster, SimulationOptions
+from polaris_relay.testbed.simulation.faults import FaultInjector
+from polaris_relay.testbed.simulation.network import MessageFaults
+from polaris_relay.testbed.simulation.scheduler import Scheduler
+from polaris_relay.testbed.simulation.seeded_bugs import SeededBug, inject_bug
+
+_FAULT_PERIODS_S = (4.0, 8.0, 20.0)
+_MAX_IMAGE_COUNT = 5
+_MAX_FAULT_COUNT = 30
+
+
+class ScheduleResult(msgspec.Struct, frozen=True):
+    seed: int
+    violation: str | None
+    counts: dict[str, int]
+    """Events, outcomes, and injected faults by kind."""
+    fingerprint: str
+    """Digest of the published batches and the generator's final state. A replay has the same value."""
+
+
+def _draw_options(scope: Scope, rng: random.Random) -> SimulationOptions:
+    settings = Settings(
+        deadline_s=rng.choice((5.0, 60.0)),
+        failover_threshold_s=rng.choice((0.1, 1.0, 3.0)),
+        seal_timeout_s=rng.choice((3.0, 30.0)),
+        standby_mode="hot" if rng.random() < 0.7 else "on_demand",
+    )
+    return SimulationOptions(
+        scope,
+        relays_per_site=rng.choice((1, 1, 2, 2, 3)),
+        gateways_per_site=rng.choice((0, 0, 1)),
+        has_bypass=rng.random() < 0.3,
+        settings=settings,
+        tick_interval_s=rng.choice((0.25, 0.5)),
+        max_sync_s=rng.choice((0.005, 0.1, 0.3)),
+    )
+
+
+def _run_fault_period(cluster: SimulatedCluster, injector: FaultInjector) -> None:
+    scheduler, rng = cluster.scheduler, cluster.scheduler.rng
+    period_s = rng.choice(_FAULT_PERIODS_S)
+    for _ in range(rng.randint(1, _MAX_IMAGE_COUNT)):
+        scheduler.call_later(rng.uniform(0, 0.7 * period_s), cluster.submit_object, ObjectKind.IMAGE)
+    if cluster.relays and rng.random() < 0.2:
+        scheduler.call_later(rng.uniform(0, period_s), cluster.submit_object, ObjectKind.REFERENCE)
+    for _ in range(rng.randint(3, _MAX_FAULT_COUNT)):
+        scheduler.call_later(rng.uniform(0, period_s), injector.inject_fault)
+    cluster.network.message_faults = MessageFaults(
+        *(rng.choice((0.0, 0.02, 0.2)) for _ in MessageFaults._fields)
+    )
+    scheduler.trace_event("faults begin:", cluster.network.message_faults)
+    scheduler.advance_clock(period_s)
+    scheduler.trace_event("faults end")
+    cluster.network.message_faults = MessageFaults()
+    injector.end_faults()
+
+
+def run_schedule(
+    seed: int, scope: Scope, bug: SeededBug | None = None, write_trace: Callable[[str], None] | None = None
+) -> ScheduleResult:
+    """Run the schedule of `seed`. An exception of a state machine propagates, with the seed as a note."""
+    scheduler = Scheduler(random.Random(seed), write_trace)
+    options = _draw_options(scope, scheduler.rng)
+    scheduler.trace_event(options)
+    cluster = SimulatedCluster(options, scheduler)
+    injector = FaultInjector(cluster)
+    violation = None
+    try:
+        with inject_bug(bug):
+            cluster.start_cluster()
+            _run_fault_period(cluster, injector)
+            cluster.wait_for_convergence()
+    except PromiseViolationError as error:
+        violation = str(error)
+    except Exception as error:
+        error.add_note(f"in the simulated schedule with scope={scope} seed={seed}")
+        raise
+    headers = list(cluster.checker.published.values())
+    counts = Counter(f"batches_from_{header.summary.processing_site}" for header in headers)
+    counts.update(injector.counts, events=scheduler.event_count, evicted_files=cluster.checker.eviction_count)
+    fingerprint = blake3(
+        msgspec.msgpack.encode((headers, scheduler.now, scheduler.rng.getstate()))
+    ).hexdigest(8)
+    return ScheduleResult(seed, violation, dict(counts), fingerprint)

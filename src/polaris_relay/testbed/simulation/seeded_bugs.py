@@ -1,0 +1,161 @@
+"""Deliberate defects, patched into the production classes to show that the simulator's checks can fail."""
+
+import contextlib
+import enum
+import itertools
+import random
+from collections.abc import Callable
+from typing import Any
+from unittest import mock
+
+from msgspec.structs import replace
+
+from polaris_relay.custody import eviction
+from polaris_relay.custody.sealing import Sealer, Submission
+from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.custody_messages import Chunk, FileCustody
+from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.network import Envelope
+from polaris_relay.model.publication_messages import Ballot, Prepare, RecoveryReply, RecoveryRequest, Register
+from polaris_relay.model.sequence import EMPTY_SEQUENCES
+from polaris_relay.publication.acceptor import Acceptor
+from polaris_relay.publication.proposer import Proposer
+from polaris_relay.publication.publisher import Publisher
+from polaris_relay.publication.recovery import Recovery
+from polaris_relay.publication.stamps import StampRegistry
+from polaris_relay.publication.voter import Voter
+from polaris_relay.storage.catalog import Catalog
+from polaris_relay.testbed.simulation import commit_core
+from polaris_relay.testbed.simulation.relay_process import RelayProcess
+
+Original = Callable[..., Any]
+
+
+class SeededBug(enum.StrEnum):
+    SIGNAL_BEFORE_SYNC = "signal-before-sync"
+    PUBLISH_BEFORE_COMMIT = "publish-before-commit"
+    EVICT_WITH_ONE_COPY = "evict-with-one-copy"
+    VOTE_BEFORE_RECOVERY = "vote-before-recovery"
+    STAMP_WITHOUT_TOKEN = "stamp-without-token"
+    STAMP_AFTER_RECOVERY = "stamp-after-recovery"
+    FIXED_FIRST_BALLOT = "fixed-first-ballot"
+    OWN_PROMISE_LAST = "own-promise-last"
+    INCARNATION_COUNTER = "incarnation-counter"
+    FENCE_BY_INCARNATION = "fence-by-incarnation"
+    ANSWER_ONLY_RECOVERED = "answer-only-recovered"
+    MERGE_WITHOUT_BYTES = "merge-without-bytes"
+    CONTINUE_SEQUENCE = "continue-sequence"
+    LOCAL_SEQUENCE = "local-sequence"
+
+
+def _signal_before_sync(
+    original: Original, relay: RelayProcess, peer: str, chunk: Chunk, is_valid: bool, sent_time: float
+) -> None:
+    custody = FileCustody(chunk.file, chunk.blocks)
+    relay.machine.handle_chunk_stored(peer, chunk, custody, sent_time, relay._scheduler.now)
+    original(relay, peer, chunk, is_valid, sent_time)
+
+
+def _publish_before_commit(original: Original, publisher: Publisher, image: Any) -> Any:
+    value = original(publisher, image)
+    publisher._replicator.add_batch(value, None, image.readout_monotonic)
+    return value
+
+
+def _stamp_without_token(
+    original: Original, stamps: StampRegistry, image_id: str, token: bytes | None
+) -> None:
+    """Every simulated submission has a current readout time, so trusting that time means stamping always."""
+    original(stamps, image_id, stamps._incarnation)
+
+
+def _stamp_after_recovery(
+    original: Original, publisher: Publisher, manifest: Manifest, token: bytes | None
+) -> None:
+    original(publisher, manifest, publisher._stamps._incarnation if publisher.is_recovered else token)
+
+
+def _use_fixed_first_ballot(original: Original, proposer: Proposer, register: Register) -> Any:
+    is_first = proposer._context.site == "main" and proposer._preemption_count == 0
+    return Ballot(1, "main", b"") if is_first else original(proposer, register)
+
+
+def _skip_own_promise(original: Original, proposer: Proposer, *arguments: object) -> None:
+    with mock.patch.object(Acceptor, "handle_prepare"):
+        original(proposer, *arguments)
+
+
+def _count_incarnations(original: Original, catalog: Catalog, rng: random.Random) -> bytes:
+    incarnation = (int.from_bytes(catalog.list_state("starts").get("starts", b"")) + 1).to_bytes(16)
+    catalog.put_state("starts", incarnation)
+    return incarnation
+
+
+def _fence_by_incarnation(original: Original, voter: Voter, envelope: Envelope, now: float) -> Any:
+    incarnations, message = vars(voter).setdefault("last_incarnations", {}), envelope.message
+    if isinstance(message, RecoveryRequest):
+        incarnations[envelope.source] = message.incarnation
+    if isinstance(message, Prepare) and incarnations.get(envelope.source) not in (
+        None,
+        message.ballot.incarnation,
+    ):
+        return None
+    return original(voter, envelope, now)
+
+
+def _answer_only_recovered(original: Original, recovery: Recovery, *arguments: object) -> None:
+    """A voter without registers still answers, or a new cluster could not start."""
+    if recovery._acceptor.is_recovered or not recovery._acceptor.list_registers():
+        original(recovery, *arguments)
+
+
+def _merge_without_bytes(
+    original: Original, recovery: Recovery, source: str, reply: RecoveryReply, now: float
+) -> None:
+    registers = [replace(register, accepted=None) for register in reply.registers]
+    original(recovery, source, RecoveryReply(reply.incarnation, registers, EMPTY_SEQUENCES), now)
+
+
+def _continue_sequence(original: Original, sealer: Sealer, submission: Submission) -> None:
+    if newest := next(reversed(sealer._state.manifests.images), None):
+        sealer._epochs[True], sealer._counters[True] = newest.epoch, itertools.count(newest.counter + 1)
+    original(sealer, submission)
+
+
+def _use_local_sequence(original: Original, publisher: Publisher, *arguments: object) -> None:
+    original(publisher, *arguments)
+    add_batch = publisher._replicator.add_batch
+
+    def add_renumbered_batch(batch: CommittedBatch, readout_monotonic: float | None, now: float) -> None:
+        image = publisher._images.get(batch.manifest.object_id)
+        add_batch(replace(batch, manifest=image.manifest) if image else batch, readout_monotonic, now)
+
+    vars(publisher._replicator)["add_batch"] = add_renumbered_batch
+
+
+_WRAPPERS: dict[SeededBug, tuple[object, str, Callable[..., object]]] = {
+    SeededBug.SIGNAL_BEFORE_SYNC: (RelayProcess, "receive_chunk", _signal_before_sync),
+    SeededBug.PUBLISH_BEFORE_COMMIT: (Publisher, "_create_value", _publish_before_commit),
+    SeededBug.VOTE_BEFORE_RECOVERY: (Acceptor, "may_vote", lambda *arguments: True),
+    SeededBug.STAMP_WITHOUT_TOKEN: (StampRegistry, "register_token", _stamp_without_token),
+    SeededBug.STAMP_AFTER_RECOVERY: (Publisher, "register_token", _stamp_after_recovery),
+    SeededBug.FIXED_FIRST_BALLOT: (Proposer, "_create_ballot", _use_fixed_first_ballot),
+    SeededBug.OWN_PROMISE_LAST: (Proposer, "_start_ballot", _skip_own_promise),
+    SeededBug.INCARNATION_COUNTER: (commit_core, "create_incarnation", _count_incarnations),
+    SeededBug.FENCE_BY_INCARNATION: (Voter, "handle_message", _fence_by_incarnation),
+    SeededBug.ANSWER_ONLY_RECOVERED: (Recovery, "handle_request", _answer_only_recovered),
+    SeededBug.MERGE_WITHOUT_BYTES: (Recovery, "handle_reply", _merge_without_bytes),
+    SeededBug.CONTINUE_SEQUENCE: (Sealer, "_seal", _continue_sequence),
+    SeededBug.LOCAL_SEQUENCE: (Publisher, "__init__", _use_local_sequence),
+}
+
+
+def inject_bug(bug: SeededBug | None) -> contextlib.AbstractContextManager[object]:
+    """Return a context in which this process runs with `bug`."""
+    if bug is None:
+        return contextlib.nullcontext()
+    if bug is SeededBug.EVICT_WITH_ONE_COPY:
+        return mock.patch.object(eviction, "REQUIRED_COPY_COUNT", 1)
+    owner, name, wrapper = _WRAPPERS[bug]
+    original = getattr(owner, name)
+    return mock.patch.object(owner, name, lambda *arguments: wrapper(original, *arguments))
