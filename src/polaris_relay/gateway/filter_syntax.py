@@ -16,6 +16,8 @@ MAX_FILTER_DEPTH = 16
 FIELDS = {name.lower(): name for name in (*TEXT_FIELDS, *NUMBER_FIELDS, "isNegative")}
 """By lower-case name: SQL identifiers are case-insensitive."""
 
+_MAX_TREE_DEPTH = 256
+"""Keeps compilation and evaluation, which recurse, within Python's recursion limit."""
 _FUNCTIONS = ("abs", "cone", "log10", "sqrt")
 _KEYWORDS = (
     "AND",
@@ -59,7 +61,11 @@ def parse_filter(text: str) -> exp.Expr:
         location = (error.errors[0]["line"], error.errors[0]["col"])
         token = next((token for token in tokens if (token.line, token.col) == location), tokens[-1])
         reject_filter(token.start, f"syntax error near {token.text!r}")
-    assert tree is not None
+    if tree is None:
+        reject_filter(0, "expected a condition")
+    *_, deepest_node = tree.bfs()
+    if deepest_node.depth > _MAX_TREE_DEPTH:
+        reject_filter(0, f"a filter chains at most {_MAX_TREE_DEPTH} operators")
     return tree
 
 

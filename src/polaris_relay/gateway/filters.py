@@ -191,7 +191,7 @@ def _compile_null_test(node: exp.Expr) -> _Evaluator:
 
 def _compile_number(node: exp.Expr) -> _Evaluator:
     node = node.unnest()
-    if type(node) in _ARITHMETIC:
+    if type(node) in _ARITHMETIC and not (isinstance(node, exp.Log) and node.expression is None):
         function, operands = (
             _ARITHMETIC[type(node)],
             [_compile_number(child) for child in node.iter_expressions()],

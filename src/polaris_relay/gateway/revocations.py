@@ -20,8 +20,8 @@ from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.tokens import (
     REVOCATION_AUDIENCE,
     AuthenticationError,
-    list_revocations,
     read_public_key,
+    read_revocations,
     verify_claims,
 )
 
@@ -42,10 +42,13 @@ class RevocationSet:
         ]
         self._token_ids: dict[str, str] = {}
         """By signed revocation."""
-        self.has_peer_reply = False
+        site = config.nodes[node_name].site
+        self._remote_peers = {name for name in self._peers if config.nodes[name].site != site}
+        self.has_remote_reply = False
+        """Whether another site has answered. This site's other disks may have been lost with this one."""
         stored = self._read_file()
         self._stored_count = len(stored)
-        self._merge_revocations(stored + list_revocations(config))
+        self._merge_revocations([*stored, *read_revocations(config).values()])
 
     @property
     def token_ids(self) -> frozenset[str]:
@@ -71,7 +74,7 @@ class RevocationSet:
                 update = RevocationUpdate(list(self._token_ids) if differs else [], is_complete=differs)
                 self._send(envelope.source, update, Priority.BULK if differs else Priority.CONTROL)
             case RevocationUpdate(revocations, is_complete):
-                self.has_peer_reply = True
+                self.has_remote_reply |= envelope.source in self._remote_peers
                 self._merge_revocations(revocations)
                 if is_complete and (missing := sorted(self._token_ids.keys() - revocations)):
                     self._send(envelope.source, RevocationUpdate(missing, is_complete=False), Priority.BULK)

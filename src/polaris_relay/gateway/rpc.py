@@ -5,7 +5,6 @@ Calls start in the order in which they were made.
 """
 
 import asyncio
-import contextlib
 import itertools
 import pickle
 import socket
@@ -47,14 +46,15 @@ class RpcChannel:
 
     async def serve_object(self, target: object) -> None:
         """Run the peer's calls on `target` and deliver its replies, until the peer closes the socket."""
-        async with asyncio.TaskGroup() as tasks:
-            try:
-                with contextlib.suppress(asyncio.IncompleteReadError, ConnectionError):
-                    await self._read_frames(target, tasks)
-            finally:
-                self._writer.close()
-                for call_id in list(self._replies):
-                    self._complete_call(call_id, RetryableError(_CLOSED_MESSAGE))
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                await self._read_frames(target, tasks)
+        except* (asyncio.IncompleteReadError, ConnectionError):
+            pass
+        finally:
+            self._writer.close()
+            for call_id in list(self._replies):
+                self._complete_call(call_id, RetryableError(_CLOSED_MESSAGE))
 
     async def _read_frames(self, target: object, tasks: asyncio.TaskGroup) -> None:
         while True:

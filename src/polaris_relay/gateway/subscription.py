@@ -19,6 +19,7 @@ from polaris_relay.gateway.filters import AlertFilter
 from polaris_relay.gateway.packets import generate_packets
 from polaris_relay.gateway.positions import Position
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S
+from polaris_relay.gateway.tls_transport import TlsTransport
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.stream import HEARTBEAT_INTERVAL_S, StreamFailure
@@ -43,11 +44,10 @@ class Subscription:
         packet_codec: Codec | None,
     ) -> None:
         """`packet_codec` is set for the full-packet stream."""
-        if request.transport is None:
+        if not isinstance(request.transport, TlsTransport):
             raise RetryableError("the connection is closed")
         self._feed = feed
         self._transport = request.transport
-        self._drain = request.writer.drain
         self._is_chunked = request.version >= HttpVersion11
         self._claims = claims
         self._position = position
@@ -117,7 +117,7 @@ class Subscription:
             if self._packet_codec is not None:
                 key = await self._write_packets(key, self._packet_codec)
             await self._write_batch(key, is_urgent=not backlog.is_replay)
-            await self._drain()
+            await self._transport.drain()
 
     async def _prepare_payload(self) -> PayloadKey | None:
         """Choose the next batch and encode it. Returns None if there is none, or if the cursor skips it."""
@@ -142,7 +142,7 @@ class Subscription:
                 async with self._feed.pacer.acquire_turn():
                     self._write_chunk(encode_packet(alert_record, cutouts, codec))
                 self._feed.counters["delivered_packets"] += 1
-                await self._drain()
+                await self._transport.drain()
         return key._replace(is_late=self._feed.is_late(batch))
 
     async def _write_batch(self, key: PayloadKey, *, is_urgent: bool) -> None:
@@ -167,7 +167,7 @@ class Subscription:
         for offset in range(0, size, _SLICE_BYTES):
             if self._transport.get_write_buffer_size() and not await self._drain_before_stall():
                 del payload
-                await self._drain()
+                await self._transport.drain()
                 async with self._feed.pacer.acquire_turn():
                     payload = await self._feed.get_payload(key)
             stop = offset + _SLICE_BYTES
@@ -181,7 +181,7 @@ class Subscription:
     async def _drain_before_stall(self) -> bool:
         try:
             async with asyncio.timeout(_STALL_TIMEOUT_S):
-                await self._drain()
+                await self._transport.drain()
         except TimeoutError:
             return False
         return True

@@ -32,6 +32,7 @@ class TlsTransport(asyncio.Transport):
         self._descriptor = connection.fileno()
         self._protocol = protocol
         self._unsent = bytearray()
+        self._is_drained = asyncio.Event()
         self._is_closing = False
         self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.abort)
         self._loop.add_reader(self._descriptor, self._continue_handshake)
@@ -84,6 +85,7 @@ class TlsTransport(asyncio.Transport):
         elif (offset := self._send_available(memoryview(data))) < len(data) and not self._is_closing:
             self._unsent += data[offset:]
             self._loop.add_writer(self._descriptor, self._send_unsent)
+            self._is_drained.clear()
             self._protocol.pause_writing()
 
     def _send_unsent(self) -> None:
@@ -93,9 +95,17 @@ class TlsTransport(asyncio.Transport):
         if self._unsent:
             return
         self._loop.remove_writer(self._descriptor)
+        self._is_drained.set()
         self._protocol.resume_writing()
         if self._is_closing:
             self.abort()
+
+    async def drain(self) -> None:
+        """Wait until every byte is sent. Unlike aiohttp's drain, this can be cancelled and called again."""
+        if self._unsent:
+            await self._is_drained.wait()
+        if self._is_closing:
+            raise ConnectionResetError("the connection is closed")
 
     def get_write_buffer_size(self) -> int:
         return len(self._unsent)
@@ -125,6 +135,7 @@ class TlsTransport(asyncio.Transport):
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         self._socket.close()
+        self._is_drained.set()
         if "peercert" in self._extra_info:
             self._loop.call_soon(self._protocol.connection_lost, None)
 

@@ -15,6 +15,7 @@ import msgspec
 
 from polaris_relay.model.config import ClusterConfig, PositiveInt
 from polaris_relay.model.credentials import TOKEN_PRIVATE_KEY_FILE, TOKEN_PUBLIC_KEY_FILE, get_credential_path
+from polaris_relay.model.durable import write_atomically
 from polaris_relay.model.errors import ConfigError, InvalidInputError, NotFoundError, PolarisError
 
 DEFAULT_LIFETIME_S = 365 * 86_400
@@ -43,15 +44,15 @@ class TokenClaims(
     """Whether the token may open the full-packet stream."""
 
 
-def _read_key(config: ClusterConfig, name: str) -> bytes:
+def _read_key(config: ClusterConfig, name: str) -> jwt.Key:
     path = get_credential_path(config, name)
     try:
-        return path.read_bytes()
-    except OSError as error:
-        raise ConfigError(f"cannot read the token key {path}: {error.strerror}") from error
+        return jwt.Key.load(path.read_bytes(), _ALGORITHM)
+    except (OSError, ValueError, jwt.InvalidKeyError) as error:
+        raise ConfigError(f"cannot read the token key {path}: {error}") from error
 
 
-def read_public_key(config: ClusterConfig) -> bytes:
+def read_public_key(config: ClusterConfig) -> jwt.Key:
     return _read_key(config, TOKEN_PUBLIC_KEY_FILE)
 
 
@@ -64,7 +65,7 @@ def _sign_claims(config: ClusterConfig, claims: TokenClaims, audience: str) -> s
     return jwt.encode(payload, _read_key(config, TOKEN_PRIVATE_KEY_FILE), _ALGORITHM)
 
 
-def verify_claims(signed_claims: str, public_key: bytes, audience: str) -> TokenClaims:
+def verify_claims(signed_claims: str, public_key: jwt.Key, audience: str) -> TokenClaims:
     """Check the signature and `audience`. The caller checks `expiry_time`, also on open streams."""
     try:
         payload = jwt.decode(
@@ -94,7 +95,7 @@ def issue_token(
         raise InvalidInputError(f"invalid token claims: {error}") from error
     directory = _get_registry_directory(config)
     directory.mkdir(mode=0o700, exist_ok=True)
-    (directory / f"{claims.token_id}.json").write_bytes(record)
+    write_atomically(directory / f"{claims.token_id}.json", record)
     return token
 
 
@@ -110,9 +111,10 @@ def revoke_token(config: ClusterConfig, token_id: str) -> str:
     if claims is None:
         raise NotFoundError(f"unknown token ID {token_id[:40]!r}: {directory} has no record of it")
     revocation = _sign_claims(config, claims, REVOCATION_AUDIENCE)
-    (directory / f"{token_id}.revoked").write_text(revocation)
+    write_atomically(directory / f"{token_id}.revoked", revocation.encode())
     return revocation
 
 
-def list_revocations(config: ClusterConfig) -> list[str]:
-    return [path.read_text() for path in sorted(_get_registry_directory(config).glob("*.revoked"))]
+def read_revocations(config: ClusterConfig) -> dict[str, str]:
+    """Return the recorded revocations by token ID."""
+    return {path.stem: path.read_text() for path in _get_registry_directory(config).glob("*.revoked")}

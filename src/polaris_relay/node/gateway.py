@@ -14,8 +14,8 @@ from polaris_relay.model.config import ClusterConfig, NodeConfig
 from polaris_relay.node.gateway_supervisor import WorkerSupervisor
 from polaris_relay.transport.mesh import Mesh
 
-_CATCH_UP_TIMEOUT_S = 10.0
-"""A gateway that reaches no peer for this long after its start serves what it holds, as not current."""
+_CATCH_UP_LINK_TIMEOUTS = 2.5
+"""A gateway that hears from no other site for this many link timeouts at start serves what it holds."""
 _REVOCATION_INTERVAL_S = 5.0
 _FIRST_REVOCATION_INTERVAL_S = 0.2
 _LISTEN_BACKLOG = 4096
@@ -42,7 +42,9 @@ async def run_gateway(config: ClusterConfig, node_name: str) -> None:
             for supervisor in supervisors:
                 tasks.create_task(supervisor.supervise_worker())
             tasks.create_task(_synchronize_revocations(backend))
-            await _replicate_batches(backend, mesh, supervisors)
+            await _replicate_batches(
+                backend, mesh, supervisors, _CATCH_UP_LINK_TIMEOUTS * config.cluster.link_timeout_s
+            )
 
 
 def _create_listener(node: NodeConfig, *, reuse_port: bool) -> socket.socket:
@@ -56,19 +58,19 @@ async def _synchronize_revocations(backend: GatewayBackend) -> None:
     while True:
         backend.revocations.query_peers()
         await asyncio.sleep(
-            _REVOCATION_INTERVAL_S if backend.revocations.has_peer_reply else _FIRST_REVOCATION_INTERVAL_S
+            _REVOCATION_INTERVAL_S if backend.revocations.has_remote_reply else _FIRST_REVOCATION_INTERVAL_S
         )
 
 
 async def _replicate_batches(
-    backend: GatewayBackend, mesh: Mesh, supervisors: list[WorkerSupervisor]
+    backend: GatewayBackend, mesh: Mesh, supervisors: list[WorkerSupervisor], catch_up_timeout_s: float
 ) -> None:
-    catch_up_deadline = time.monotonic() + _CATCH_UP_TIMEOUT_S
+    catch_up_deadline = time.monotonic() + catch_up_timeout_s
     revocations, published = backend.revocations, GatewayState()
     while True:
         state, fresh_batches = await backend.replica.process_events()
         has_caught_up = (
-            state.is_current and revocations.has_peer_reply
+            state.is_current and revocations.has_remote_reply
         ) or time.monotonic() > catch_up_deadline
         is_ready = published.is_ready or (
             has_caught_up and all(supervisor.has_started for supervisor in supervisors)

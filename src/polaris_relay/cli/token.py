@@ -1,0 +1,98 @@
+"""`polaris token`: issue, list and revoke subscriber tokens. Run it where the signing key is."""
+
+import asyncio
+import time
+from typing import Annotated
+
+import typer
+
+from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
+from polaris_relay.cli.output import print_json, print_table
+from polaris_relay.client.connections import ConnectionPool, Request
+from polaris_relay.model import tokens
+from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.config_file import load_config
+from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.stream import REVOCATIONS_PATH
+from polaris_relay.model.times import format_time
+
+app = create_app("Issue, list and revoke subscriber tokens.")
+
+
+@app.command("issue")
+def issue_token(
+    subject: Annotated[str, typer.Argument(help="Who the token is for.")],
+    config_path: ConfigOption,
+    days: Annotated[int, typer.Option(min=1, max=36_500, help="Lifetime.")] = tokens.DEFAULT_LIFETIME_S
+    // 86_400,
+    max_streams: Annotated[
+        int, typer.Option(min=1, help="Open streams at one gateway.")
+    ] = tokens.DEFAULT_MAX_STREAMS,
+    requests_per_s: Annotated[
+        int, typer.Option(min=1, help="Request rate at one gateway.")
+    ] = tokens.DEFAULT_REQUESTS_PER_S,
+    is_broker: Annotated[bool, typer.Option("--broker", help="Allow the full-packet stream.")] = False,
+) -> None:
+    """Print a new token. It is valid at every gateway at once, and cannot be shown again."""
+    token = tokens.issue_token(
+        load_config(config_path),
+        subject,
+        lifetime_s=days * 86_400,
+        max_streams=max_streams,
+        requests_per_s=requests_per_s,
+        is_broker=is_broker,
+    )
+    typer.echo(token)
+
+
+@app.command("list")
+def list_tokens(config_path: ConfigOption, as_json: JsonOption = False) -> None:
+    """List the tokens that were issued with this credentials directory."""
+    config = load_config(config_path)
+    revoked_ids = tokens.read_revocations(config).keys()
+    columns = ["token_id", "subject", "state", "expiry_time", "max_streams", "requests_per_s", "is_broker"]
+    rows = []
+    for claims in sorted(tokens.list_tokens(config), key=lambda claims: claims.subject):
+        state = (
+            "revoked"
+            if claims.token_id in revoked_ids
+            else "valid"
+            if claims.expiry_time > time.time()
+            else "expired"
+        )
+        limits = claims.max_streams, claims.requests_per_s, claims.is_broker
+        rows.append((claims.token_id, claims.subject, state, format_time(claims.expiry_time), *limits))
+    if as_json:
+        print_json([dict(zip(columns, row, strict=True)) for row in rows])
+    else:
+        print_table([column.upper() for column in columns], rows)
+
+
+@app.command("revoke")
+def revoke_token(
+    token_id: Annotated[str, typer.Argument(help="From `polaris token list`.")], config_path: ConfigOption
+) -> None:
+    """End a token's streams and refuse it from now on. Unreachable gateways learn this from their peers."""
+    config = load_config(config_path)
+    results = asyncio.run(send_revocation(config, tokens.revoke_token(config, token_id)))
+    print_table(["GATEWAY", "RESULT"], [(name, error or "revoked") for name, error in results.items()])
+    if all(results.values()):
+        raise RetryableError(f"no gateway has accepted the revocation of token {token_id}; run this again")
+
+
+async def send_revocation(config: ClusterConfig, revocation: str) -> dict[str, BaseException | None]:
+    """Return each gateway's error, or None if it accepted `revocation`."""
+    names = [name for name, node in config.nodes.items() if node.role is NodeRole.GATEWAY]
+    pool, request = (
+        ConnectionPool(config, "admin"),
+        Request("POST", REVOCATIONS_PATH, body=revocation.encode()),
+    )
+    try:
+        replies = await asyncio.gather(
+            *(pool.send_request(name, request) for name in names), return_exceptions=True
+        )
+    finally:
+        pool.close()
+    return {
+        name: None if isinstance(reply, bytes) else reply for name, reply in zip(names, replies, strict=True)
+    }

@@ -1,0 +1,35 @@
+"""Committed batches of random detections, distributed like the synthetic sky's, for gateway tests."""
+
+import time
+
+import numpy as np
+
+from polaris_relay.model.batch import DETECTION_FIELDS, Batch, CommittedBatch, DetectorResult, DetectorStatus
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Exposure, Manifest
+from polaris_relay.model.records import encode_record
+from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.testbed.subscriber_load_mix import FIELD_CENTER, FIELD_SIDE_DEGREES, SNR_RANGE
+
+
+def create_random_batch(image_id: str, alert_count: int, seed: int, detector_count: int = 189) -> Batch:
+    rng = np.random.default_rng(seed)
+    detections = np.empty(alert_count, DETECTION_FIELDS)
+    detections["x"], detections["y"] = rng.uniform(0, 4000, (2, alert_count))
+    for name, center in zip(("ra", "dec"), FIELD_CENTER, strict=True):
+        detections[name] = center + FIELD_SIDE_DEGREES * rng.uniform(-0.5, 0.5, alert_count)
+    detections["snr"] = np.exp(rng.uniform(np.log(SNR_RANGE[0]), np.log(SNR_RANGE[1]), alert_count))
+    detections["psfFluxErr"] = rng.uniform(80, 120, alert_count)
+    signs = rng.choice([-1, 1], alert_count, p=[0.2, 0.8])
+    detections["psfFlux"] = signs * detections["snr"] * detections["psfFluxErr"]
+    results = (
+        DetectorResult(f"D{index:03}", DetectorStatus.OK, None, 61_000 + seed / 2500, "r", share.tobytes())
+        for index, share in enumerate(np.array_split(detections, detector_count))
+    )
+    return Batch(image_id=image_id, results=tuple(results))
+
+
+def create_committed_batch(batch: Batch, sequence: SequenceNumber, readout_time: float) -> CommittedBatch:
+    object_key = ObjectKey(ObjectKind.IMAGE, batch.image_id)
+    manifest = Manifest(sequence=sequence, object_key=object_key, exposure=Exposure(readout_time), entries=())
+    return CommittedBatch(manifest, encode_record(batch), "main", time.time())

@@ -1,0 +1,190 @@
+"""Thousands of subscribers on real TLS connections, in several processes, with every delivery checked.
+
+Scenarios and benchmarks use SubscriberLoad. On a machine of its own, run this module with `python -m`.
+"""
+
+import asyncio
+import contextlib
+import json
+import socket
+import sys
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Annotated, Self
+
+import numpy as np
+import typer
+from blake3 import blake3
+
+from polaris_relay.client.gateways import GatewayPool
+from polaris_relay.client.subscriber import GatewayAccess, get_gateway_access
+from polaris_relay.gateway.rpc import RpcChannel
+from polaris_relay.model.alerts import encode_alerts
+from polaris_relay.model.batch import DETECTION_FIELDS, Batch
+from polaris_relay.model.config_file import load_config
+from polaris_relay.model.records import decode_record
+from polaris_relay.model.stream import BATCH_PATH, STREAM_PATH
+from polaris_relay.model.times import parse_time
+from polaris_relay.testbed import subscriber_load_worker
+from polaris_relay.testbed.subscriber_load_mix import LoadFilter, create_standard_mix
+from polaris_relay.testbed.subscriber_load_worker import LoadWorker, ReceivedBatch, SubscriberLog
+
+
+class SubscriberLoad:
+    """Entering returns when every subscriber is connected. Subscriber i prefers URL i modulo their count."""
+
+    def __init__(
+        self,
+        access: GatewayAccess,
+        filters: Sequence[LoadFilter],
+        *,
+        process_count: int = 8,
+        start: str = "earliest",
+        path: str = STREAM_PATH,
+    ) -> None:
+        self.processes: list[asyncio.subprocess.Process] = []
+        self._access = access
+        self._request = path, start
+        self._shares = [
+            dict(list(enumerate(filters))[index::process_count]) for index in range(process_count)
+        ]
+        self._channels: list[RpcChannel] = []
+
+    async def __aenter__(self) -> Self:
+        async with contextlib.AsyncExitStack() as stack:
+            self._channels = [await self._start_process(stack) for share in self._shares if share]
+            await asyncio.gather(
+                *(
+                    channel.call_method(LoadWorker.start_subscribers, self._access, *self._request, share)
+                    for channel, share in zip(self._channels, self._shares, strict=False)
+                )
+            )
+            self._stack = stack.pop_all()
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self._stack.aclose()
+
+    async def _start_process(self, stack: contextlib.AsyncExitStack) -> RpcChannel:
+        own_socket, worker_socket = socket.socketpair()
+        # With -m, the worker would pickle its classes as members of __main__.
+        program = f"from {subscriber_load_worker.__name__} import main; main()"
+        with worker_socket:
+            process = await asyncio.create_subprocess_exec(
+                sys.executable, "-c", program, stdin=worker_socket.fileno(), start_new_session=True
+            )
+        self.processes.append(process)
+        channel = await RpcChannel.open(own_socket)
+        stack.push_async_callback(_stop_process, process, asyncio.create_task(channel.serve_object(None)))
+        return channel
+
+    async def wait_for_batches(self, batch_count: int, timeout_s: float) -> bool:
+        """Return whether every subscriber has received `batch_count` batches within `timeout_s`."""
+        calls = (
+            channel.call_method(LoadWorker.wait_for_batches, batch_count, timeout_s)
+            for channel in self._channels
+        )
+        return all(await asyncio.gather(*calls))
+
+    async def collect_logs(self) -> list[SubscriberLog]:
+        return [log for channel in self._channels for log in await channel.call_method(LoadWorker.get_logs)]
+
+    async def find_problems(self, logs: Sequence[SubscriberLog]) -> list[str]:
+        """Describe each error, gap, duplicate and wrong delivery in `logs`."""
+        image_count = len({batch.image_id for log in logs for batch in log.batches})
+        problems: Counter[str] = Counter(log.error for log in logs if log.error)
+        for log in logs:
+            distinct_count = len({batch.image_id for batch in log.batches})
+            if not len(log.batches) == distinct_count == image_count:
+                problems[
+                    f"received {len(log.batches)} batches for {distinct_count} of {image_count} images"
+                ] += 1
+        summaries = [f"{count} subscribers: {problem}" for problem, count in problems.items()]
+        return summaries + await self.find_wrong_deliveries(logs)
+
+    async def find_wrong_deliveries(self, logs: Sequence[SubscriberLog]) -> list[str]:
+        """Fetch each committed batch from a gateway, and compare every delivery with its filter's oracle."""
+        deliveries: defaultdict[str, set[tuple[LoadFilter, ReceivedBatch]]] = defaultdict(set)
+        for log in logs:
+            for batch in log.batches:
+                deliveries[batch.image_id].add((log.load_filter, batch))
+        problems: list[str] = []
+        gateways = GatewayPool(*self._access)
+        try:
+            for image_id, variants in deliveries.items():
+                data = await gateways.fetch_body(BATCH_PATH.format(image_id=image_id), {"format": "record"})
+                problems += await asyncio.to_thread(_check_deliveries, data, variants)
+        finally:
+            await gateways.close()
+        return problems
+
+
+async def _stop_process(process: asyncio.subprocess.Process, channel_task: asyncio.Task[None]) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        process.kill()
+    await process.wait()
+    await channel_task
+
+
+def _check_deliveries(data: bytes, deliveries: Iterable[tuple[LoadFilter, ReceivedBatch]]) -> list[str]:
+    batch, batch_digest = decode_record(data, Batch), blake3(data).hexdigest()
+    detections = np.frombuffer(b"".join(result.detections for result in batch.results), DETECTION_FIELDS)
+    columns = {name: detections[name].astype(np.float64) for name, _ in DETECTION_FIELDS}
+    records = np.array(encode_alerts(batch), object)
+    problems = []
+    for load_filter, received in deliveries:
+        alerts_digest = blake3(b"".join(records[load_filter.select_detections(columns)])).hexdigest()
+        if (received.batch_digest, received.alerts_digest) != (batch_digest, alerts_digest):
+            problems.append(f"wrong alerts: image_id={received.image_id} filter={load_filter.text!r}")
+    return problems
+
+
+def group_receive_times(logs: Iterable[SubscriberLog]) -> dict[str, list[float]]:
+    """Return the monotonic receive times by image ID."""
+    times = defaultdict(list)
+    for log in logs:
+        for batch, receive_time in zip(log.batches, log.receive_times, strict=True):
+            times[batch.image_id].append(receive_time)
+    return times
+
+
+async def _report_load(load: SubscriberLoad, batch_count: int, timeout_s: float) -> list[str]:
+    async with load:
+        typer.echo("all subscribers are connected", err=True)
+        is_complete = await load.wait_for_batches(batch_count, timeout_s)
+        logs = await load.collect_logs()
+        readout_times = {batch.image_id: batch.readout_time for log in logs for batch in log.batches}
+        for image_id, receive_times in group_receive_times(logs).items():
+            offset_s = time.time() - time.monotonic() - parse_time(readout_times[image_id], "readout_time")
+            latencies = (np.percentile(receive_times, [0, 50, 99, 100]) + offset_s).round(3).tolist()
+            row = dict(zip(("first_s", "p50_s", "p99_s", "last_s"), latencies, strict=True))
+            typer.echo(json.dumps({"image_id": image_id, "subscriber_count": len(receive_times), **row}))
+        problems = await load.find_problems(logs)
+    return problems if is_complete else [*problems, f"fewer than {batch_count} batches within {timeout_s} s"]
+
+
+def run_load(
+    config: Annotated[Path, typer.Option(help="Cluster configuration, with ca.pem and subscriber.token.")],
+    batch_count: Annotated[int, typer.Option(help="Stop when every subscriber has this many batches.")],
+    url: Annotated[list[str] | None, typer.Option(help="Gateways to start at. Default: all.")] = None,
+    subscriber_count: int = 5000,
+    process_count: int = 8,
+    start: str = "earliest",
+    timeout_s: float = 3600.0,
+    seed: int = 0,
+) -> None:
+    """Run the standard mix. Print a JSON line per image with the seconds from readout, by the wall clock."""
+    urls, token, ca_path = get_gateway_access(load_config(config))
+    filters = create_standard_mix(subscriber_count, seed)
+    load = SubscriberLoad(
+        GatewayAccess(url or urls, token, ca_path), filters, process_count=process_count, start=start
+    )
+    problems = asyncio.run(_report_load(load, batch_count, timeout_s))
+    typer.echo(json.dumps({"problem_count": len(problems), "problems": problems[:20]}))
+    raise typer.Exit(1 if problems else 0)
+
+
+if __name__ == "__main__":
+    typer.run(run_load)

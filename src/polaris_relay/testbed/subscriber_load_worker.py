@@ -1,0 +1,145 @@
+"""One process of a subscriber load. Each subscriber is the client library's stream on its own TLS connection.
+
+The first copy of a block is decompressed and checked against its digest. Each further copy is compared with
+the first, byte for byte.
+"""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import os
+import socket
+import ssl
+import sys
+import time
+from typing import Any
+
+import msgspec
+import uvloop
+from cachetools import FIFOCache
+
+from polaris_relay.client.event_stream import EventStream
+from polaris_relay.client.gateways import GatewayPool
+from polaris_relay.client.subscriber import GatewayAccess
+from polaris_relay.gateway.rpc import RpcChannel
+from polaris_relay.model.alerts import Packet
+from polaris_relay.model.errors import PolarisError
+from polaris_relay.model.stream import BINARY_QUERY, BatchDelivery
+from polaris_relay.model.stream_codec import StreamDecoder, StreamRecord, decode_block
+from polaris_relay.node.main import raise_open_file_limit
+from polaris_relay.testbed.subscriber_load_mix import LoadFilter
+from polaris_relay.transport.tasks import TaskSet
+
+_BLOCK_CACHE_BYTES = 32 * 1024**2
+_POLL_INTERVAL_S = 0.05
+
+
+class ReceivedBatch(msgspec.Struct, frozen=True, gc=False):
+    image_id: str
+    batch_digest: str
+    alerts_digest: str
+    total_alert_count: int
+    late: bool
+    processing_site: str
+    readout_time: str
+
+
+class SubscriberLog(msgspec.Struct):
+    load_filter: LoadFilter
+    batches: list[ReceivedBatch] = []
+    receive_times: list[float] = []
+    """When each of `batches` was complete and checked, on the monotonic clock."""
+    packet_count: int = 0
+    """Full packets that had all three cutouts."""
+    gateway_url: str = ""
+    """The gateway of the latest event. Empty before the first."""
+    error: str | None = None
+
+
+class LoadWorker:
+    def __init__(self) -> None:
+        self.tasks = TaskSet()
+        self._logs: list[SubscriberLog] = []
+        self._batches: dict[ReceivedBatch, ReceivedBatch] = {}
+        self._blocks: FIFOCache[tuple[int, bytes], tuple[bytes, StreamRecord]] = FIFOCache(
+            _BLOCK_CACHE_BYTES, lambda entry: len(entry[0]) + 1024
+        )
+
+    async def start_subscribers(
+        self, access: GatewayAccess, path: str, start: str, filters: dict[int, LoadFilter]
+    ) -> None:
+        """Return when each subscriber, keyed by its index in the load, has connected or failed."""
+        urls, token, ca_path = access
+        context = ssl.create_default_context(cafile=ca_path)
+        for index, load_filter in filters.items():
+            gateways = GatewayPool([*urls[index % len(urls) :], *urls], token, context)
+            query = BINARY_QUERY | {"start": start, "filter": load_filter.text}
+            stream = EventStream(
+                gateways, path, query, None, create_decoder=lambda: StreamDecoder(self._decode_block)
+            )
+            self._logs.append(SubscriberLog(load_filter))
+            self.tasks.start_task(self._run_subscriber(gateways, stream, self._logs[-1]))
+            await asyncio.sleep(0)
+        while not all(log.gateway_url or log.error for log in self._logs):
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        gc.freeze()
+
+    async def wait_for_batches(self, batch_count: int, timeout_s: float) -> bool:
+        deadline = time.monotonic() + timeout_s
+        while any(len(log.batches) < batch_count for log in self._logs):
+            if time.monotonic() >= deadline:
+                return False
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        return True
+
+    async def get_logs(self) -> list[SubscriberLog]:
+        return self._logs
+
+    def _decode_block(self, body: bytes) -> StreamRecord:
+        key = len(body), body[-16:]  # A Zstandard frame ends with the checksum of its content.
+        entry = self._blocks.get(key)
+        if entry is None or entry[0] != body:
+            entry = self._blocks[key] = body, decode_block(body)
+        return entry[1]
+
+    async def _run_subscriber(self, gateways: GatewayPool, stream: EventStream, log: SubscriberLog) -> None:
+        try:
+            async with contextlib.aclosing(stream.read_events()) as events:
+                async for event in events:
+                    log.gateway_url = stream.gateway_url
+                    if isinstance(event, BatchDelivery):
+                        self._record_delivery(log, event)
+                    elif isinstance(event, Packet):
+                        log.packet_count += all(
+                            (event.cutout_science, event.cutout_template, event.cutout_difference)
+                        )
+        except PolarisError as error:
+            log.error = str(error)
+        finally:
+            await gateways.close()
+
+    def _record_delivery(self, log: SubscriberLog, delivery: BatchDelivery) -> None:
+        values = (getattr(delivery.envelope, name) for name in ReceivedBatch.__struct_fields__)
+        batch = ReceivedBatch(*map(_intern_value, values))
+        log.batches.append(self._batches.setdefault(batch, batch))
+        log.receive_times.append(time.monotonic())
+
+
+def _intern_value(value: Any) -> Any:
+    """A night's five million deliveries share their strings."""
+    return sys.intern(value) if isinstance(value, str) else value
+
+
+async def _serve_parent() -> None:
+    """Run until the parent closes the socket that is this process's standard input."""
+    worker = LoadWorker()
+    channel = await RpcChannel.open(socket.socket(fileno=os.dup(sys.stdin.fileno())))
+    await channel.serve_object(worker)
+    await worker.tasks.close()
+
+
+def main() -> None:
+    logging.getLogger("polaris_relay.client").setLevel(logging.ERROR)  # Else one warning per subscriber.
+    raise_open_file_limit()
+    uvloop.run(_serve_parent())
