@@ -1,0 +1,23 @@
+from collections import Counter
+
+import pytest
+
+from polaris_relay.custody.placement import rank_positions
+
+DETECTOR_COUNT = 189
+
+
+@pytest.mark.parametrize("relay_count", [1, 2, 3, 4, 8, 12, 16])
+def test_detectors_spread_evenly_and_only_a_new_relay_gains_files(relay_count):
+    rankings = [rank_positions(index, relay_count) for index in range(DETECTOR_COUNT)]
+    assert all(sorted(ranking) == list(range(relay_count)) for ranking in rankings)
+    assert max(Counter(ranking[0] for ranking in rankings).values()) < DETECTOR_COUNT / relay_count + 2
+    for index, ranking in enumerate(rankings):
+        assert rank_positions(index, relay_count + 1)[0] in (ranking[0], relay_count)
+
+
+def test_files_of_a_dead_relay_spread_over_all_others():
+    rankings = [rank_positions(index, 8) for index in range(DETECTOR_COUNT)]
+    successors = Counter(ranking[1] for ranking in rankings if ranking[0] == 3)
+    assert len(successors) == 7
+    assert max(successors.values()) <= 4

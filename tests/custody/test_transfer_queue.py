@@ -1,0 +1,65 @@
+import itertools
+
+import pytest
+
+from polaris_relay.custody.transfer_queue import MIN_BACKOFF_S, SIGNAL_TIMEOUT_S, Transfer, TransferQueue
+from polaris_relay.model.custody_messages import FileCustody, Refusal, Urgency
+from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
+from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
+
+
+@pytest.fixture
+def queue():
+    return TransferQueue(itertools.count().__next__)
+
+
+def add_file(queue, image_id, urgency=Urgency.FRESH, readout=0.0, block_count=1):
+    file = FileKey(ObjectKey(ObjectKind.IMAGE, image_id), "a.fits", block_count * BLOCK_BYTES, bytes(32))
+    queue.add_transfer(Transfer(file, urgency, readout, file.all_blocks, acknowledged=EMPTY_RANGES))
+    return file
+
+
+def take_chunks(queue, now=0.0):
+    return list(iter(lambda: queue.take_chunk(BLOCK_BYTES, queue.get_pending_priority(), now), None))
+
+
+def test_fresh_files_overtake_the_backlog_until_they_are_demoted(queue):
+    add_file(queue, "newer", Urgency.BACKLOG, readout=2)
+    add_file(queue, "older", Urgency.BACKLOG, readout=1)
+    resolved = add_file(queue, "resolved", readout=3)
+    add_file(queue, "fresh", readout=4)
+    queue.demote_object(resolved.object_key, Urgency.BACKLOG)
+    order = [chunk.file.object_key.object_id for chunk in take_chunks(queue)]
+    assert order == ["fresh", "older", "newer", "resolved"]
+
+
+def test_only_blocks_that_are_neither_held_nor_in_flight_are_sent_again(queue):
+    file = add_file(queue, "image", block_count=4)
+    chunks = take_chunks(queue)
+    for chunk in chunks[:3]:
+        queue.handle_chunk_lost(chunk)
+    assert take_chunks(queue) == []
+    (query,) = queue.take_queries(0.0)
+    queue.handle_custody(FileCustody(file, RangeSet((0, 1, 2, 3))), query.query_id, 0.1)
+    assert [chunk.start_block for chunk in take_chunks(queue)] == [1]
+
+
+def test_lost_custody_signal_causes_a_query_and_no_retransmission(queue):
+    file = add_file(queue, "image")
+    take_chunks(queue)
+    queue.handle_tick(SIGNAL_TIMEOUT_S)
+    assert take_chunks(queue) == []
+    (query,) = queue.take_queries(SIGNAL_TIMEOUT_S)
+    assert queue.handle_custody(FileCustody(file, file.all_blocks), query.query_id, SIGNAL_TIMEOUT_S)
+    assert queue.get_transfer(file) is None
+
+
+def test_refusal_backs_off_without_blocking_other_files(queue):
+    refused = add_file(queue, "refused")
+    take_chunks(queue)
+    queue.handle_custody(FileCustody(refused, EMPTY_RANGES, refusal=Refusal.DEPLETED_STORAGE), None, 0.0)
+    other = add_file(queue, "other", readout=1)
+    assert [chunk.file for chunk in take_chunks(queue)] == [other]
+    assert list(queue.take_queries(0.0)) == []
+    queue.handle_tick(MIN_BACKOFF_S)
+    assert [query.files for query in queue.take_queries(MIN_BACKOFF_S)] == [[refused]]

@@ -1,0 +1,213 @@
+"""Recovery of real node processes from lost disks, corruption and full disks."""
+
+import asyncio
+import contextlib
+import math
+import shutil
+
+import msgspec
+import pytest
+
+from polaris_relay.client.declaration import create_declaration
+from polaris_relay.client.ingest import AsyncIngestClient
+from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.model.api import CopyState
+from polaris_relay.model.batch import DetectorStatus
+from polaris_relay.model.errors import PolarisError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.storage.batch_store import BatchReader
+from polaris_relay.testbed.network.conditions import LinkChange
+from polaris_relay.testbed.sky import PROFILES, SyntheticSky
+
+OCEAN_LINKS = ("base-main-primary", "base-main-backup", "base-archive")
+TIMEOUT_S = 120
+
+
+async def wait_until(condition):
+    async with asyncio.timeout(TIMEOUT_S):
+        while True:
+            with contextlib.suppress(PolarisError, FileNotFoundError):
+                if result := await condition():
+                    return result
+            await asyncio.sleep(0.1)
+
+
+def corrupt_file(path):
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+
+
+class Observatory:
+    def __init__(self, cluster, ingest, operator, paths):
+        self.cluster, self.ingest, self.operator, self.paths = cluster, ingest, operator, paths
+
+    async def ingest_image(self, image_id):
+        return await self.ingest.ingest_image(self.paths, image_id, timeout_s=math.inf)
+
+    async def get_summary(self, site, image_id):
+        return (await self.operator.get_object_status(site, ObjectKey(ObjectKind.IMAGE, image_id))).summary
+
+    def list_copies(self, target, image_id):
+        directories = self.cluster.list_data_directories(target)
+        paths = (path for directory in directories for path in directory.glob(f"images/**/{image_id}/*.fz"))
+        return sorted(paths, key=lambda path: path.name)
+
+    async def wait_for_copies(self, image_id, sites=("summit", "base", "main", "archive")):
+        expected = [path.read_bytes() for path in self.paths]
+
+        async def has_identical_copies():
+            copies = (await self.get_summary("summit", image_id)).copies
+            return all(
+                copies[site] is CopyState.HELD
+                and [path.read_bytes() for path in self.list_copies(site, image_id)] == expected
+                for site in sites
+            )
+
+        await wait_until(has_identical_copies)
+
+    async def wait_for_batch(self, site, image_id):
+        async def has_batch():
+            return (await self.get_summary(site, image_id)).batch
+
+        await wait_until(has_batch)
+        reader = BatchReader(self.cluster.list_data_directories(f"{site}-ledger")[0])
+        return reader.read_batch(reader.find_sequence(image_id))
+
+    async def set_links(self, names, state):
+        for name in names:
+            await self.cluster.change_link(name, LinkChange(state=state))
+
+    @contextlib.asynccontextmanager
+    async def stop_nodes(self, target):
+        await self.cluster.kill_nodes(target)
+        yield self.cluster.list_data_directories(target)
+        await self.cluster.start_nodes(target)
+
+
+@pytest.fixture
+async def start_observatory(start_cluster, tmp_path):
+    sky = SyntheticSky(PROFILES["tiny"], 1)
+    async with contextlib.AsyncExitStack() as clients:
+
+        async def start(capacity_gb_by_node=None, **settings):
+            def edit_config(config):
+                nodes = {
+                    name: msgspec.structs.replace(node, capacity_gb=(capacity_gb_by_node or {}).get(name))
+                    for name, node in config.nodes.items()
+                }
+                return msgspec.structs.replace(
+                    config, nodes=nodes, cluster=msgspec.structs.replace(config.cluster, **settings)
+                )
+
+            cluster = await start_cluster(edit_config=edit_config)
+            ingest = await clients.enter_async_context(
+                AsyncIngestClient(cluster.config, tmp_path / "journal")
+            )
+            operator = await clients.enter_async_context(AsyncOperatorClient(cluster.config))
+            await ingest.add_reference(sky.write_reference(tmp_path / "reference"), "reference")
+            return Observatory(cluster, ingest, operator, sky.write_exposure(tmp_path / "exposure", 0).paths)
+
+        yield start
+
+
+async def test_sites_refill_after_corruption_rollback_and_disk_loss(start_observatory, tmp_path):
+    observatory = await start_observatory()
+    await observatory.ingest_image("first")
+    await observatory.wait_for_copies("first")
+    async with observatory.stop_nodes("main-relay-0") as (directory,):
+        shutil.copytree(directory, tmp_path / "snapshot")
+    await observatory.ingest_image("second")
+    await observatory.wait_for_copies("second")
+    expected_digest = (await observatory.wait_for_batch("summit", "second")).digest
+
+    corrupt_file(observatory.list_copies("archive", "first")[0])
+    async with observatory.stop_nodes("main-relay-0") as (directory,):
+        shutil.rmtree(directory)
+        shutil.copytree(tmp_path / "snapshot", directory)
+    async with observatory.stop_nodes("base-relay-1") as (directory,):
+        catalogs = list(directory.glob("*.sqlite*"))
+        assert catalogs
+        for path in catalogs:
+            path.write_bytes(b"not a database" * 100)
+    async with observatory.stop_nodes("summit") as directories:
+        for directory in directories:
+            shutil.rmtree(directory)
+
+    for image_id in ("first", "second"):
+        await observatory.wait_for_copies(image_id)
+    assert (await observatory.wait_for_batch("summit", "second")).digest == expected_digest
+
+
+async def test_base_keeps_alerting_after_a_restart_and_a_dead_relay_during_an_ocean_outage(start_observatory):
+    observatory = await start_observatory()
+    await observatory.set_links(OCEAN_LINKS, "blackhole")
+    async with observatory.stop_nodes("base-ledger"):
+        await observatory.cluster.kill_nodes("base-relay-0")
+
+    async def is_summit_reachable():
+        return "summit" not in (await observatory.operator.get_site_status("base")).unreachable_sites
+
+    await wait_until(is_summit_reachable)
+    await observatory.ingest_image("image")
+    batch = await observatory.wait_for_batch("base", "image")
+    assert batch.processing_site == "base"
+    assert {result.status for result in batch.decode_batch().results} == {DetectorStatus.OK}
+
+    await observatory.set_links(OCEAN_LINKS, "up")
+    await observatory.cluster.start_nodes("base-relay-0")
+    assert await observatory.wait_for_batch("main", "image") == batch
+
+    async def has_rebalanced():
+        return observatory.list_copies("base-relay-0", "image")
+
+    await wait_until(has_rebalanced)
+    await observatory.wait_for_copies("image")
+
+
+async def test_partial_image_names_the_missing_file_and_archives_the_straggler(start_observatory):
+    observatory = await start_observatory(seal_timeout_s=5.0)
+    declaration = create_declaration(ObjectKey(ObjectKind.IMAGE, "image"), observatory.paths)
+    declaration = await observatory.ingest.declare_object(declaration)
+    await observatory.ingest.upload_files(declaration, observatory.paths[1:])
+    batch = await observatory.wait_for_batch("main", "image")
+    missing = [
+        result.detector for result in batch.decode_batch().results if result.status is DetectorStatus.MISSING
+    ]
+    assert missing == [observatory.paths[0].name]
+
+    await observatory.ingest_image("image")
+    await observatory.wait_for_copies("image")
+    assert (await observatory.operator.get_site_status("main")).batch_count == 1
+
+
+async def test_corruption_of_the_only_copy_fails_one_detector_and_is_never_reported_saved(start_observatory):
+    observatory = await start_observatory(seal_timeout_s=5.0)
+    await observatory.set_links(["summit-base"], "down")
+
+    async def is_summit_isolated():
+        # Until the relays notice the cut, they read files into socket buffers that outlive it.
+        return not any(link.is_up for link in (await observatory.operator.get_site_status("summit")).links)
+
+    await wait_until(is_summit_isolated)
+    await observatory.ingest_image("image")
+    corrupt_file(observatory.list_copies("summit", "image")[0])
+    await observatory.set_links(["summit-base"], "up")
+    results = (await observatory.wait_for_batch("main", "image")).decode_batch().results
+    assert [result.status for result in results] == [DetectorStatus.FAILED] + [DetectorStatus.OK] * 5
+    assert not (await observatory.get_summary("summit", "image")).saved
+
+    await observatory.ingest_image("image")
+    await observatory.wait_for_copies("image")
+
+
+async def test_full_base_evicts_the_oldest_images_and_keeps_alerting(start_observatory):
+    capacity_gb = 3 * PROFILES["tiny"].frame_bytes / 1e9
+    observatory = await start_observatory({"base-relay-0": capacity_gb, "base-relay-1": capacity_gb})
+    for index in range(8):
+        await observatory.ingest_image(f"image-{index}")
+        assert (await observatory.wait_for_batch("main", f"image-{index}")).decode_batch().alert_count > 0
+        await observatory.wait_for_copies(f"image-{index}", ("summit", "main", "archive"))
+    await observatory.wait_for_copies("image-7")
+    assert (await observatory.get_summary("base", "image-0")).copies["base"] is CopyState.EVICTED
+    assert observatory.list_copies("base", "image-0") == []
