@@ -13,6 +13,8 @@ import itertools
 import logging
 import math
 from collections import Counter
+from functools import reduce
+from operator import or_
 from typing import NamedTuple
 
 import msgspec
@@ -99,6 +101,11 @@ class BatchReplicator:
         self._heartbeat_time = -math.inf
         self._readout_times: dict[SequenceNumber, float] = {}
         self._new_batches: list[NewBatch] = []
+
+    @property
+    def known_sequences(self) -> SequenceSet:
+        """The batches that this node holds or that a peer has advertised."""
+        return reduce(or_, (peer.sequences for peer in self._peers.values()), self._batches.sequences)
 
     def handle_message(self, envelope: Envelope, now: float) -> None:
         source, message = envelope.source, envelope.message
