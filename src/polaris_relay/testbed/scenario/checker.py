@@ -32,6 +32,7 @@ def check_archives(record: RunRecord) -> Iterator[str]:
 
 def check_batches(record: RunRecord) -> Iterator[str]:
     """P3: each subscriber receives exactly one batch per image, and all receive the same one."""
+    yield from record.wrong_deliveries
     digests: dict[tuple[str, str], set[str]] = defaultdict(set)
     for subscriber in record.subscribers:
         counts = Counter(delivery.image_id for delivery in subscriber.deliveries)

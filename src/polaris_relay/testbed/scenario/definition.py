@@ -63,6 +63,11 @@ class SubscriberTable(_Table, frozen=True):
     filter: str | None = None
 
 
+class LoadTable(_Table, frozen=True):
+    subscriber_count: Count = 0
+    process_count: PositiveInt = 8
+
+
 class StageTrigger(_Table, frozen=True):
     image_index: Count
     site: str
@@ -105,6 +110,7 @@ class Scenario(_Table, frozen=True):
         SubscriberTable("sse", "main"),
         SubscriberTable("sse", "base"),
     )
+    load: LoadTable = LoadTable()
     faults: tuple[Fault, ...] = ()
     expect: dict[str, Bounds] = {}
     """Bounds on the report's metrics, by name."""

@@ -6,14 +6,17 @@ import msgspec
 
 from polaris_relay.model.api import StageEvent
 
+COUNTER_LAG_S = 1.5
+"""Time for a relay's counters to reach its ledger."""
+
 
 class RunClock:
     def __init__(self) -> None:
-        self._start_time = time.monotonic()
+        self.start_time = time.monotonic()
 
     @property
     def elapsed_s(self) -> float:
-        return time.monotonic() - self._start_time
+        return time.monotonic() - self.start_time
 
 
 class ImageRecord(msgspec.Struct):
@@ -40,7 +43,7 @@ class ImageRecord(msgspec.Struct):
     """Each ledger's own account. It explains latencies, and no promise is judged from it."""
 
 
-class Delivery(msgspec.Struct, frozen=True):
+class Delivery(msgspec.Struct, frozen=True, gc=False):
     image_id: str
     received_s: float
     batch_digest: str
@@ -74,9 +77,20 @@ class DiskSample(msgspec.Struct, frozen=True):
     """By site, the images that have been read out and have not arrived."""
 
 
+class DuplicateSample(msgspec.Struct, frozen=True):
+    """Sums of the relays' counters."""
+
+    time_s: float
+    duplicate_bytes: int
+    """Received, and already in custody."""
+    tail_duplicate_bytes: int
+    """Sent on a second stream while the first copy was unacknowledged."""
+
+
 class RunEvent(msgspec.Struct, frozen=True):
     time_s: float
     description: str
+    is_recovery: bool
 
 
 class RunRecord(msgspec.Struct):
@@ -86,8 +100,11 @@ class RunRecord(msgspec.Struct):
     subscribers: list[SubscriberRecord] = []
     path_changes: list[PathChange] = []
     samples: list[DiskSample] = []
+    duplicate_samples: list[DuplicateSample] = []
     fault_events: list[RunEvent] = []
     counters: dict[str, dict[str, int]] = {}
     """By node, at the end of the run."""
+    wrong_deliveries: list[str] = []
+    """Deliveries to the load generator that differ from the committed batch after filtering."""
     problems: list[str] = []
     """Failures of the run itself, such as a node that exited or a fault that was never triggered."""

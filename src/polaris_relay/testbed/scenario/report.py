@@ -10,7 +10,15 @@ import msgspec
 
 from polaris_relay.testbed.scenario.checker import CHECKS, compute_alert_latencies
 from polaris_relay.testbed.scenario.definition import Bounds
-from polaris_relay.testbed.scenario.record import Delivery, DiskSample, ImageRecord, RunEvent, RunRecord
+from polaris_relay.testbed.scenario.record import (
+    COUNTER_LAG_S,
+    Delivery,
+    DiskSample,
+    DuplicateSample,
+    ImageRecord,
+    RunEvent,
+    RunRecord,
+)
 
 _STANDBY_SITE, _PRIMARY_SITE = "base", "main"
 _MIN_GOODPUT_WINDOW_S = 2.0
@@ -29,6 +37,7 @@ class Metrics(msgspec.Struct, frozen=True, kw_only=True):
     peak_backlog_count: int
     overtaking_count: int
     duplicate_bytes: int
+    resent_bytes: int
     goodput_mbps: float | None
 
 
@@ -50,6 +59,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     images: list[ImageReport]
     fault_events: list[RunEvent]
     samples: list[DiskSample]
+    duplicate_samples: list[DuplicateSample]
     counters: dict[str, dict[str, int]]
 
 
@@ -66,6 +76,7 @@ def create_report(record: RunRecord, expected: dict[str, Bounds], network: str) 
         images=images,
         fault_events=record.fault_events,
         samples=record.samples,
+        duplicate_samples=record.duplicate_samples,
         counters=record.counters,
     )
 
@@ -111,6 +122,7 @@ def _compute_metrics(record: RunRecord, rows: list[ImageReport]) -> Metrics:
         ),
         overtaking_count=_count_overtaking_images(images),
         duplicate_bytes=sum(counters.get("duplicate_bytes", 0) for counters in record.counters.values()),
+        resent_bytes=_count_resent_bytes(record),
         goodput_mbps=compute_goodput_mbps(record.samples),
     )
 
@@ -129,6 +141,23 @@ def _count_overtaking_images(images: list[ImageRecord]) -> int:
     arrivals = [image.arrival_s.get(_PRIMARY_SITE, math.inf) for image in images]
     running_maxima = itertools.accumulate(arrivals, max)
     return sum(arrival_s < maximum_s for arrival_s, maximum_s in zip(arrivals, running_maxima, strict=True))
+
+
+def _count_resent_bytes(record: RunRecord) -> int:
+    """Sum the duplicates, tail duplicates excepted, from each recovery until its backlog has arrived."""
+    windows = []
+    for event in record.fault_events:
+        images = [image for image in record.images.values() if image.readout_s < event.time_s]
+        if event.is_recovery and images:
+            stop_s = max(image.arrival_s.get(site, math.inf) for image in images for site in record.sites)
+            windows.append((event.time_s, stop_s + COUNTER_LAG_S))
+    differences = (
+        (after.duplicate_bytes - before.duplicate_bytes)
+        - (after.tail_duplicate_bytes - before.tail_duplicate_bytes)
+        for before, after in itertools.pairwise(record.duplicate_samples)
+        if any(start_s < after.time_s and before.time_s < stop_s for start_s, stop_s in windows)
+    )
+    return max(sum(differences), 0)
 
 
 def compute_goodput_mbps(samples: list[DiskSample]) -> float | None:

@@ -16,14 +16,17 @@ from polaris_relay.testbed.scenario.disk_monitor import DiskMonitor
 from polaris_relay.testbed.scenario.faults import apply_fault, list_reachable_sites, wait_for_stage
 from polaris_relay.testbed.scenario.frames import Frame, score_alerts
 from polaris_relay.testbed.scenario.record import (
+    COUNTER_LAG_S,
     Delivery,
+    DuplicateSample,
     ImageRecord,
     PathChange,
     RunClock,
     RunEvent,
     RunRecord,
 )
-from polaris_relay.testbed.scenario.subscribers import RecordingSubscriber
+from polaris_relay.testbed.scenario.subscribers import RecordingSubscriber, convert_load_logs
+from polaris_relay.testbed.subscriber_load import SubscriberLoad
 
 _POLL_INTERVAL_S = 0.1
 _TRACE_DELAY_S = 2.0
@@ -52,7 +55,7 @@ class ScenarioRun:
         self._tasks = asyncio.TaskGroup()
         self._clock = RunClock()
 
-    async def record_run(self, ingest_client: AsyncIngestClient) -> RunRecord:
+    async def record_run(self, ingest_client: AsyncIngestClient, load: SubscriberLoad) -> RunRecord:
         camera = Camera(ingest_client, self._frames, self._monitor, self._clock)
         record, exposure_count = self._record, self._scenario.camera.exposure_count
         async with self._tasks as tasks:
@@ -60,14 +63,19 @@ class ScenarioRun:
             background_tasks = [
                 *self._start_subscribers(),
                 tasks.create_task(self._monitor_paths()),
+                tasks.create_task(self._monitor_counters()),
                 tasks.create_task(self._monitor.sample_periodically(record, self._clock)),
                 tasks.create_task(camera.take_exposures(self._scenario.camera, record)),
             ]
             await _wait_until(lambda: len(record.images) == exposure_count)
             await _wait_until(lambda: all(task.done() for task in fault_tasks))
-            await self._wait_until_drained()
+            await self._wait_until_drained(load)
             # Subscribers stay connected meanwhile, so that a trailing duplicate is recorded.
-            await self._collect_results()
+            await asyncio.gather(self._collect_results(), asyncio.sleep(2 * COUNTER_LAG_S))
+            logs = await load.collect_logs()
+            record.subscribers += convert_load_logs(logs, self._clock)
+            record.wrong_deliveries = await load.find_wrong_deliveries(logs)
+            record.problems += sorted({log.error for log in logs if log.error})
             for task in background_tasks:
                 task.cancel()
         return record
@@ -105,12 +113,12 @@ class ScenarioRun:
             return
         await asyncio.sleep(fault.at_s)
         undo_actions = await apply_fault(self._cluster, fault)
-        self._record_fault_event(f"FAULT   {fault}")
+        self._record_fault_event(f"FAULT   {fault}", is_recovery=False)
         if fault.duration_s is not None:
             await asyncio.sleep(fault.duration_s)
             for undo_action in undo_actions:
                 await undo_action()
-            self._record_fault_event(f"RESTORE {', '.join(fault.links + fault.nodes)}")
+            self._record_fault_event(f"RESTORE {', '.join(fault.links + fault.nodes)}", is_recovery=True)
 
     async def _wait_for_trigger(self, trigger: StageTrigger) -> bool:
         await _wait_until(lambda: get_image_key(trigger.image_index).object_id in self._record.images)
@@ -120,8 +128,8 @@ class ScenarioRun:
             return False
         return True
 
-    def _record_fault_event(self, description: str) -> None:
-        self._record.fault_events.append(RunEvent(self._clock.elapsed_s, description))
+    def _record_fault_event(self, description: str, *, is_recovery: bool) -> None:
+        self._record.fault_events.append(RunEvent(self._clock.elapsed_s, description, is_recovery))
         self._record_paths()
         self._report_progress(description)
 
@@ -136,11 +144,27 @@ class ScenarioRun:
             self._record_paths()
             await asyncio.sleep(_POLL_INTERVAL_S)
 
-    async def _wait_until_drained(self) -> None:
+    async def _monitor_counters(self) -> None:
+        counters = self._record.counters
+        while True:
+            for status in (await self._operator.query_sites(self._operator.get_site_status)).values():
+                if not isinstance(status, PolarisError):
+                    counters |= {node.name: node.counters for node in status.nodes}
+            totals = (
+                sum(values.get(name, 0) for values in counters.values())
+                for name in ("duplicate_bytes", "tail_duplicate_bytes")
+            )
+            self._record.duplicate_samples.append(DuplicateSample(self._clock.elapsed_s, *totals))
+            await asyncio.sleep(COUNTER_LAG_S / 2)
+
+    async def _wait_until_drained(self, load: SubscriberLoad) -> None:
         self._report_progress("Waiting for the remaining batches and copies")
         timeout_s = self._scenario.drain_timeout_s
         try:
-            await asyncio.wait_for(_wait_until(self._is_drained), timeout_s)
+            async with asyncio.timeout(timeout_s):
+                await _wait_until(self._is_drained)
+                while not await load.wait_for_batches(len(self._record.images), _POLL_INTERVAL_S):
+                    pass
         except TimeoutError:
             self._record.problems.append(
                 f"batches or copies were outstanding after drain_timeout_s={timeout_s:g}"
@@ -162,9 +186,6 @@ class ScenarioRun:
                     self._collect_trace(image),
                     self._score_batch(subscriber, image),
                 )
-        for status in (await self._operator.query_sites(self._operator.get_site_status)).values():
-            if not isinstance(status, PolarisError):
-                self._record.counters |= {node.name: node.counters for node in status.nodes}
         for name in self._cluster.list_nodes():
             if restart_count := self._cluster.get_restart_count(name):
                 self._record.problems.append(f"{name} exited by itself: restart_count={restart_count}")

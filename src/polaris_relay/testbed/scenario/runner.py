@@ -11,6 +11,7 @@ import msgspec
 
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.client.subscriber import get_gateway_access
 from polaris_relay.dashboard.server import serve_dashboard
 from polaris_relay.model.config import ClusterConfig, Settings
 from polaris_relay.model.errors import ConfigError, InvalidInputError
@@ -21,6 +22,8 @@ from polaris_relay.testbed.scenario.definition import Scenario, check_choice, ch
 from polaris_relay.testbed.scenario.frames import generate_frames
 from polaris_relay.testbed.scenario.report import Metrics, Report, create_report
 from polaris_relay.testbed.scenario.run import ProgressCallback, ScenarioRun
+from polaris_relay.testbed.subscriber_load import SubscriberLoad
+from polaris_relay.testbed.subscriber_load_mix import create_standard_mix
 
 _REFERENCE_ID = "reference-0"
 _REFERENCE_TIMEOUT_S = 600.0
@@ -60,9 +63,12 @@ async def run_scenario(
         ingest_client = await stack.enter_async_context(AsyncIngestClient(config, directory / "camera"))
         on_progress("Distributing the reference image")
         await ingest_client.add_reference(reference_paths, _REFERENCE_ID, timeout_s=_REFERENCE_TIMEOUT_S)
+        filters = create_standard_mix(scenario.load.subscriber_count, scenario.camera.seed)
+        load = SubscriberLoad(get_gateway_access(config), filters, process_count=scenario.load.process_count)
+        await stack.enter_async_context(load)
         try:
             record = await ScenarioRun(scenario, cluster, operator, frames, on_progress).record_run(
-                ingest_client
+                ingest_client, load
             )
         except ExceptionGroup as group:
             raise _get_first_error(group) from None

@@ -16,6 +16,7 @@ from polaris_relay.model.stream import CURSOR_HEADER, STREAM_PATH, BatchEnvelope
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.scenario.definition import SubscriberTable
 from polaris_relay.testbed.scenario.record import Delivery, RunClock, SubscriberRecord
+from polaris_relay.testbed.subscriber_load_worker import ReceivedBatch, SubscriberLog
 
 _RECONNECT_DELAY_S = 0.2
 _SSE_TIMEOUT = aiohttp.ClientTimeout(connect=5, sock_read=5)
@@ -40,15 +41,7 @@ class RecordingSubscriber:
         await (self._read_sse(cluster) if self._table.kind == "sse" else self._read_with_library(cluster))
 
     def _record_delivery(self, batch: BatchEnvelope, alerts: bytes) -> None:
-        delivery = Delivery(
-            batch.image_id,
-            self._clock.elapsed_s,
-            batch.batch_digest,
-            blake3(alerts).hexdigest(),
-            batch.total_alert_count,
-            batch.late,
-            batch.processing_site,
-        )
+        delivery = _create_delivery(batch, self._clock.elapsed_s, blake3(alerts).hexdigest())
         self.record.deliveries.append(delivery)
         self._on_delivery(delivery)
 
@@ -79,6 +72,33 @@ class RecordingSubscriber:
                 self._record_delivery(batch, bytes(batch.alerts))
             if b"id" in event:
                 headers[CURSOR_HEADER] = event[b"id"].decode()
+
+
+def convert_load_logs(logs: list[SubscriberLog], clock: RunClock) -> list[SubscriberRecord]:
+    records = []
+    for index, log in enumerate(logs):
+        deliveries = [
+            _create_delivery(batch, receive_time - clock.start_time, batch.alerts_digest)
+            for batch, receive_time in zip(log.batches, log.receive_times, strict=True)
+        ]
+        records.append(
+            SubscriberRecord(f"load-{index}", f"load, filter={log.load_filter.text!r}", None, deliveries)
+        )
+    return records
+
+
+def _create_delivery(
+    batch: BatchEnvelope | ReceivedBatch, received_s: float, content_digest: str
+) -> Delivery:
+    return Delivery(
+        batch.image_id,
+        received_s,
+        batch.batch_digest,
+        content_digest,
+        batch.total_alert_count,
+        batch.late,
+        batch.processing_site,
+    )
 
 
 async def _parse_events(parts: AsyncIterator[bytes]) -> AsyncIterator[dict[bytes, bytes]]:

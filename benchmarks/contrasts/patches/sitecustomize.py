@@ -1,0 +1,45 @@
+"""Removes one safeguard from each node process that has this directory on PYTHONPATH.
+
+Python imports this module at start-up. POLARIS_CONTRAST names the variant.
+"""
+
+import os
+import sys
+
+
+def apply_fifo_at_main() -> None:
+    """Send images in order of readout in one priority class, and never process at base."""
+    from polaris_relay.custody.sender import FileSender
+    from polaris_relay.custody.urgency import UrgencyTracker
+    from polaris_relay.model.custody_messages import Urgency
+    from polaris_relay.publication.failover import FailoverPolicy
+
+    rank_object = UrgencyTracker.rank_object
+    replace_method(
+        UrgencyTracker, "rank_object", lambda *values: (Urgency.UNPROCESSED, rank_object(*values)[1])
+    )
+    replace_method(FileSender, "demote_object", lambda *_: None)
+    replace_method(FailoverPolicy, "find_reason", lambda *_: None)
+
+
+def apply_no_commit() -> None:
+    """Publish a site's own result at the moment when it would otherwise propose it."""
+    from polaris_relay.publication.publisher import Publisher
+
+    def publish_result(self, voter, image, now) -> bool:
+        if image.failover_deadline is None and not image.results.missing_tasks:
+            self._replicator.add_batch(self._create_value(image), image.readout_monotonic, now)
+            self._record_stage(image, "proposed")
+        return False
+
+    replace_method(Publisher, "_should_propose", publish_result)
+
+
+def replace_method(owner: type, name: str, replacement: object) -> None:
+    if not hasattr(owner, name):
+        sys.exit(f"cannot apply the contrast: {owner.__name__} has no method {name}")
+    setattr(owner, name, replacement)
+
+
+if sys.orig_argv[1:4] == ["-m", "polaris_relay", "node"]:
+    {"fifo-at-main": apply_fifo_at_main, "no-commit": apply_no_commit}[os.environ["POLARIS_CONTRAST"]]()
