@@ -22,7 +22,7 @@ tests:
       - {series: 'up{node="bad", job="polaris"}', values: "0+0x40"}
       - {series: 'up{node="good", job="polaris"}', values: "1x40"}
       - {series: 'process_start_time_seconds{node="bad", job="polaris"}', values: "0+60x40"}
-      - {series: 'process_start_time_seconds{node="good", job="polaris"}', values: "0+0x40"}
+      - {series: 'process_start_time_seconds{node="good", job="polaris"}', values: "0+0.01x40"}
       - {series: 'polaris_link_up{node="bad", link="bad"}', values: "0+0x40"}
       - {series: 'polaris_link_up{node="good", link="good"}', values: "1x40"}
       - {series: 'polaris_backlog_objects{node="bad"}', values: "11+1x40"}

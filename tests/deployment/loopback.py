@@ -12,6 +12,7 @@ from pathlib import Path
 import aiohttp
 import pytest
 
+from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.deployment.doctor.network_checks import find_bind_error, probe_node
 from polaris_relay.deployment.layout import HostLayout
 from polaris_relay.deployment.topology import STANDARD_SITES
@@ -73,6 +74,13 @@ class Deployment:
             for name in names:
                 while not (await probe_node(self.config, session, name)).is_ready:
                     _assert_no_crash(self.processes[name])
+                    await asyncio.sleep(0.05)
+            await self._wait_for_recovery()
+
+    async def _wait_for_recovery(self):
+        async with AsyncOperatorClient(self.config) as client:
+            for site in self.config.sites:
+                while not (await client.get_site_status(site)).is_recovered:
                     await asyncio.sleep(0.05)
 
     async def stop_nodes(self, *names: str):

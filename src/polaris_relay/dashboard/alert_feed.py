@@ -18,7 +18,8 @@ _SHOWN_BATCH_COUNT = 2
 _SHOWN_ALERT_COUNT = 6
 _MAX_DELIVERIES = 5000
 _CUTOUT_POLL_INTERVAL_S = 0.5
-_CUTOUT_TIMEOUT_S = 15.0
+_CUTOUT_TIMEOUT_S = 8.0
+"""After this an alert is shown without cutouts, and they are requested again."""
 _RESUBSCRIBE_DELAY_S = 5.0
 
 
@@ -74,11 +75,12 @@ class AlertFeed:
         while True:
             if not self._batches:
                 await self._load_latest_batch(subscriber)
-            self._alerts = await asyncio.to_thread(_select_alerts, list(self._batches))
-            alert_ids = {alert.alert_id for alert in self._alerts}
-            self._cutouts = {key: files for key, files in self._cutouts.items() if key in alert_ids}
+            alerts = await asyncio.to_thread(_select_alerts, list(self._batches))
+            alert_ids = {alert.alert_id for alert in alerts}
             missing_ids = alert_ids - self._cutouts.keys()
             await asyncio.gather(*(self._load_cutouts(subscriber, alert_id) for alert_id in missing_ids))
+            self._alerts = alerts
+            self._cutouts = {key: files for key, files in self._cutouts.items() if key in alert_ids}
             await asyncio.sleep(_CUTOUT_POLL_INTERVAL_S)
 
     async def _load_latest_batch(self, subscriber: AsyncSubscriber) -> None:

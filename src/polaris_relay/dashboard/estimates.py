@@ -60,7 +60,9 @@ def estimate_backlog(
     unknown_count = cluster_image_count - status.image_count
     size_bytes = status.backlog_bytes + round(unknown_count * mean_image_bytes)
     drain_s = size_bytes / net_bytes_per_s if net_bytes_per_s > 0 else None
-    return Backlog(status.backlog_count + unknown_count, size_bytes, drain_s)
+    # `backlog_count` already includes the unknown images of which the site has seen a sequence number.
+    max_count = max(status.backlog_count, cluster_image_count - status.held_count - status.evicted_count)
+    return Backlog(min(status.backlog_count + unknown_count, max_count), size_bytes, drain_s)
 
 
 def estimate_disk_full_times(

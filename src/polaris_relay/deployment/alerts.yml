@@ -35,10 +35,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} does not answer Prometheus."
       - alert: PolarisNodeRestarting
-        expr: changes(process_start_time_seconds{job="polaris"}[15m]) >= 3
+        # Not changes(): any worker of a gateway may answer a scrape, and their start times differ.
+        expr: time() - max_over_time(process_start_time_seconds{job="polaris"}[5m]) < 300
+        for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} restarted {{ $value }} times in 15 minutes."
+          summary: "{{ $labels.node }} restarts at least every 5 minutes."
       - alert: PolarisLinkDown
         expr: min by (link) (polaris_link_up) == 0
         for: 1m

@@ -1,7 +1,7 @@
 // The SVG charts: latency above the grid of copies, and backlog over time. Lengths are viewBox units.
 
 import { createElement, renderLegend } from "./dom.js";
-import { formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
+import { formatBytes, formatDuration, formatTime } from "./format.js";
 
 const IMAGE_CHART = { left: 62, right: 900, top: 10, bottom: 170, rowHeight: 20, minColumns: 24 };
 const BACKLOG_CHART = { left: 34, right: 420, top: 8, bottom: 92, minDurationSeconds: 120 };
@@ -25,20 +25,18 @@ function renderRectangle(attributes, tooltip) {
 }
 
 /** A batch that preceded the dashboard's subscription has only its publication time. */
-function getLatency({ summary, delivery }, { sites, time }) {
-  const { batch, exposure } = summary;
-  if (!batch) return { seconds: time - exposure.readout_time, className: "pending", label: "no batch after" };
-  const role = sites.find(({ name }) => name === batch.processing_site)?.role;
-  const description = `${formatCount(batch.alert_count, "alert")} from ${batch.processing_site}`;
-  if (!delivery) {
-    const seconds = batch.publication_time - exposure.readout_time;
-    return { seconds, className: `${role} earlier`, label: `${description}, published after` };
+function getLatency({ summary: { batch, exposure }, delivery }, { sites, time }) {
+  const siteName = (delivery ?? batch)?.processing_site;
+  const role = sites.find(({ name }) => name === siteName)?.role;
+  if (delivery) {
+    const label = `processed at ${siteName}, delivered after`;
+    return { seconds: delivery.latency_s, className: delivery.late ? "down" : role, label };
   }
-  return {
-    seconds: delivery.latency_s,
-    className: delivery.late ? "down" : role,
-    label: `${description}, delivered after`,
-  };
+  if (batch) {
+    const label = `processed at ${siteName}, published after`;
+    return { seconds: batch.publication_time - exposure.readout_time, className: `${role} earlier`, label };
+  }
+  return { seconds: time - exposure.readout_time, className: "pending", label: "no batch after" };
 }
 
 function renderLatencies(snapshot, getColumn) {

@@ -81,7 +81,7 @@ function renderFirstFullDisk({ sites }) {
   const [first] = sites.flatMap((site) => Object.entries(site.disk_full_s)).sort((a, b) => a[1] - b[1]);
   if (!first) return renderFigure("First disk full in", "–", "no recent images");
   const [relay, seconds] = first;
-  return renderFigure("First disk full in", formatDuration(seconds), `${relay}, at this image rate`);
+  return renderFigure("First disk full in", formatDuration(seconds), relay);
 }
 
 export function renderSummary(snapshot) {

@@ -1,0 +1,45 @@
+from types import SimpleNamespace
+
+import pytest
+
+from polaris_relay.dashboard import estimates
+from polaris_relay.dashboard.snapshot import Backlog
+from polaris_relay.model.api import LinkStatus, NodeStatus
+from polaris_relay.model.config import NodeRole
+from polaris_relay.model.manifest import Exposure
+
+
+@pytest.mark.parametrize(
+    ("sent_bytes", "expected_rate"),
+    [([900], 0), ([900, 1000, 1100], 100), ([900, 1000, 0, 50], 50), ([0, 900, 900, 900, 900, 900, 900], 0)],
+    ids=["one sample", "steady", "counter reset", "burst outside the window"],
+)
+def test_link_rate_follows_the_counter(sent_bytes, expected_rate):
+    rates = estimates.CounterRates()
+    for now, value in enumerate(sent_bytes):
+        link = LinkStatus("link", True, None, None, {"BULK": value}, "bbr")
+        rates.add_status(SimpleNamespace(nodes=[], links=[link]), now)
+    assert rates.get_rate(("link", "bulk")) == expected_rate
+
+
+@pytest.mark.parametrize(("now", "expected_rate"), [(70, 100), (104, 100), (175, 50), (5000, 0)])
+def test_observing_rate_is_steady_between_images_and_decays_after_the_last(now, expected_rate):
+    images = [SimpleNamespace(exposure=Exposure(time), total_bytes=3500) for time in (0, 35, 70)]
+    assert estimates.estimate_observing_rate(images, now) == expected_rate
+
+
+@pytest.mark.parametrize("reported_count", [1, 4], ids=["partitioned", "awaiting manifests"])
+def test_backlog_counts_each_image_without_a_manifest_once(reported_count):
+    status = SimpleNamespace(
+        image_count=7, held_count=6, evicted_count=0, backlog_count=reported_count, backlog_bytes=100
+    )
+    assert estimates.estimate_backlog(status, 10, 100, net_bytes_per_s=50) == Backlog(4, 400, 8)
+    assert estimates.estimate_backlog(status, 10, 100, net_bytes_per_s=-1).drain_s is None
+
+
+def test_disk_forecast_subtracts_each_relays_share_of_the_backlog():
+    nodes = [
+        NodeStatus(name, NodeRole.RELAY, True, free_bytes) for name, free_bytes in (("a", 1100), ("b", 50))
+    ]
+    assert estimates.estimate_disk_full_times(SimpleNamespace(nodes=nodes), 200, 20) == {"a": 100, "b": 0}
+    assert estimates.estimate_disk_full_times(SimpleNamespace(nodes=nodes), 200, 0) == {}
