@@ -31,6 +31,11 @@ class BatchFormat(enum.StrEnum):
         return ".txt" if self is BatchFormat.TABLE else f".{self}"
 
 
+def open_stdout() -> BinaryIO:
+    """Return stdout with a buffer. Under PYTHONUNBUFFERED, sys.stdout.buffer can write partially."""
+    return open(sys.stdout.fileno(), "wb", closefd=False)
+
+
 def create_batch_writer(
     batch_format: BatchFormat, output: BinaryIO, max_rows: int = DEFAULT_MAX_ROWS
 ) -> "Callable[[AlertBatch], object]":

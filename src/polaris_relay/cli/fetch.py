@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from polaris_relay.cli import gateway_options as gateway
-from polaris_relay.cli.batch_formats import BatchFormat, create_batch_writer, save_batch
+from polaris_relay.cli.batch_formats import BatchFormat, create_batch_writer, open_stdout, save_batch
 from polaris_relay.cli.operator_session import run_operator_query
 from polaris_relay.cli.options import JsonOption, OptionalConfigOption, create_app
 from polaris_relay.cli.output import format_bytes, print_json, show_progress
@@ -54,8 +54,8 @@ def _fetch_batch(
         )
     batch = subscriber.fetch_batch(image_id)
     if output_directory is None:
-        create_batch_writer(BatchFormat(format_name), sys.stdout.buffer, sys.maxsize)(batch)
-        sys.stdout.flush()
+        with open_stdout() as output:
+            create_batch_writer(BatchFormat(format_name), output, sys.maxsize)(batch)
     else:
         typer.echo(save_batch(batch, BatchFormat(format_name), output_directory))
 

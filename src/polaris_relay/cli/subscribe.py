@@ -5,7 +5,6 @@ import contextlib
 import logging
 import os
 import stat
-import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated
@@ -18,6 +17,7 @@ from polaris_relay.cli.batch_formats import (
     BatchFormat,
     create_batch_writer,
     format_batch_table,
+    open_stdout,
     save_batch,
 )
 from polaris_relay.cli.options import OptionalConfigOption, create_app
@@ -29,7 +29,7 @@ app = create_app()
 
 
 def _create_stdout_handler(batch_format: BatchFormat, max_rows: int) -> Callable[[AlertBatch], None]:
-    output = sys.stdout.buffer
+    output = open_stdout()
     write_batch = create_batch_writer(batch_format, output, max_rows)
     is_regular_file = stat.S_ISREG(os.fstat(output.fileno()).st_mode)
 

@@ -7,23 +7,26 @@ encrypt on several cores, and the pool is not tied to one event loop. See journa
 import asyncio
 import contextlib
 import http.client
+import math
 import socket
 import ssl
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from typing import Generic, TypeVar
+from typing import Generic, TypeVar, cast
 from urllib.parse import urlencode
 
 import msgspec
 
 from polaris_relay.client.http_errors import MAX_ERROR_BODY_BYTES, AuthenticationError, create_http_error
 from polaris_relay.model.api import Milestone, ObjectStatus
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.config import ClusterConfig, NodeConfig
 from polaris_relay.model.credentials import create_client_context
 from polaris_relay.model.errors import ProtocolError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey
 
 DEFAULT_TIMEOUT_S = 5.0
+_CONNECT_TIMEOUT_S = 3.5
+"""Allows two SYN retransmissions. It is short because `abort` cannot interrupt a TCP connect."""
 _MAX_CONCURRENT_REQUESTS = 512
 
 T = TypeVar("T")
@@ -54,12 +57,26 @@ class Request(msgspec.Struct, frozen=True):
         return f"{self.path}?{query}" if query else self.path
 
 
+class _Connection(http.client.HTTPConnection):
+    """Unlike HTTPSConnection, it exposes its socket during the TLS handshake, which can then be aborted."""
+
+    def __init__(self, node: NodeConfig, context: ssl.SSLContext) -> None:
+        super().__init__(node.public_host or node.host, node.http_port)
+        self._context = context
+
+    def connect(self) -> None:
+        super().connect()
+        self.sock = self._context.wrap_socket(
+            self.sock, server_hostname=self.host, do_handshake_on_connect=False
+        )
+
+
 class _Exchange(Generic[T]):
     """One request and its reply. `execute` blocks a worker thread, and `abort` unblocks it."""
 
     def __init__(
         self,
-        connection: http.client.HTTPSConnection,
+        connection: _Connection,
         request: Request,
         read_reply: Callable[[http.client.HTTPResponse], T],
     ) -> None:
@@ -85,11 +102,12 @@ class _Exchange(Generic[T]):
     def _send_request(self) -> http.client.HTTPResponse:
         connection, request = self._connection, self._request
         if connection.sock is None:
-            connection.timeout = request.timeout_s or DEFAULT_TIMEOUT_S
+            connection.timeout = min(request.timeout_s or math.inf, _CONNECT_TIMEOUT_S)
             connection.connect()
         if self._is_aborted:
             raise ConnectionAbortedError
         connection.sock.settimeout(request.timeout_s)
+        cast(ssl.SSLSocket, connection.sock).do_handshake()  # Returns at once on a pooled connection.
         body = request.body() if callable(request.body) else request.body
         connection.request(request.method, request.target, body, request.headers)
         return connection.getresponse()
@@ -102,7 +120,7 @@ class ConnectionPool:
         self._config = config
         self._context = create_client_context(config, credential_name)
         self._executor = ThreadPoolExecutor(_MAX_CONCURRENT_REQUESTS, thread_name_prefix="polaris-request")
-        self._idle: dict[str, list[http.client.HTTPSConnection]] = {name: [] for name in config.nodes}
+        self._idle: dict[str, list[_Connection]] = {name: [] for name in config.nodes}
 
     def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
@@ -180,13 +198,10 @@ class ConnectionPool:
         await asyncio.sleep(delay_s)
         await self.check_health(node_name)
 
-    def _take_connection(self, node_name: str) -> http.client.HTTPSConnection:
+    def _take_connection(self, node_name: str) -> _Connection:
         with contextlib.suppress(IndexError):
             return self._idle[node_name].pop()
-        node = self._config.nodes[node_name]
-        return http.client.HTTPSConnection(
-            node.public_host or node.host, node.http_port, context=self._context
-        )
+        return _Connection(self._config.nodes[node_name], self._context)
 
     def _convert_error(self, node_name: str, error: Exception) -> Exception:
         subject = f"{node_name} at {self._config.nodes[node_name].url}"

@@ -10,9 +10,10 @@ from pathlib import Path
 
 import msgspec
 
-from polaris_relay.client.fits_headers import FitsHeader, read_fits_header
+from polaris_relay.client.fits_files import read_fits_header
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.fits_header import Header
 from polaris_relay.model.identifiers import MAX_FILE_BYTES, ObjectKey, validate_identifier
 from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure
 
@@ -94,7 +95,7 @@ def create_declaration(
     return Declaration(object_key, exposure, declared_files, reference_id)
 
 
-def _find_detectors(headers: dict[Path, FitsHeader]) -> dict[Path, str]:
+def _find_detectors(headers: dict[Path, Header]) -> dict[Path, str]:
     """Name each file's detector by the first keyword whose value distinguishes it from the other files."""
     detectors: dict[Path, str] = {}
     for keyword in _DETECTOR_KEYWORDS:
@@ -104,7 +105,7 @@ def _find_detectors(headers: dict[Path, FitsHeader]) -> dict[Path, str]:
     return detectors
 
 
-def _find_common_value(headers: Iterable[FitsHeader], keywords: Sequence[str], subject: str) -> str | None:
+def _find_common_value(headers: Iterable[Header], keywords: Sequence[str], subject: str) -> str | None:
     """Return the most frequent value, over `headers`, of the first of `keywords` that each one has."""
     values = (next(filter(None, map(header.get_text, keywords)), None) for header in headers)
     ranking = [value for value, _ in Counter(filter(None, values)).most_common(2)]

@@ -12,7 +12,7 @@ import contextlib
 import logging
 import random
 import time
-from collections.abc import AsyncGenerator, Mapping
+from collections.abc import AsyncGenerator, Callable, Mapping
 
 import aiohttp
 
@@ -43,7 +43,12 @@ Event = BatchDelivery | Heartbeat | Packet
 
 class EventStream:
     def __init__(
-        self, gateways: GatewayPool, path: str, query: Mapping[str, str], cursor: str | None
+        self,
+        gateways: GatewayPool,
+        path: str,
+        query: Mapping[str, str],
+        cursor: str | None,
+        create_decoder: Callable[[], StreamDecoder] = StreamDecoder,
     ) -> None:
         self.gateway_url = ""
         self.is_current = True
@@ -52,6 +57,7 @@ class EventStream:
         self._path = path
         self._query = query
         self._cursor = cursor
+        self._create_decoder = create_decoder
         self._warning_times: dict[str, float] = {}
         """When each kind of warning was last logged."""
 
@@ -79,7 +85,7 @@ class EventStream:
 
     async def _read_connection(self, response: aiohttp.ClientResponse) -> AsyncGenerator[Event, None]:
         """Yield the events of `response`. Returns when a better gateway has been found and promoted."""
-        decoder = StreamDecoder()
+        decoder = self._create_decoder()
         search: asyncio.Task[str] | None = None
         silence_s = 0.0
         self.is_current = True

@@ -43,20 +43,26 @@ def parse_header_value(text: str, parameter: str) -> str:
     return value
 
 
+def _create_tls_context(ca_certificate: str | Path | ssl.SSLContext | None) -> ssl.SSLContext:
+    if isinstance(ca_certificate, ssl.SSLContext):
+        return ca_certificate
+    try:
+        return ssl.create_default_context(cafile=ca_certificate)
+    except OSError as error:
+        raise InvalidInputError(f"cannot load CA certificate {ca_certificate}: {error.strerror}") from error
+
+
 class GatewayPool:
     """The known gateways, in order of preference, and the connections to them."""
 
-    def __init__(self, urls: Sequence[str], token: str, ca_certificate: str | Path | None) -> None:
+    def __init__(
+        self, urls: Sequence[str], token: str, ca_certificate: str | Path | ssl.SSLContext | None
+    ) -> None:
         if not urls:
             raise InvalidInputError("expected at least one gateway URL")
         self.urls = list(dict.fromkeys(map(parse_gateway_url, urls)))
         self._headers = {"Authorization": f"Bearer {parse_header_value(token, 'token')}"}
-        try:
-            self._context = ssl.create_default_context(cafile=ca_certificate)
-        except OSError as error:
-            raise InvalidInputError(
-                f"cannot load CA certificate {ca_certificate}: {error.strerror}"
-            ) from error
+        self._context = _create_tls_context(ca_certificate)
         self._session: aiohttp.ClientSession | None = None
         self._has_connected = False
 

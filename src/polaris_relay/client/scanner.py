@@ -18,7 +18,7 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from polaris_relay.client.fits_headers import FITS_SUFFIX_PATTERN, is_truncated
+from polaris_relay.client.fits_files import FITS_SUFFIX_PATTERN, is_truncated
 from polaris_relay.model.errors import InvalidInputError
 
 logger = logging.getLogger(__name__)

@@ -9,11 +9,12 @@ Invariants:
 """
 
 import asyncio
+import functools
 import itertools
 import logging
 import math
 import time
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 from polaris_relay.client.declaration import create_declaration
@@ -35,6 +36,13 @@ _IMAGE_ERRORS = (InvalidInputError, NotFoundError, OSError)
 def _set_taken(image: ReadyImage, is_taken: bool) -> None:
     for file in image.complete_files:
         file.is_taken = is_taken
+
+
+def _restrict_declaration(declaration: Declaration, paths: list[Path]) -> Declaration:
+    """Return a repetition of `declaration` for `paths` that accepts the image's pinned reference."""
+    names = {path.name for path in paths}
+    files = [file for file in declaration.files if file.name in names]
+    return Declaration(declaration.object_key, declaration.exposure, files)
 
 
 class DirectoryWatcher:
@@ -67,43 +75,60 @@ class DirectoryWatcher:
                 await asyncio.sleep(_SCAN_INTERVAL_S)
 
     async def _upload_image(self, image: ReadyImage, on_held: Callable[[ObjectStatus], None]) -> None:
-        if (status := await self._submit_image(image, Milestone.HELD)) is not None:
+        if statuses := await self._submit_image(image, Milestone.HELD):
             self._unsaved_images.put_nowait(image)
+        for status in statuses:
             on_held(status)
 
     async def _confirm_saved_images(self) -> None:
         """Wait for one image at a time, so that a long outage puts a constant load on the summit."""
         while True:
             image = await self._unsaved_images.get()
-            if await self._submit_image(image, Milestone.SAVED) is not None:
+            if await self._submit_image(image, Milestone.SAVED):
                 fingerprints = [file.fingerprint for file in image.complete_files]
                 await asyncio.to_thread(self._client.journal.record_saved_files, fingerprints)
                 for file in image.complete_files:
                     file.is_saved = True
 
-    async def _submit_image(self, image: ReadyImage, milestone: Milestone) -> ObjectStatus | None:
-        """Return the status at `milestone`, or None after an error, for which a retry is scheduled."""
+    async def _submit_image(self, image: ReadyImage, milestone: Milestone) -> list[ObjectStatus]:
+        """Return the status of each image ID used, or nothing after an error, which schedules a retry."""
+        try:
+            return [status async for status in self._submit_parts(image, milestone)]
+        except _IMAGE_ERRORS as error:
+            message = "cannot ingest image %s: %s; retrying in %g s"
+            logger.error(message, image.image_id, error, _RETRY_DELAY_S, extra={"image_id": image.image_id})
+            asyncio.get_running_loop().call_later(_RETRY_DELAY_S, _set_taken, image, False)
+            return []
+
+    async def _submit_parts(self, image: ReadyImage, milestone: Milestone) -> AsyncIterator[ObjectStatus]:
+        """Submit each file under the first of ID, ID+2, ID+3... with which it does not conflict."""
+        submit_files = functools.partial(
+            self._client.submit_object, milestone=milestone, resubmit=self._resubmit, timeout_s=math.inf
+        )
         paths = sorted(file.path for file in image.complete_files)
-        declared_paths = paths + [file.path for file in image.incomplete_files]
-        for attempt in itertools.count(1):
-            key = ObjectKey(
-                ObjectKind.IMAGE, image.image_id if attempt == 1 else f"{image.image_id}+{attempt}"
+        incomplete_paths = [file.path for file in image.incomplete_files]
+        suffixes = itertools.chain([""], (f"+{number}" for number in itertools.count(2)))
+        while paths:
+            key = ObjectKey(ObjectKind.IMAGE, image.image_id + next(suffixes))
+            declaration = await asyncio.to_thread(
+                self._describe_files, key, paths + incomplete_paths, readout_time=image.readout_time
             )
-            extra = {"image_id": key.object_id}
             try:
-                declaration = await asyncio.to_thread(
-                    self._describe_files, key, declared_paths, readout_time=image.readout_time
-                )
-                return await self._client.submit_object(
-                    declaration, paths, milestone, self._resubmit, math.inf
-                )
+                yield await submit_files(declaration, paths)
+                return
             except ConflictError as error:
                 if milestone is Milestone.HELD:
-                    logger.warning("%s; using the next image ID", error, extra=extra)
-            except _IMAGE_ERRORS as error:
-                logger.error(
-                    "cannot ingest %s: %s; retrying in %g s", key, error, _RETRY_DELAY_S, extra=extra
-                )
-                break
-        asyncio.get_running_loop().call_later(_RETRY_DELAY_S, _set_taken, image, False)
-        return None
+                    logger.warning("%s; trying the next image ID", error, extra={"image_id": key.object_id})
+            if matching := [path for path in paths if await self._is_file_accepted(declaration, path)]:
+                yield await submit_files(_restrict_declaration(declaration, matching), matching)
+            paths = sorted(set(paths).difference(matching))
+
+    async def _is_file_accepted(self, declaration: Declaration, path: Path) -> bool:
+        """Return whether the existing image has, or now takes, the file at `path`."""
+        try:
+            await self._client.upload_files(
+                _restrict_declaration(declaration, [path]), path, timeout_s=math.inf
+            )
+        except ConflictError:
+            return False
+        return True

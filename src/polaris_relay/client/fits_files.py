@@ -1,0 +1,90 @@
+"""Reads the headers and the HDU structure of local FITS files, without reading pixels.
+
+Ingest needs a few keywords of every file before the first byte moves, and cannot afford astropy's import
+and parsing time (journal/ingest-client.md).
+"""
+
+import contextlib
+import gzip
+import re
+import zlib
+from io import BufferedIOBase
+from pathlib import Path
+
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.fits_header import (
+    FITS_BLOCK_BYTES,
+    MAX_HEADER_BYTES,
+    Header,
+    parse_header,
+    round_up_to_block,
+)
+from polaris_relay.model.identifiers import MAX_FILE_BYTES
+
+FITS_SUFFIX_PATTERN = re.compile(r"(\.(fits|fit|fts)(\.fz)?|\.fz)(\.gz)?$", re.IGNORECASE)
+
+_PRIMARY_SIGNATURE = b"SIMPLE  ="
+_EXTENSION_SIGNATURE = b"XTENSION="
+_GZIP_SIGNATURE = b"\x1f\x8b"
+_LAST_HEADER_BLOCK_PATTERN = re.compile(rb"(?:.{80})*?END[ \0]{5}", re.DOTALL)
+_FORMAT_ERRORS = (EOFError, InvalidInputError, gzip.BadGzipFile, zlib.error)
+
+
+def read_fits_header(path: Path) -> Header | None:
+    """Return the primary header, supplemented by the first extension's if the primary has no data.
+
+    Returns None for a file that is FITS neither by content nor by name, and an empty header for one
+    whose header is truncated.
+    """
+    header = Header({}) if FITS_SUFFIX_PATTERN.search(path.name) else None
+    with contextlib.suppress(*_FORMAT_ERRORS), _open_decompressed(path) as file:
+        if file.read(len(_PRIMARY_SIGNATURE)) == _PRIMARY_SIGNATURE:
+            header = Header({})
+            header.cards = _read_header(file, _PRIMARY_SIGNATURE).cards
+            if header.data_bytes == 0:
+                header.parent = _read_header(file, b"")
+    return header
+
+
+def is_truncated(path: Path) -> bool:
+    """Return whether `path` is a FITS file that ends inside an HDU, or a gzipped one without its trailer."""
+    try:
+        with _open_decompressed(path) as file:
+            signature = file.read(len(_PRIMARY_SIGNATURE))
+            if signature != _PRIMARY_SIGNATURE:
+                return FITS_SUFFIX_PATTERN.search(path.name) is not None
+            data_bytes = _skip_hdu(file, signature)
+            while (prefix := file.read(len(_EXTENSION_SIGNATURE))) and _EXTENSION_SIGNATURE.startswith(
+                prefix
+            ):
+                data_bytes += _skip_hdu(file, prefix)
+    except _FORMAT_ERRORS:
+        return True
+    # A file without any data ends between its primary header and its first extension.
+    return data_bytes == 0
+
+
+def _open_decompressed(path: Path) -> BufferedIOBase:
+    with path.open("rb") as file:
+        is_gzip = file.read(len(_GZIP_SIGNATURE)) == _GZIP_SIGNATURE
+    return gzip.open(path) if is_gzip else path.open("rb")
+
+
+def _read_header(file: BufferedIOBase, prefix: bytes) -> Header:
+    """Read a header of which `prefix` is already consumed. Raises EOFError if it has no END card."""
+    blocks = [prefix + file.read(FITS_BLOCK_BYTES - len(prefix))]
+    while len(blocks[-1]) == FITS_BLOCK_BYTES and len(blocks) * FITS_BLOCK_BYTES <= MAX_HEADER_BYTES:
+        if _LAST_HEADER_BLOCK_PATTERN.match(blocks[-1]):
+            return parse_header(b"".join(blocks))[0]
+        blocks.append(file.read(FITS_BLOCK_BYTES))
+    raise EOFError
+
+
+def _skip_hdu(file: BufferedIOBase, prefix: bytes) -> int:
+    """Seek past one HDU and return its padded data size. Raises EOFError if the file ends inside it."""
+    padded_bytes = round_up_to_block(_read_header(file, prefix).data_bytes)
+    if padded_bytes:
+        file.seek(min(file.tell() + padded_bytes - 1, MAX_FILE_BYTES))
+        if not file.read(1):
+            raise EOFError
+    return padded_bytes

@@ -1,0 +1,206 @@
+"""The ingest client against a scripted summit."""
+
+import asyncio
+from pathlib import Path
+
+import msgspec
+import pytest
+from aiohttp import web
+from blake3 import blake3
+
+from polaris_relay.client.connections import ConnectionPool, Request
+from polaris_relay.client.declaration import create_declaration
+from polaris_relay.client.http_errors import AuthenticationError
+from polaris_relay.client.ingest import AsyncIngestClient, IngestClient
+from polaris_relay.client.journal import get_journal_path
+from polaris_relay.deployment.certificates import create_credentials
+from polaris_relay.model import api
+from polaris_relay.model.config import Settings
+from polaris_relay.model.errors import ConflictError, InvalidInputError, PolarisError, RetryableError
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.model.manifest import FileEntry, Manifest
+from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.node.http_server import create_json_response
+from tests.client.fits_files import write_fits
+
+KEY = ObjectKey(ObjectKind.IMAGE, "image-1")
+RELAYS = ["summit-relay-0", "summit-relay-1"]
+
+
+class ScriptedSummit:
+    def __init__(self) -> None:
+        self.incarnation = b"first"
+        self.declarations: list[api.Declaration] = []
+        self.contents: dict[str, bytes] = {}
+        self.before_status = lambda: None
+        self.is_full = False
+        self.routes = [
+            web.get("/v1/incarnation", self.get_incarnation),
+            web.post("/v1/declarations", self.declare_object),
+            web.put("/v1/files", self.put_file),
+            web.get("/v1/objects/image/image-1", self.get_status),
+        ]
+
+    def get_file_keys(self) -> dict[str, FileKey]:
+        return {
+            name: FileKey(KEY, name, len(data), blake3(data).digest()) for name, data in self.contents.items()
+        }
+
+    def lose_disk(self) -> None:
+        self.incarnation, self.contents, self.before_status = b"second", {}, lambda: None
+
+    async def get_incarnation(self, request):
+        return create_json_response(api.SummitIdentity(self.incarnation))
+
+    async def declare_object(self, request):
+        self.declarations.append(msgspec.json.decode(await request.read(), type=api.Declaration))
+        stored, names = self.get_file_keys(), [file.name for file in self.declarations[-1].files]
+        uploads = [api.Upload(name, name, RELAYS, stored.get(name), name not in stored) for name in names]
+        return create_json_response(api.UploadPlan(uploads))
+
+    async def put_file(self, request):
+        content = await request.read()
+        if self.is_full:
+            return create_json_response(api.ErrorBody("the disk is full"), 503)
+        assert request.headers[api.DIGEST_HEADER] == blake3(content).hexdigest()
+        self.contents[request.headers[api.TICKET_HEADER]] = content
+        return web.Response(status=204)
+
+    async def get_status(self, request):
+        self.before_status()
+        exposure, files = self.declarations[-1].exposure, self.declarations[-1].files
+        if len(self.contents) < len(files):
+            return create_json_response(api.ErrorBody("unknown image"), 404)
+        entries = tuple(FileEntry(file, 0) for file in self.get_file_keys().values())
+        manifest = Manifest(sequence=SequenceNumber(1, 0), object_key=KEY, exposure=exposure, entries=entries)
+        summary = api.ObjectSummary(KEY, exposure, manifest.total_bytes, {}, False, None)
+        status = api.ObjectStatus("summit", summary, [api.Milestone.HELD], [manifest], [], "no link is up")
+        return create_json_response(status)
+
+
+@pytest.fixture
+async def summit(serve_node) -> ScriptedSummit:
+    """Relay 0, the first choice for every file, refuses connections unless a test serves it."""
+    scripted = ScriptedSummit()
+    await serve_node("summit-ledger", scripted.routes)
+    await serve_node("summit-relay-1", scripted.routes)
+    return scripted
+
+
+@pytest.fixture
+async def client(config, tmp_path):
+    async with AsyncIngestClient(config, tmp_path / "journal") as ingest_client:
+        yield ingest_client
+
+
+@pytest.fixture
+def paths(tmp_path) -> list[Path]:
+    return [write_fits(tmp_path / "image" / f"{index}.fits", CCDNUM=index) for index in range(6)]
+
+
+def read_contents(paths: list[Path]) -> dict[str, bytes]:
+    return {path.name: path.read_bytes() for path in paths}
+
+
+async def test_files_go_to_the_next_relay_when_the_first_is_dead(client, summit, paths):
+    await client.ingest_image(paths, "image-1")
+    assert summit.contents == read_contents(paths)
+
+
+async def test_files_go_to_the_next_relay_when_the_first_is_paused(client, summit, paths, node_sockets):
+    node_sockets["summit-relay-0"].listen()
+    await client.ingest_image(paths, "image-1")
+    assert summit.contents == read_contents(paths)
+
+
+async def test_retry_after_summit_disk_loss_uploads_again_with_the_original_token(client, summit, paths):
+    summit.before_status = summit.lose_disk
+    await client.ingest_image(paths, "image-1")
+    assert summit.contents == read_contents(paths)
+    assert [declaration.token for declaration in summit.declarations] == [b"first", b"first"]
+
+
+async def test_token_outlives_the_client(config, tmp_path, summit, paths):
+    def ingest_with_new_client():
+        with IngestClient(config, tmp_path / "journal") as blocking_client:
+            blocking_client.ingest_image(paths, "image-1")
+
+    await asyncio.to_thread(ingest_with_new_client)
+    summit.lose_disk()
+    await asyncio.to_thread(ingest_with_new_client)
+    assert [declaration.token for declaration in summit.declarations] == [b"first", b"first"]
+
+
+async def test_resubmitted_image_never_gets_a_token(client, summit, paths):
+    await client.ingest_image(paths, "image-1", resubmit=True)
+    await client.ingest_image(paths, "image-1")
+    assert [declaration.token for declaration in summit.declarations] == [None, None]
+
+
+async def test_conflict_with_a_stored_file_is_reported_before_any_upload(client, summit, paths):
+    summit.contents["5.fits"] = b"other"
+    with pytest.raises(ConflictError, match=r"'5\.fits' with other bytes"):
+        await client.ingest_image(paths, "image-1")
+    assert summit.contents == {"5.fits": b"other"}
+
+
+async def test_manifest_sealed_with_a_concurrent_clients_bytes_is_a_conflict(client, summit, paths):
+    summit.before_status = lambda: summit.contents.update({"2.fits": b"other"})
+    with pytest.raises(ConflictError, match=r"'2\.fits' with other bytes"):
+        await client.ingest_image(paths, "image-1")
+
+
+async def test_timeout_names_the_last_obstacle(client, summit, paths):
+    summit.is_full = True
+    with pytest.raises(RetryableError, match="the disk is full"):
+        await client.ingest_image(paths, "image-1", timeout_s=1.5)
+    summit.is_full = False
+    with pytest.raises(RetryableError, match="not saved yet: no link is up"):
+        await client.ingest_image(paths, "image-1", wait=api.Milestone.SAVED, timeout_s=1.5)
+
+
+async def test_several_hosts_each_upload_a_subset(client, summit, paths):
+    declaration = await client.declare_object(create_declaration(KEY, paths))
+    await client.upload_files(declaration, paths[:2])
+    assert summit.contents == read_contents(paths[:2])
+    await client.upload_files(declaration, paths[2:])
+    status = await client.wait_for_milestone(KEY, api.Milestone.HELD)
+    assert len(status.manifests[0].entries) == len(paths)
+
+
+def test_journal_inside_a_summit_data_directory_is_refused(config):
+    with pytest.raises(InvalidInputError, match="inside the data directory of summit-ledger"):
+        AsyncIngestClient(config, Path(config.nodes["summit-ledger"].data_directory) / "journal")
+
+
+def test_corrupt_journal_is_reported_and_not_replaced(config, tmp_path):
+    (path := get_journal_path(config, tmp_path)).write_bytes(b"damaged" * 1000)
+    with pytest.raises(PolarisError, match="--resubmit"):
+        AsyncIngestClient(config, tmp_path)
+    assert path.read_bytes() == b"damaged" * 1000
+
+
+async def test_summit_with_a_certificate_of_another_authority_is_refused(config, summit, paths, tmp_path):
+    other_config = msgspec.structs.replace(
+        config, cluster=Settings(credentials_directory=str(tmp_path / "other"))
+    )
+    create_credentials(other_config)
+    async with AsyncIngestClient(other_config, tmp_path) as other_client:
+        with pytest.raises(AuthenticationError, match="cannot verify the certificate of summit-ledger"):
+            await other_client.ingest_image(paths, "image-1")
+
+
+async def test_cancellation_closes_a_connection_that_is_stuck_in_its_handshake(config, node_sockets):
+    accepted = asyncio.Queue()
+    pool = ConnectionPool(config, "admin")
+    async with await asyncio.start_server(
+        lambda *streams: accepted.put(streams), sock=node_sockets["summit-ledger"]
+    ):
+        task = asyncio.create_task(pool.send_request("summit-ledger", Request("GET", "/", timeout_s=None)))
+        reader, writer = await accepted.get()
+        await reader.read(1)
+        task.cancel()
+        await reader.read()
+        assert reader.at_eof()
+        writer.close()
+    pool.close()

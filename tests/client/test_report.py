@@ -1,0 +1,71 @@
+import pytest
+
+from polaris_relay.cli.time_range import parse_time_range
+from polaris_relay.client.listing import Listing, merge_summaries
+from polaris_relay.client.report import create_report
+from polaris_relay.model.api import BatchSummary, CopyState, ObjectSummary
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.network import LinkEstimate, NetworkView
+from polaris_relay.model.outages import LinkOutage
+from polaris_relay.model.times import format_time, parse_time
+from polaris_relay.node.outage_log import OutageLog
+from polaris_relay.storage.catalog import SqliteCatalog
+
+SITES = ["summit", "base", "main", "archive"]
+
+
+def create_summary(image_id: str, readout_time: float, latency_s: float | None) -> ObjectSummary:
+    batch = None if latency_s is None else BatchSummary("00", 10, "main", readout_time + latency_s)
+    copies = dict.fromkeys(SITES, CopyState.HELD)
+    return ObjectSummary(
+        ObjectKey(ObjectKind.IMAGE, image_id), Exposure(readout_time), 5, copies, True, batch
+    )
+
+
+def test_overdue_image_lowers_the_on_time_share_and_a_fresh_one_does_not(config):
+    images = [("on-time", 100, 2), ("late", 200, 61), ("overdue", 300, None), ("fresh", 990, None)]
+    listing = Listing([create_summary(*image) for image in images], {})
+    report = create_report(config, listing, [], since=0, until=1000, wall_time=1000)
+    assert report.on_time_share == pytest.approx(1 / 3)
+    assert (report.late_image_ids, report.pending_image_ids) == (["late"], ["overdue", "fresh"])
+    assert report.latency_s == {"p50": 2, "p99": 61, "max": 61}
+
+
+def test_outage_seen_from_both_ends_is_reported_once(config):
+    outages = [("ocean", 1, 5), ("ocean", 20, 30), ("ocean", 21, 32), ("ocean", 50, None), ("ocean", 51, 60)]
+    recorded = [LinkOutage(*outage) for outage in outages]
+    report = create_report(config, Listing([], {}), recorded, since=10, until=100, wall_time=100)
+    assert report.outages == [LinkOutage("ocean", 20, 32), LinkOutage("ocean", 50, None)]
+    assert report.on_time_share is None
+
+
+def test_outage_continues_across_a_ledger_restart_and_startup_is_no_outage(config, tmp_path):
+    down, up = NetworkView(), NetworkView(live_links={"summit-base": LinkEstimate(None, 0.002)})
+    catalog = SqliteCatalog(tmp_path)
+    log = OutageLog(config, "summit", catalog, 100)
+    for wall_time, view in [(101, down), (102, up), (110, down)]:
+        log.record_view(view, wall_time)
+    catalog.commit()
+    restarted_log = OutageLog(config, "summit", catalog, 120)
+    restarted_log.record_view(up, 125)
+    catalog.close()
+    assert restarted_log.list_outages() == [LinkOutage("summit-base", 110, 125)]
+
+
+def test_copy_counts_as_held_only_on_the_sites_own_report():
+    merged = merge_summaries({"summit": create_summary("a", 0, None)}, SITES[:3], {"main": "timeout"})
+    assert merged.copies == {"summit": "held", "base": "missing", "main": "unknown"}
+
+
+@pytest.mark.parametrize("text", ["2027-01-08T03:00:00Z", " 2027-01-08 03:00", "2027-01-08t00:00-03:00"])
+def test_time_without_an_offset_is_utc(text):
+    assert format_time(parse_time(text, "--since")) == "2027-01-08T03:00:00.000Z"
+
+
+def test_night_runs_from_noon_to_noon():
+    bounds = [format_time(bound) for bound in parse_time_range("2027-01-07", None, None)]
+    assert bounds == ["2027-01-07T12:00:00.000Z", "2027-01-08T12:00:00.000Z"]
+    with pytest.raises(InvalidInputError, match="--night 'tonight'"):
+        parse_time_range("tonight", None, None)

@@ -1,0 +1,200 @@
+"""The subscriber against scripted gateways, whose cursor is the number of batches received."""
+
+import asyncio
+import contextlib
+
+import numpy as np
+import pytest
+from aiohttp import web
+from blake3 import blake3
+
+from polaris_relay.client import event_stream
+from polaris_relay.client.http_errors import AuthenticationError
+from polaris_relay.client.subscriber import AsyncSubscriber, Subscriber
+from polaris_relay.model import stream
+from polaris_relay.model.alerts import encode_alerts, list_alerts
+from polaris_relay.model.avro import Codec
+from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult, DetectorStatus
+from polaris_relay.model.credentials import get_ca_path
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.stream_codec import encode_batch, encode_event, encode_header, encode_packet
+from polaris_relay.node.http_server import create_json_response
+
+CODEC = Codec.ZSTANDARD
+TIME = "2027-01-08T03:00:00Z"
+
+
+def create_batch(index: int) -> Batch:
+    detections = np.array([(1, 2, 30, -40, 50, 5, 10), (3, 4, np.nan, np.nan, -60, 5, 12)], DETECTION_FIELDS)
+    result = DetectorResult("D1", DetectorStatus.OK, band="r", detections=detections.tobytes())
+    return Batch(image_id=f"image-{index}", results=(result,))
+
+
+def encode_delivery(index: int, batch_count: int, is_corrupt: bool) -> bytes:
+    records = b"".join(encode_alerts(create_batch(index)))
+    digest = blake3(b"" if is_corrupt else records).hexdigest()
+    envelope = stream.BatchEnvelope(f"image-{index}", "00", TIME, TIME, False, "main", 2, 2, digest, [], None)
+    checkpoint = stream.Checkpoint(str(index + 1), batch_count - index - 1)
+    return encode_batch(envelope, records, CODEC) + encode_event(checkpoint, CODEC)
+
+
+class ScriptedGateway:
+    def __init__(self, url: str, other_url: str) -> None:
+        self.url, self.other_url = url, other_url
+        self.batch_count = 3
+        self.is_current = True
+        self.fault: str | None = None
+        """What happens in place of batch 1: cut, silence, corruption or revocation."""
+        self.stream_count = 0
+        self.probed = asyncio.Event()
+
+    def create_heartbeat(self, position: int) -> stream.Heartbeat:
+        pending_count = self.batch_count - position
+        return stream.Heartbeat(str(position), pending_count, "gateway", self.is_current, [self.other_url])
+
+    async def get_status(self, request):
+        self.probed.set()
+        return create_json_response(self.create_heartbeat(self.batch_count))
+
+    async def stream_batches(self, request):
+        self.stream_count += 1
+        start = 0 if request.query["start"] == "earliest" else self.batch_count
+        position = int(request.headers.get(stream.CURSOR_HEADER, start))
+        response = web.StreamResponse()
+        await response.prepare(request)
+        await response.write(encode_header(CODEC))
+        while True:
+            await response.write(encode_event(self.create_heartbeat(position), CODEC))
+            await asyncio.sleep(0.02)
+            if position < self.batch_count:
+                await self.send_batch(request, response, position)
+                position += 1
+
+    async def send_batch(self, request, response, index):
+        fault = self.fault if index == 1 else None
+        for record in encode_alerts(create_batch(index)) if request.path == stream.PACKET_STREAM_PATH else ():
+            await response.write(encode_packet(record, [b"science", b"template", b"difference"], CODEC))
+        data = encode_delivery(index, self.batch_count, fault == "corruption")
+        if fault == "revocation":
+            data = encode_event(stream.StreamFailure(401, "the token is revoked"), CODEC)
+        await response.write(data[:-20] if fault in ("cut", "silence") else data)
+        if fault == "cut":
+            request.transport.close()
+        if fault is not None:
+            await asyncio.Event().wait()
+
+
+@pytest.fixture
+async def gateways(config, serve_node) -> list[ScriptedGateway]:
+    names = ["main-gateway-0", "base-gateway-0"]
+    urls = [config.nodes[name].url for name in names]
+    scripted = [ScriptedGateway(*urls), ScriptedGateway(*reversed(urls))]
+    for name, gateway in zip(names, scripted, strict=True):
+        routes = [
+            web.get(path, gateway.stream_batches) for path in (stream.STREAM_PATH, stream.PACKET_STREAM_PATH)
+        ]
+        await serve_node(name, [*routes, web.get(stream.STATUS_PATH, gateway.get_status)])
+    return scripted
+
+
+@pytest.fixture
+def access(config, gateways):
+    """Names only the first gateway, so the second must be discovered."""
+    return gateways[0].url, "token", get_ca_path(config)
+
+
+async def collect_image_ids(access, **options) -> list[str]:
+    async with AsyncSubscriber(*access, **{"start": "earliest", "follow": False, **options}) as subscriber:
+        return [batch.image_id async for batch in subscriber]
+
+
+@pytest.mark.parametrize("fault", ["cut", "silence", "corruption"])
+async def test_stream_resumes_elsewhere_without_gap_or_duplicate(
+    access, gateways, fault, caplog, monkeypatch
+):
+    monkeypatch.setattr(event_stream, "SILENCE_TIMEOUT_S", 0.3)
+    gateways[0].fault = fault
+    assert await collect_image_ids(access) == ["image-0", "image-1", "image-2"]
+    assert gateways[1].stream_count >= 1
+    assert any(
+        record.name == event_stream.__name__ and record.levelname == "WARNING" for record in caplog.records
+    )
+
+
+async def test_subscriber_stays_until_another_gateway_is_current(access, gateways):
+    first, second = gateways
+    first.is_current, second.is_current, first.batch_count = False, False, 1
+    collection = asyncio.create_task(collect_image_ids(access))
+    await second.probed.wait()
+    await asyncio.sleep(0.3)
+    assert (first.stream_count, second.stream_count, collection.done()) == (1, 0, False)
+    second.is_current = True
+    assert await collection == ["image-0", "image-1", "image-2"]
+
+
+async def test_packets_are_not_repeated_after_a_cut_inside_a_batch(access, gateways):
+    gateways[0].fault = "cut"
+    async with AsyncSubscriber(*access, start="earliest", follow=False) as subscriber:
+        alert_ids = [packet.alert_id async for packet in subscriber.stream_packets()]
+    assert alert_ids == [f"image-{image}:D1:{index}" for image in range(3) for index in range(2)]
+
+
+async def test_revocation_is_raised_and_not_delivered_as_data(access, gateways):
+    gateways[0].fault = "revocation"
+    with pytest.raises(AuthenticationError, match="the token is revoked"):
+        await collect_image_ids(access)
+
+
+async def test_unknown_authority_is_raised(gateways):
+    with pytest.raises(AuthenticationError, match="CA certificate"):
+        await collect_image_ids((gateways[0].url, "token"))
+
+
+async def test_batch_whose_handler_failed_is_delivered_again(access, tmp_path):
+    cursor_file = tmp_path / "cursor"
+
+    def fail_on_second_batch():
+        with Subscriber(*access, start="earliest", cursor_file=cursor_file) as subscriber:
+            for batch in subscriber:
+                if batch.image_id == "image-1":
+                    raise RuntimeError("handler failed")
+
+    with pytest.raises(RuntimeError, match="handler failed"):
+        await asyncio.to_thread(fail_on_second_batch)
+    assert await collect_image_ids(access, cursor_file=cursor_file) == ["image-1", "image-2"]
+    assert await collect_image_ids(access, cursor_file=cursor_file) == []
+
+
+async def test_start_at_latest_is_saved_before_the_first_batch(access, gateways, tmp_path):
+    options = {"start": "latest", "cursor_file": tmp_path / "cursor"}
+    assert await collect_image_ids(access, **options) == []
+    gateways[0].batch_count = 4
+    assert await collect_image_ids(access, **options) == ["image-3"]
+
+
+async def test_alerts_are_available_as_records_and_as_a_table(access):
+    async with (
+        AsyncSubscriber(*access, start="earliest") as subscriber,
+        contextlib.aclosing(aiter(subscriber)) as batches,
+    ):
+        batch = await anext(batches)
+    assert batch.alerts == list_alerts(create_batch(0))
+    assert [record for _, record in batch.split_records()] == encode_alerts(create_batch(0))
+    table = batch.to_table()
+    assert table["alertId"].tolist() == ["image-0:D1:0", "image-0:D1:1"]
+    assert (table["ra"].tolist(), table["ra"].unit) == ([30.0, None], "deg")
+    assert table["isNegative"].tolist() == [False, True]
+
+
+def test_invalid_arguments_are_refused_before_connecting(tmp_path):
+    (tmp_path / "cursor").touch()
+    with pytest.raises(InvalidInputError, match="expected https://"):
+        AsyncSubscriber("http://localhost:1", "token")
+    with pytest.raises(InvalidInputError, match="invalid token"):
+        AsyncSubscriber("localhost:1", "two\nlines")
+    with pytest.raises(InvalidInputError, match="'yesterday'"):
+        AsyncSubscriber("localhost:1", "token", start="yesterday")
+    with pytest.raises(InvalidInputError, match="invalid cursor file"):
+        AsyncSubscriber("localhost:1", "token", cursor_file=tmp_path / "cursor")
+    with pytest.raises(TypeError, match="'filters'"):
+        AsyncSubscriber("localhost:1", "token", filters="snr > 5")

@@ -1,0 +1,55 @@
+import json
+import shutil
+
+from tests.end_to_end.cli_cluster import read_files
+
+
+def test_fetched_files_equal_the_ingested_files(cluster, tmp_path):
+    cluster.read_output("fetch", "first", "--site", "archive", "--output", tmp_path)
+    assert read_files(tmp_path) == read_files(cluster.frames_directory / "0")
+
+
+def test_fetch_does_not_overwrite_a_different_local_file(cluster, tmp_path):
+    (path := tmp_path / "D000.fits.fz").write_text("my work")
+    assert "exists and differs" in cluster.read_error("fetch", "first", "--output", tmp_path)
+    assert path.read_text() == "my work"
+
+
+def test_repeated_ingest_succeeds_and_other_bytes_are_refused(cluster, tmp_path):
+    original = cluster.frames_directory / "0"
+    assert cluster.read_json("ingest", original, "--image-id", "first")["pinned_reference_id"] == "sky"
+    assert "other bytes" in cluster.read_error("ingest", cluster.write_exposure(1), "--image-id", "first")
+    cluster.read_output("fetch", "first", "--site", "summit", "--output", tmp_path)
+    assert read_files(tmp_path) == read_files(original)
+
+
+def test_truncated_file_is_archived_and_named_and_sidecars_are_only_archived(cluster, tmp_path):
+    directory = cluster.write_exposure(2)
+    (path := directory / "D002.fits.fz").write_bytes(path.read_bytes()[:20_000])
+    (directory / "météo #1?%2F{}.json").write_text("{}")
+    (directory / "empty").touch()
+    cluster.read_output("ingest", directory, "--image-id", "damaged")
+    batch = cluster.wait_for_archive("damaged")
+    assert [(problem["detector"], problem["status"]) for problem in batch["detector_problems"]] == [
+        ("D002", "failed")
+    ]
+    cluster.read_output("fetch", "damaged", "--output", tmp_path)
+    assert read_files(tmp_path) == read_files(directory)
+
+
+def test_watcher_survives_its_own_and_the_summits_restart_and_keeps_a_late_file(cluster, tmp_path):
+    (camera_directory := tmp_path / "camera").mkdir()
+    watch = ("ingest", "--watch", camera_directory, "--settle", "0.2", "--json")
+    shutil.move(cluster.write_exposure(3), camera_directory / "watched-1")
+    with cluster.start_command(*watch) as watcher:
+        assert json.loads(watcher.stdout.readline())["image_id"] == "watched-1"
+        watcher.kill()
+    cluster.read_output("cluster", "kill", "summit")
+    shutil.move(cluster.write_exposure(4), camera_directory / "watched-2")
+    (camera_directory / "watched-1" / "late.json").write_text("{}")
+    with cluster.start_command(*watch) as watcher:
+        cluster.read_output("cluster", "start", "summit")
+        assert cluster.wait_for_archive("watched-2")["alerts"]
+        assert cluster.wait_for_archive("watched-1+2")["alerts"] == []
+    cluster.read_output("fetch", "watched-1+2", "--output", tmp_path / "late")
+    assert read_files(tmp_path / "late") == {"late.json": b"{}"}

@@ -1,0 +1,105 @@
+import io
+import json
+import shutil
+import subprocess
+
+import fastavro
+import pytest
+from astropy.io import fits
+from confluent_kafka import OFFSET_BEGINNING, Consumer, Producer, TopicPartition
+
+from polaris_relay.model.alerts import ALERT_SCHEMA
+from tests.end_to_end.cli_cluster import TIMEOUT_S, wait_until
+
+REPLAY = ("subscribe", "--start", "earliest", "--no-follow")
+
+
+def read_batches(cluster, *arguments) -> list[dict]:
+    return [json.loads(line) for line in cluster.read_output(*REPLAY, "--json", *arguments).splitlines()]
+
+
+def index_alerts(batches: list[dict]) -> dict[str, dict]:
+    return {alert["alertId"]: alert for batch in batches for alert in batch["alerts"]}
+
+
+def test_scientist_with_url_and_token_gets_the_filtered_alerts_as_avro(cluster):
+    description = cluster.description
+    access = (
+        *("--url", description["sites"]["base"]["gateway_urls"][0]),
+        *("--token", description["subscriber_token"]),
+        *("--ca-certificate", description["ca_certificate"]),
+    )
+    output = cluster.run_command(*REPLAY, *access, "--format", "avro", "--filter", "snr > 20").stdout
+    alerts = index_alerts(read_batches(cluster))
+    expected = {alert_id: alert for alert_id, alert in alerts.items() if alert["snr"] > 20}
+    assert 0 < len(expected) < len(alerts)
+    assert {alert["alertId"]: alert for alert in fastavro.reader(io.BytesIO(output))} == expected
+
+
+def test_subscriber_resumes_from_its_cursor_file_and_leaves_a_paused_gateway(cluster, tmp_path):
+    cursor_option = ("--cursor-file", tmp_path / "cursor")
+    assert "first" in [batch["image_id"] for batch in read_batches(cluster, *cursor_option)]
+    cluster.read_output("ingest", cluster.write_exposure(10), "--image-id", "before-pause")
+    with cluster.start_command("subscribe", "--json", "--count", 2, *cursor_option) as subscriber:
+        assert json.loads(subscriber.stdout.readline())["image_id"] == "before-pause"
+        cluster.read_output("cluster", "pause", "main-gateway-0")
+        try:
+            cluster.read_output("ingest", cluster.write_exposure(11), "--image-id", "after-pause")
+            assert [json.loads(line)["image_id"] for line in subscriber.stdout] == ["after-pause"]
+        finally:
+            cluster.read_output("cluster", "resume", "main-gateway-0")
+    cluster.wait_for_archive("after-pause")
+    assert read_batches(cluster, *cursor_option) == []
+
+
+def test_difference_cutout_shows_the_change_at_its_center(cluster, tmp_path):
+    alert = max(cluster.read_json("fetch", "first", "--batch")["alerts"], key=lambda alert: alert["snr"])
+    paths = cluster.read_json("fetch", alert["alertId"], "--output", tmp_path)
+    pixels = fits.getdata(paths["difference"])
+    assert (pixels[pixels.shape[0] // 2, pixels.shape[1] // 2] < 0) == alert["isNegative"]
+
+
+@pytest.fixture
+def kafka_address():
+    """librdkafka's mock cluster. It lacks CreateTopics, so metadata requests create the topics."""
+    host = Producer({"test.mock.num.brokers": 1})
+    for topic in ("polaris-alerts", "polaris-alerts.cursor"):
+        (broker,) = host.list_topics(topic, timeout=TIMEOUT_S).brokers.values()
+    yield f"{broker.host}:{broker.port}"
+    host.flush()
+
+
+def consume_messages(address: str) -> list:
+    consumer = Consumer({"bootstrap.servers": address, "group.id": "test", "enable.partition.eof": True})
+    unfinished = set(consumer.list_topics().topics["polaris-alerts"].partitions)
+    consumer.assign([TopicPartition("polaris-alerts", index, OFFSET_BEGINNING) for index in unfinished])
+    messages = []
+    while unfinished:
+        if (message := consumer.poll(TIMEOUT_S)).error():
+            unfinished.discard(message.partition())
+        else:
+            messages.append(message)
+    consumer.close()
+    return messages
+
+
+def test_kafka_export_writes_each_alert_once_across_restarts(cluster, kafka_address):
+    export = ("export", "kafka", "--bootstrap-servers", kafka_address, "--no-follow")
+    cluster.read_output(*export)
+    cluster.read_output("ingest", cluster.write_exposure(12), "--image-id", "exported")
+    wait_until(lambda: "exported" in cluster.read_output(*export))
+    messages = consume_messages(kafka_address)
+    alerts = {
+        message.key().decode(): fastavro.schemaless_reader(io.BytesIO(message.value()), ALERT_SCHEMA)
+        for message in messages
+    }
+    assert len(alerts) == len(messages)
+    assert alerts == index_alerts(read_batches(cluster))
+
+
+@pytest.mark.skipif(shutil.which("kcat") is None, reason="kcat is not installed")
+def test_kcat_reads_the_exported_keys(cluster, kafka_address):
+    cluster.read_output("export", "kafka", "--bootstrap-servers", kafka_address, "--no-follow")
+    command = ["kcat", "-C", "-e", "-b", kafka_address, "-t", "polaris-alerts", "-f", r"%k\n"]
+    keys = subprocess.check_output(command, text=True, timeout=TIMEOUT_S).splitlines()
+    assert sorted(keys) == sorted(index_alerts(read_batches(cluster)))
