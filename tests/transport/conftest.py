@@ -38,8 +38,10 @@ async def stopped_cluster(tmp_path: Path) -> AsyncIterator[MeshCluster]:
 
 
 @pytest.fixture
-async def cluster(stopped_cluster: MeshCluster) -> MeshCluster:
+async def cluster(stopped_cluster: MeshCluster, monkeypatch: pytest.MonkeyPatch) -> MeshCluster:
     """The standard topology with every channel up."""
+    # All nodes share one thread, whose delay makes every link look long. Full pools take seconds to open.
+    monkeypatch.setattr("polaris_relay.transport.channel.LINK_STREAM_COUNT", 4)
     await stopped_cluster.start_nodes(*CONFIG.nodes)
 
     def is_connected(name: str) -> bool:

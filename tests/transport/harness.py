@@ -5,17 +5,27 @@ import random
 from collections import deque
 from collections.abc import Callable
 
+import pytest
+from msgspec.structs import replace
+
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.custody_messages import Chunk, ChunkData, InventoryUpdate, Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.network import Envelope, Message, NetworkView, Priority
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.network.emulator import NetworkEmulator
+from polaris_relay.transport.fragments import MAX_CODED_BYTES
 from polaris_relay.transport.mesh import Mesh
 
-CONFIG = plan_cluster(ClusterOptions()).config
+_PLANNED_CONFIG = plan_cluster(ClusterOptions()).config
+CONFIG = replace(
+    _PLANNED_CONFIG,
+    nodes={name: replace(node, host="127.0.0.1") for name, node in _PLANNED_CONFIG.nodes.items()},
+)
 RELAY_LINKS = {name for name, link in CONFIG.links.items() if link.role == "relay"}
 PRIMARY, BACKUP = "base-main-primary", "base-main-backup"
+
+requires_parity = pytest.mark.skipif(not MAX_CODED_BYTES, reason="no Reed-Solomon library for this Python")
 
 
 def create_message(size: int = 8, seed: int = 0) -> Message:

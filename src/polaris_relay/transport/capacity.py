@@ -11,6 +11,8 @@ from typing import NamedTuple
 from polaris_relay.model.identifiers import BLOCK_BYTES
 from polaris_relay.transport.frames import MAX_PAYLOAD_BYTES
 
+LONG_RTT_S = 0.015
+"""Above this round trip, slow start and loss recovery take long enough to be worth avoiding."""
 MAX_STREAM_COUNT = 128
 LINK_STREAM_COUNT = 32
 """Streams on a whole long link, unless their send buffers limit them. More overflow a 1 Gb/s queue."""
@@ -24,6 +26,9 @@ _UNSENT_DURATION_S = 0.04
 _WINDOW_RTT_COUNT = 4
 """Head-of-line blocking delays an acknowledgement by two round trips. The rest lets the rate grow."""
 _SCHEDULING_DELAY_S = 0.15
+_STARTING_WINDOW_GAIN = 3
+_SATURATED_INTERVAL_COUNT = 3
+"""A stall shorter than the link timeout cannot depress three consecutive intervals to near zero."""
 
 
 class TransferLimits(NamedTuple):
@@ -35,37 +40,41 @@ class TransferLimits(NamedTuple):
     """Limit on the bytes that wait in the kernel for one stream."""
 
 
-def compute_limits(rate_bytes_per_s: float, rtt_s: float, partner_count: int) -> TransferLimits:
-    """Return the limits of one of the `partner_count` channels that share a link."""
-    pipe_bytes = rate_bytes_per_s * rtt_s
+def compute_limits(
+    rate_bytes_per_s: float, rtt_s: float, partner_count: int, *, is_measured: bool
+) -> TransferLimits:
+    """Return the limits of one of the `partner_count` channels that share a link.
+
+    Unless `is_measured`, the rate is only a lower bound, and the limits leave room for TCP slow start.
+    """
+    rate = rate_bytes_per_s
+    if not is_measured:
+        rate = max(rate, _INITIAL_LINK_WINDOW_BYTES / max(rtt_s, LONG_RTT_S) / partner_count)
+    is_starting = not is_measured and rtt_s > LONG_RTT_S
+    useful_count = math.inf if is_starting else rate * rtt_s / _MIN_STREAM_WINDOW_BYTES
     stream_count = math.ceil(
         max(
             _MIN_LINK_STREAM_COUNT / partner_count,
-            min(pipe_bytes / _MIN_STREAM_WINDOW_BYTES, LINK_STREAM_COUNT / partner_count),
-            min(pipe_bytes / _MAX_STREAM_WINDOW_BYTES, MAX_STREAM_COUNT),
+            min(useful_count, LINK_STREAM_COUNT / partner_count),
+            min(rate * rtt_s / _MAX_STREAM_WINDOW_BYTES, MAX_STREAM_COUNT),
         )
     )
-    stream_rate = rate_bytes_per_s / stream_count
+    stream_rate = rate / stream_count
     block_count = int(min(stream_rate * _CHUNK_DURATION_S, MAX_PAYLOAD_BYTES) / BLOCK_BYTES)
+    window_rate = max(rate, _STARTING_WINDOW_GAIN * rate_bytes_per_s) if is_starting else rate
     return TransferLimits(
         stream_count,
         chunk_bytes=max(block_count, 1) * BLOCK_BYTES,
         window_bytes=max(
-            int(rate_bytes_per_s * (_WINDOW_RTT_COUNT * rtt_s + _SCHEDULING_DELAY_S)), 2 * BLOCK_BYTES
+            int(window_rate * (_WINDOW_RTT_COUNT * rtt_s + _SCHEDULING_DELAY_S)), 2 * BLOCK_BYTES
         ),
         unsent_bytes=int(min(max(stream_rate * _UNSENT_DURATION_S, 16 * 1024), MAX_PAYLOAD_BYTES)),
     )
 
 
-def compute_initial_rate(rtt_s: float, partner_count: int) -> float:
-    """Return the rate to assume until traffic has measured the channel."""
-    return _INITIAL_LINK_WINDOW_BYTES / max(rtt_s, 0.02) / partner_count
-
-
 class _Point(NamedTuple):
     peer_time: float
     received_bytes: int
-    peak_rate: float
 
     def compute_rate(self, earlier: "_Point") -> float:
         return (self.received_bytes - earlier.received_bytes) / (self.peer_time - earlier.peer_time)
@@ -78,10 +87,10 @@ class CapacityEstimator:
         self.peak_rate = 0.0
         """Highest rate over two round trips since `capacity` was measured, in bytes per second."""
         self.capacity: float | None = None
-        """Mean rate of the last saturated interval, in bytes per second."""
+        """Mean rate of the best of the last saturated intervals, in bytes per second."""
         self._points: deque[_Point] = deque()
         self._interval_start: _Point | None = None
-        self._is_first_interval = True
+        self._interval_rates: deque[float] = deque(maxlen=_SATURATED_INTERVAL_COUNT)
 
     def start_session(self) -> None:
         self._points.clear()
@@ -89,10 +98,11 @@ class CapacityEstimator:
 
     def mark_idle(self) -> None:
         """Record that the channel could have carried more than the sender had."""
-        self._interval_start, self._is_first_interval = None, True
+        self._interval_start = None
+        self._interval_rates.clear()
 
     def add_sample(self, peer_time: float, received_bytes: int, rtt_s: float) -> None:
-        point = _Point(peer_time, received_bytes, self.peak_rate)
+        point = _Point(peer_time, received_bytes)
         self._points.append(point)
         horizon = peer_time - max(2 * rtt_s, 0.02)
         while len(self._points) > 1 and self._points[1].peer_time <= horizon:
@@ -105,10 +115,11 @@ class CapacityEstimator:
         if self._interval_start is None:
             self._interval_start = point
         elif peer_time - self._interval_start.peer_time >= max(6 * rtt_s, 1.0):
-            self._finish_interval(self._interval_start, point)
+            self._finish_interval(point.compute_rate(self._interval_start))
+            self._interval_start = point
 
-    def _finish_interval(self, start: _Point, end: _Point) -> None:
-        is_accelerating = self._is_first_interval or self.peak_rate > 1.5 * start.peak_rate
-        if not is_accelerating:
-            self.capacity = self.peak_rate = end.compute_rate(start)
-        self._interval_start, self._is_first_interval = end, False
+    def _finish_interval(self, rate: float) -> None:
+        is_accelerating = rate > 1.5 * max(self._interval_rates, default=0.0)
+        self._interval_rates.append(rate)
+        if len(self._interval_rates) == _SATURATED_INTERVAL_COUNT and not is_accelerating:
+            self.capacity = self.peak_rate = max(*self._interval_rates, 1.0)

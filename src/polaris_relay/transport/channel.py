@@ -13,19 +13,18 @@ from polaris_relay.model.config import Settings
 from polaris_relay.model.network import Priority
 from polaris_relay.transport.capacity import (
     LINK_STREAM_COUNT,
+    LONG_RTT_S,
     MAX_STREAM_COUNT,
     CapacityEstimator,
-    compute_initial_rate,
     compute_limits,
 )
+from polaris_relay.transport.congestion import MAX_PACING_GAIN, LinkLoad, adjust_pacing_gain, classify_load
 from polaris_relay.transport.frames import ChunkHeader, Feedback, Frame, LinkReport, Padding
 from polaris_relay.transport.link_monitor import LinkMonitor
 from polaris_relay.transport.peering import ChannelSpec
 from polaris_relay.transport.transfer import Stream, Transfer
 
-LONG_RTT_S = 0.015
-"""Above this round trip, slow start and loss recovery take long enough to be worth avoiding."""
-_PROBE_DURATION_S = 3.5
+_PROBE_DURATION_S = 4.0
 _REVERSE_PROBE_SHARE = 0.25
 """Only batches travel upstream, and they need smaller windows than images."""
 _ACKNOWLEDGEMENT_REPEAT_COUNT = 3
@@ -37,7 +36,7 @@ class Channel:
         self.spec = spec
         self.monitor = LinkMonitor(settings.link_timeout_s)
         self.estimator = CapacityEstimator()
-        self.limits = compute_limits(0.0, 0.0, spec.partner_count)
+        self.limits = compute_limits(0.0, 0.0, spec.partner_count, is_measured=False)
         self.sent_bytes: Counter[str] = Counter()
         """Payload by class name, and under "duplicate" and "probe"."""
         self.ended_session_count = 0
@@ -63,6 +62,8 @@ class Channel:
         self._acknowledged_ids: deque[list[int]] = deque([[]], _ACKNOWLEDGEMENT_REPEAT_COUNT)
         self._refused_ids: list[int] = []
         self._sent_report: LinkReport | None = None
+        self._congestion_sample_time: float | None = None
+        self._pacing_gain = MAX_PACING_GAIN
         self._probe_end_time = math.inf
         share = (1.0 if self.spec.is_upstream else _REVERSE_PROBE_SHARE) / self.spec.partner_count
         self._probe_bytes = self._settings.link_probe_mb * 1e6 * share
@@ -107,10 +108,9 @@ class Channel:
 
     def update_limits(self, sibling_rate: float = 0.0) -> None:
         """`sibling_rate` is the rate of another channel on the link, assumed until this one is measured."""
-        rate = self.estimator.peak_rate
-        if self.estimator.capacity is None:
-            rate = max(rate, sibling_rate or compute_initial_rate(self.rtt_s, self.spec.partner_count))
-        self.limits = compute_limits(rate, self.rtt_s, self.spec.partner_count)
+        is_measured = self.estimator.capacity is not None
+        rate = max(self.estimator.peak_rate, 0.0 if is_measured else sibling_rate)
+        self.limits = compute_limits(rate, self.rtt_s, self.spec.partner_count, is_measured=is_measured)
 
     def write_control(self, frame: Frame, copy_count: int = 1) -> bool:
         """Write `frame` to up to `copy_count` control streams, in rotation. False if all are congested."""
@@ -168,6 +168,34 @@ class Channel:
             and sum(self.pending_bytes[: priority + 1]) < self.limits.window_bytes
         )
 
+    def observe_load(self, now: float) -> None:
+        """Call after each scheduling pass, when free capacity means that there was nothing to send."""
+        if self.has_capacity(Priority.BULK):
+            self.estimator.mark_idle()
+        if not any(self._unwritten_counts) and all(stream.is_writable for stream in self.data_streams):
+            self._congestion_sample_time = None
+        elif self.rtt_s > LONG_RTT_S:
+            self._check_congestion(now)
+
+    def _check_congestion(self, now: float) -> None:
+        previous_time = self._congestion_sample_time
+        if previous_time is not None and now - previous_time < 2 * self.rtt_s:
+            return
+        self._congestion_sample_time = now
+        load = classify_load([stream.congestion.sample_statistics() for stream in self.data_streams])
+        if previous_time is None:
+            return
+        self._pacing_gain = adjust_pacing_gain(self._pacing_gain, load)
+        for stream in self.data_streams:
+            if load is LinkLoad.UNDERUSED and not stream.is_writable:
+                stream.congestion.restart_startup()
+
+    def _compute_pacing_limit(self, priority: Priority) -> float:
+        capacity = self.estimator.capacity
+        if priority is not Priority.BULK or capacity is None or self.rtt_s <= LONG_RTT_S:
+            return math.inf
+        return self._pacing_gain * capacity / min(self.limits.stream_count, len(self.data_streams))
+
     def create_probe(self, now: float) -> Transfer | None:
         """Return padding, until the session has had enough bytes or time to open its TCP windows."""
         if not self.is_kept_warm or self._probe_bytes <= 0 or now >= self._probe_end_time:
@@ -217,6 +245,7 @@ class Channel:
         self._unwritten_counts[transfer.priority] -= 1
         self.data_streams[stream] += transfer.size
         self._probe_bytes -= transfer.size
+        stream.congestion.set_pacing_limit(self._compute_pacing_limit(transfer.priority))
         stream.set_unsent_limit(self.limits.unsent_bytes)
         stream.write_frame(Frame(transfer.header, transfer.payload, transfer_id))
         if isinstance(transfer.header, Padding):

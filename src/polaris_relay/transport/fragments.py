@@ -5,10 +5,8 @@ Invariants:
 - A message is delivered only if it matches its digest.
 """
 
-import functools
 import sys
 from dataclasses import dataclass, field
-from typing import Any
 
 import zstandard
 from blake3 import blake3
@@ -17,13 +15,17 @@ from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.wire import MAX_MESSAGE_BYTES
 from polaris_relay.transport.frames import Buffer, Fragment
 
+_IS_PARITY_SUPPORTED = sys.version_info < (3, 14)
+"""The library has no build for later versions. Without it a node sends no parity, and ignores it."""
+if _IS_PARITY_SUPPORTED:
+    import reed_solomon_leopard
+
 SMALL_MESSAGE_BYTES = 16_000
 """A fragment of this size fits one TLS record with its header."""
-MAX_CODED_BYTES = 4 * 1024**2 if sys.platform == "linux" else 0
-"""pyeclib has wheels for Linux only."""
+MAX_CODED_BYTES = 4 * 1024**2 if _IS_PARITY_SUPPORTED else 0
 _PLAIN_FRAGMENT_BYTES = 64 * 1024
-_MAX_CODED_COUNT = 48
-"""Coding time grows with the fragment count."""
+_MAX_CODED_COUNT = 64
+"""Each fragment costs a system call and a header on every hop."""
 _MIN_COMPRESSED_BYTES = 512
 _MAX_PARTIAL_BYTES = 3 * MAX_MESSAGE_BYTES
 _MAX_PARTIAL_COUNT = 4096
@@ -59,25 +61,20 @@ def split_body(body: bytes) -> list[Buffer]:
 
 def encode_with_parity(body: bytes) -> list[Buffer]:
     """Return Reed-Solomon fragments of which any half restores `body`."""
-    return list(_create_coder(min(-(-len(body) // SMALL_MESSAGE_BYTES), _MAX_CODED_COUNT)).encode(body))
+    count = min(-(-len(body) // SMALL_MESSAGE_BYTES), _MAX_CODED_COUNT)
+    size = -(-len(body) // (2 * count)) * 2  # The code's symbols have two bytes.
+    originals = [body[index * size : (index + 1) * size].ljust(size) for index in range(count)]
+    return [*originals, *reed_solomon_leopard.encode(originals, count)]
 
 
-@functools.cache
-def _create_coder(required_count: int) -> Any:
-    from pyeclib.ec_iface import ECDriver
-
-    return ECDriver(k=required_count, m=required_count, ec_type="isa_l_rs_cauchy")
-
-
-def _decode_with_parity(payloads: list[bytes]) -> bytes:
-    if not MAX_CODED_BYTES or len(payloads) > _MAX_CODED_COUNT or len(set(map(len, payloads))) != 1:
-        raise ProtocolError(f"unsupported erasure code: count={len(payloads)} platform={sys.platform}")
-    from pyeclib.ec_iface import ECDriverError
-
+def _restore_originals(payloads: dict[int, bytes]) -> dict[int, bytes]:
+    count = len(payloads)
+    originals = {index: payload for index, payload in payloads.items() if index < count}
+    parity = {index - count: payload for index, payload in payloads.items() if index >= count}
     try:
-        return bytes(_create_coder(len(payloads)).decode(payloads))
-    except ECDriverError as error:
-        raise ProtocolError(f"invalid erasure-coded message: count={len(payloads)}: {error}") from error
+        return originals | (reed_solomon_leopard.decode(count, count, originals, parity) if parity else {})
+    except ValueError as error:
+        raise ProtocolError(f"invalid parity fragments: required_count={count}: {error}") from error
 
 
 @dataclass
@@ -99,6 +96,8 @@ class Reassembler:
 
     def add_fragment(self, fragment: Fragment, payload: Buffer, now: float) -> bytes | None:
         """Return the encoded message if `fragment` completes it. Raises ProtocolError if it is invalid."""
+        if fragment.index >= fragment.required_count and not _IS_PARITY_SUPPORTED:
+            return None
         key = (fragment.source, fragment.digest, fragment.required_count, fragment.is_erasure_coded)
         partial = self._remove_partial(key)
         if fragment.index not in partial.payloads:
@@ -107,7 +106,7 @@ class Reassembler:
         if partial.size > MAX_MESSAGE_BYTES:
             raise ProtocolError(f"message too large: source={fragment.source} limit={MAX_MESSAGE_BYTES}")
         if len(partial.payloads) == fragment.required_count:
-            return _restore_message(fragment, [part for _, part in sorted(partial.payloads.items())])
+            return _restore_message(fragment, partial.payloads)
         partial.update_time = now
         self._partials[key] = partial
         self._total_bytes += partial.size
@@ -128,8 +127,9 @@ class Reassembler:
             self._remove_partial(key)
 
 
-def _restore_message(fragment: Fragment, payloads: list[bytes]) -> bytes:
-    body = _decode_with_parity(payloads) if fragment.is_erasure_coded else b"".join(payloads)
+def _restore_message(fragment: Fragment, payloads: dict[int, bytes]) -> bytes:
+    originals = _restore_originals(payloads)
+    body = b"".join(originals[index] for index in sorted(originals))[: fragment.body_bytes]
     if compute_digest(body) != fragment.digest:
         raise ProtocolError(f"message digest mismatch: source={fragment.source} size={len(body)}")
     return decompress_message(body) if fragment.is_compressed else body

@@ -78,6 +78,8 @@ class Fragment(_Header, frozen=True, tag=3):
     priority: Priority
     index: Annotated[int, msgspec.Meta(ge=0, lt=MAX_FRAGMENT_COUNT)]
     required_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_FRAGMENT_COUNT)]
+    body_bytes: int
+    """Size of the message after compression and before padding."""
     is_compressed: bool
     is_erasure_coded: bool
     sent_time: _Time

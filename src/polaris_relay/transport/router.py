@@ -86,6 +86,7 @@ class MessageRouter:
             priority=priority,
             index=0,
             required_count=len(payloads) // 2 if is_coded else len(payloads),
+            body_bytes=len(body),
             is_compressed=body is not data,
             is_erasure_coded=is_coded,
             sent_time=now,

@@ -11,7 +11,8 @@ from collections.abc import Callable
 
 from polaris_relay.model.custody_messages import Chunk, ChunkData
 from polaris_relay.model.network import Priority
-from polaris_relay.transport.channel import LONG_RTT_S, Channel
+from polaris_relay.transport.capacity import LONG_RTT_S
+from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelTable
 from polaris_relay.transport.chunk_handler import ChunkHandler
 from polaris_relay.transport.frames import ChunkHeader, Feedback, Fragment
@@ -50,8 +51,7 @@ class Scheduler:
                     if transfer is None:
                         break
                     self._start_transfer(channel, transfer, now)
-            if channel.has_capacity(Priority.BULK):
-                channel.estimator.mark_idle()
+            channel.observe_load(now)
 
     def handle_chunk_read(
         self, channel: Channel, transfer_id: int, data: ChunkData | None, now: float

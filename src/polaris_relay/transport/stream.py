@@ -14,6 +14,7 @@ from collections import deque
 from collections.abc import Callable
 
 from polaris_relay.model.errors import ProtocolError
+from polaris_relay.transport.congestion import CongestionControl
 from polaris_relay.transport.frames import Frame, FrameParser, encode_frame
 from polaris_relay.transport.sockets import set_tcp_option
 
@@ -34,6 +35,7 @@ class TlsStream:
         """No callback runs inside a method call, or after `close`. `on_received` may raise ProtocolError."""
         self.is_writable = True
         """Whether less than the unsent limit is waiting, here and in the kernel."""
+        self.congestion = CongestionControl(connection)
         self._connection = connection
         self._descriptor = connection.fileno()
         self._on_received, self._on_writable, self._on_error = on_received, on_writable, on_error

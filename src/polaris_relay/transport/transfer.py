@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from polaris_relay.model.network import Priority
+from polaris_relay.transport.congestion import CongestionControl
 from polaris_relay.transport.frames import Buffer, ChunkHeader, Fragment, Frame, Padding
 
 MAX_QUEUED_BYTES = 96 * 1024**2
@@ -13,6 +14,7 @@ MAX_QUEUED_BYTES = 96 * 1024**2
 
 class Stream(Protocol):
     is_writable: bool
+    congestion: CongestionControl
 
     def set_unsent_limit(self, limit_bytes: int) -> None: ...
 

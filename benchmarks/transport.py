@@ -1,0 +1,191 @@
+"""Measures the transport alone, with TLS and without disks, across one packet-level link. Needs root.
+
+burst    seconds to deliver an image of 189 files, after an idle interval
+goodput  unique verified Mb/s of bulk data; with --flap-s, on a link that is cut silently half of the time
+alert    seconds to deliver a message from ledger to ledger, from main to base unless --forward
+"""
+
+import argparse
+import asyncio
+import contextlib
+import json
+import os
+import statistics
+import sys
+import tempfile
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
+
+from polaris_relay.deployment.certificates import create_credentials
+from polaris_relay.model.config import Settings
+from polaris_relay.model.config_file import write_config
+from polaris_relay.model.custody_messages import Urgency
+from polaris_relay.model.network import Priority
+from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
+from polaris_relay.testbed.network.addresses import reserve_address_block
+from polaris_relay.testbed.network.conditions import LinkChange, LinkConditions
+from polaris_relay.testbed.network.netns import NetnsEmulator, check_netns_support
+
+LINK = "base-main-primary"
+FILE_COUNT = 189
+NODE_PROGRAM = Path(__file__).with_name("transport_node.py")
+
+
+class Benchmark:
+    def __init__(self, options: argparse.Namespace, network: NetnsEmulator) -> None:
+        self.options = options
+        self.network = network
+        self.processes: dict[str, asyncio.subprocess.Process] = {}
+
+    async def call_node(self, name: str, *command: object) -> Any:
+        process = self.processes[name]
+        assert process.stdin and process.stdout
+        process.stdin.write(json.dumps(command).encode() + b"\n")
+        return json.loads(await process.stdout.readline())
+
+    async def get_statistic(self, name: str, key: str) -> Any:
+        values = await self.call_node(name, "get_statistics")
+        if values["mismatch_count"]:
+            raise SystemExit(f"received bytes differ from sent bytes: node={name}")
+        return values[key]
+
+    async def list_statistics(self, site: str, key: str) -> list[Any]:
+        return [
+            await self.get_statistic(f"{site}-relay-{index}", key) for index in range(self.options.relays)
+        ]
+
+    async def send_files(self, urgency: Urgency, file_count: int, file_bytes: int) -> None:
+        for index in range(self.options.relays):
+            count = len(range(index, file_count, self.options.relays))
+            await self.call_node(
+                f"base-relay-{index}", "send_files", f"main-relay-{index}", urgency, count, file_bytes
+            )
+
+    async def start_bulk(self) -> None:
+        await self.send_files(Urgency.BACKLOG, 10_000, 32_000_000)
+        await asyncio.sleep(3)
+
+    async def measure_burst(self) -> float:
+        await asyncio.sleep(self.options.interval_s)
+        file_bytes = int(self.options.image_mb * 1e6 / FILE_COUNT)
+        expected_bytes = sum(await self.list_statistics("main", "fresh_bytes")) + FILE_COUNT * file_bytes
+        start_time = time.monotonic()
+        await self.send_files(Urgency.FRESH, FILE_COUNT, file_bytes)
+        while sum(await self.list_statistics("main", "fresh_bytes")) < expected_bytes:
+            await asyncio.sleep(0.2)
+        return max(await self.list_statistics("main", "last_fresh_time")) - start_time
+
+    async def measure_goodput(self) -> float:
+        if self.options.flap_s:
+            await self.network.change_link(LINK, LinkChange(state="blackhole"))
+            await asyncio.sleep(self.options.flap_s)
+        start_bytes, start_time = sum(await self.list_statistics("main", "bulk_bytes")), time.monotonic()
+        await self.network.change_link(LINK, LinkChange(state="up"))
+        await asyncio.sleep(self.options.flap_s or self.options.interval_s)
+        byte_count = sum(await self.list_statistics("main", "bulk_bytes")) - start_bytes
+        return byte_count * 8e-6 / (time.monotonic() - start_time)
+
+    async def measure_alert(self) -> float:
+        await asyncio.sleep(self.options.interval_s)
+        source, destination = sorted(("base-ledger", "main-ledger"), reverse=not self.options.forward)
+        index = len(await self.get_statistic(destination, "arrival_times"))
+        start_time = time.monotonic()
+        await self.call_node(source, "send_message", destination, Priority.ALERT, self.options.message_bytes)
+        while len(arrival_times := await self.get_statistic(destination, "arrival_times")) == index:
+            await asyncio.sleep(0.1)
+        return arrival_times[index] - start_time
+
+
+@contextlib.asynccontextmanager
+async def start_benchmark(options: argparse.Namespace) -> AsyncIterator[Benchmark]:
+    await check_netns_support()
+    plan = plan_cluster(ClusterOptions(relays_per_site=options.relays))
+    conditions = dict.fromkeys(plan.config.links, LinkConditions(1, state="down"))
+    conditions[LINK] = LinkConditions(
+        options.rate_mbps,
+        options.rtt_ms,
+        options.loss_percent,
+        options.queue_ms,
+        options.reorder_percent,
+        options.mtu,
+    )
+    async with contextlib.AsyncExitStack() as stack:
+        directory = stack.enter_context(tempfile.TemporaryDirectory())
+        addresses = stack.enter_context(contextlib.closing(reserve_address_block(directory)))
+        settings = Settings(credentials_directory=directory, link_probe_mb=options.probe_mb)
+        network = NetnsEmulator(replace(plan.config, cluster=settings), addresses)
+        stack.push_async_callback(network.close)
+        await network.start(conditions)
+        create_credentials(network.config)
+        write_config(network.config, config_path := f"{directory}/cluster.toml")
+        benchmark = Benchmark(options, network)
+        for name, node in network.config.nodes.items():
+            if node.site in ("base", "main") and node.role != "gateway":
+                command = network.wrap_command(
+                    node.site, [sys.executable, str(NODE_PROGRAM), config_path, name]
+                )
+                pipe = asyncio.subprocess.PIPE
+                process = await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe)
+                stack.push_async_callback(process.wait)
+                stack.callback(process.terminate)
+                benchmark.processes[name] = process
+        while not await benchmark.get_statistic("base-ledger", "links"):
+            await asyncio.sleep(0.1)
+        yield benchmark
+
+
+async def run_benchmark(options: argparse.Namespace) -> None:
+    async with start_benchmark(options) as benchmark:
+        if options.measure == "goodput" or options.bulk:
+            await benchmark.start_bulk()
+        measure = getattr(benchmark, f"measure_{options.measure}")
+        values = [await asyncio.wait_for(measure(), 300) for _ in range(options.count)]
+        median = statistics.median(values)
+        print(f"{options.measure}: median={median:.4g} min={min(values):.4g} max={max(values):.4g}")
+        print("  values:", " ".join(f"{value:.4g}" for value in values))
+        duplicate_bytes = sum(await benchmark.list_statistics("base", "tail_duplicate_bytes"))
+        counters = await benchmark.network.get_counters(LINK, "forward")
+        print(
+            f"  duplicate_mb={duplicate_bytes / 1e6:.0f}",
+            f"channel_failures={sum(await benchmark.list_statistics('base', 'channel_failures'))}",
+            f"queue_overflow={counters.overflow_packets / counters.delivered_packets:.1%}",
+            *[
+                f"{site}_cpu_s={sum(await benchmark.list_statistics(site, 'cpu_s')):.1f}"
+                for site in ("base", "main")
+            ],
+            f"load_average={os.getloadavg()[0]:.0f}",
+            f"estimate={(await benchmark.get_statistic('base-ledger', 'links')).get(LINK)}",
+        )
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("measure", choices=("burst", "goodput", "alert"))
+    defaults = {
+        "rate-mbps": 1000.0,
+        "rtt-ms": 150.0,
+        "loss-percent": 1.0,
+        "queue-ms": 50.0,
+        "reorder-percent": 0.0,
+        "mtu": 1500,
+        "relays": 2,
+        "count": 5,
+        "interval-s": 5.0,
+        "flap-s": 0.0,
+        "image-mb": 60.0,
+        "message-bytes": 400_000,
+        "probe-mb": Settings().link_probe_mb,
+    }
+    for name, default in defaults.items():
+        parser.add_argument(f"--{name}", type=type(default), default=default, help="default: %(default)s")
+    parser.add_argument("--bulk", action="store_true", help="saturate the link with bulk data meanwhile")
+    parser.add_argument("--forward", action="store_true")
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    asyncio.run(run_benchmark(parse_options()))

@@ -1,0 +1,99 @@
+"""Corrects two failure modes of BBR in a pool of streams. See journal/transport-congestion.md.
+
+A stream that left start-up early, because a host stalled or the link was slower then, gains only 25% in
+eight round trips, so it is returned to start-up. A stream that its send buffer limits never leaves start-up
+and overflows the link's queue, so bulk data gets a pacing limit.
+"""
+
+import enum
+import socket
+import struct
+from typing import NamedTuple
+
+from polaris_relay.transport.sockets import is_bbr_available, set_tcp_option
+
+_TCP_INFO = struct.Struct("=68xI28xI44xI4xI")
+"""tcpi_rtt, tcpi_total_retrans, tcpi_min_rtt and tcpi_data_segs_out of struct tcp_info in linux/tcp.h."""
+_TCP_CC_INFO = 26
+_BBR_INFO = struct.Struct("=12xI4x")
+"""bbr_pacing_gain of struct tcp_bbr_info in linux/inet_diag.h, in units of 1/256."""
+_MIN_STARTUP_GAIN = 2 * 256
+_SO_MAX_PACING_RATE = 47
+_UNLIMITED_PACING_RATE = 2**32 - 1
+_MIN_PACING_BYTES_PER_S = 64 * 1024
+
+_MIN_PACING_GAIN = 1.15
+MAX_PACING_GAIN = 100.0
+_BACKGROUND_LOSS_RATIO = 0.025
+_MAX_RANDOM_LOSS_RATIO = 0.07
+_EMPTY_QUEUE_DELAY_S = 0.005
+_SHORT_QUEUE_DELAY_S = 0.025
+
+
+class TcpStatistics(NamedTuple):
+    """Segment counts are since the previous sample."""
+
+    sent_segments: int
+    retransmitted_segments: int
+    queue_delay_s: float
+
+
+class LinkLoad(enum.Enum):
+    UNDERUSED = enum.auto()
+    FULL = enum.auto()
+    OVERFLOWING = enum.auto()
+
+
+def classify_load(samples: list[TcpStatistics]) -> LinkLoad:
+    """Judge a link by the queueing delay and the loss on the streams of one channel."""
+    sent_count = sum(sample.sent_segments for sample in samples)
+    if not sent_count:
+        return LinkLoad.FULL
+    loss_ratio = sum(sample.retransmitted_segments for sample in samples) / sent_count
+    if loss_ratio >= _MAX_RANDOM_LOSS_RATIO:
+        return LinkLoad.OVERFLOWING
+    delay_s = sum(sample.queue_delay_s * sample.sent_segments for sample in samples) / sent_count
+    max_delay_s = _SHORT_QUEUE_DELAY_S if loss_ratio < _BACKGROUND_LOSS_RATIO else _EMPTY_QUEUE_DELAY_S
+    return LinkLoad.UNDERUSED if delay_s < max_delay_s else LinkLoad.FULL
+
+
+def adjust_pacing_gain(gain: float, load: LinkLoad) -> float:
+    """Return the next ratio of the bulk pacing limit to the measured capacity."""
+    if load is LinkLoad.OVERFLOWING:
+        return _MIN_PACING_GAIN
+    return min(gain * (1.25 if load is LinkLoad.UNDERUSED else 1.02), MAX_PACING_GAIN)
+
+
+class CongestionControl:
+    """The kernel's congestion state of one socket. Without BBR it reports no traffic."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self._connection = connection
+        self._sent_count = self._retransmitted_count = 0
+        self._pacing_limit = _UNLIMITED_PACING_RATE
+
+    def sample_statistics(self) -> TcpStatistics:
+        if not is_bbr_available():
+            return TcpStatistics(0, 0, 0.0)
+        data = self._connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        rtt_us, retransmitted_count, min_rtt_us, sent_count = _TCP_INFO.unpack(data)
+        statistics = TcpStatistics(
+            (sent_count - self._sent_count) % 2**32,
+            (retransmitted_count - self._retransmitted_count) % 2**32,
+            (rtt_us - min_rtt_us) / 1e6,
+        )
+        self._sent_count, self._retransmitted_count = sent_count, retransmitted_count
+        return statistics
+
+    def restart_startup(self) -> None:
+        """Selecting BBR anew resets its model and keeps the congestion window."""
+        data = self._connection.getsockopt(socket.IPPROTO_TCP, _TCP_CC_INFO, _BBR_INFO.size)
+        if len(data) == _BBR_INFO.size and _BBR_INFO.unpack(data)[0] < _MIN_STARTUP_GAIN:
+            set_tcp_option(self._connection, "TCP_CONGESTION", b"reno")
+            set_tcp_option(self._connection, "TCP_CONGESTION", b"bbr")
+
+    def set_pacing_limit(self, rate_bytes_per_s: float) -> None:
+        limit = int(min(max(rate_bytes_per_s, _MIN_PACING_BYTES_PER_S), _UNLIMITED_PACING_RATE))
+        if limit != self._pacing_limit and is_bbr_available():
+            self._pacing_limit = limit
+            self._connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, struct.pack("=I", limit))

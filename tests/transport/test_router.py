@@ -1,0 +1,91 @@
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.model.errors import ProtocolError
+from polaris_relay.model.network import Message, Priority
+from polaris_relay.transport.frames import Fragment, Frame
+from polaris_relay.transport.transfer import MAX_QUEUED_BYTES, FragmentQueue
+from tests.transport.harness import BACKUP, PRIMARY, create_message, requires_parity
+from tests.transport.virtual_node import VirtualNode
+
+FRAGMENT = Fragment("base-ledger", "main-ledger", 1, b"", Priority.CONTROL, 0, 1, 0, False, False, 0.0)
+
+
+def deliver_frames(receiver: VirtualNode, frames: list[Frame]) -> list[Message]:
+    envelopes = [receiver.router.handle_fragment(frame.header, frame.payload, 0.0, 0.0) for frame in frames]
+    return [envelope.message for envelope in envelopes if envelope]
+
+
+@requires_parity
+@pytest.mark.parametrize("size", [10, 17_000, 1_500_000])
+def test_either_relay_alone_delivers_an_urgent_message_exactly_once(size: int) -> None:
+    ledger, message, relays = (
+        VirtualNode("base-ledger"),
+        create_message(size),
+        ("base-relay-0", "base-relay-1"),
+    )
+    for relay in relays:
+        ledger.receive_report(relay, PRIMARY)
+    ledger.router.send_message("main-ledger", message, Priority.ALERT, 0.0)
+    first, second = (ledger.take_frames(ledger.get_channel(relay)) for relay in relays)
+    for frames in (first, second, first + second):
+        assert deliver_frames(VirtualNode("main-ledger"), frames) == [message]
+
+
+def test_relay_forwards_a_control_message_once_on_every_link() -> None:
+    relay = VirtualNode("base-relay-0")
+    deliver_frames(relay, [Frame(FRAGMENT), Frame(FRAGMENT)])
+    assert [len(relay.take_frames(channel)) for channel in relay.table.by_peer["main-relay-0"]] == [2, 1]
+
+
+def test_fragment_in_a_routing_loop_is_dropped() -> None:
+    relay = VirtualNode("base-relay-0")
+    deliver_frames(relay, [Frame(replace(FRAGMENT, hop_count=100))])
+    assert not any(relay.frames.values())
+
+
+def test_identical_message_is_queued_again_only_after_it_was_acknowledged() -> None:
+    relay, receiver, message = (
+        VirtualNode("base-relay-0"),
+        VirtualNode("main-relay-0"),
+        create_message(200_000),
+    )
+    channel = relay.get_channel("main-relay-0", PRIMARY)
+    for _ in range(2):
+        relay.router.send_message("main-relay-0", message, Priority.BULK, 0.0)
+        relay.router.send_message("main-relay-0", message, Priority.BULK, 0.0)
+        assert deliver_frames(receiver, relay.take_frames(channel)) == [message]
+        relay.receive_feedback(channel, acknowledged_ids=list(channel.transfers))
+
+
+def test_only_unacknowledged_fragments_move_to_the_backup_link() -> None:
+    relay, message = VirtualNode("base-relay-0"), create_message(200_000)
+    primary = relay.get_channel("main-relay-0", PRIMARY)
+    relay.router.send_message("main-relay-0", message, Priority.BULK, 0.0)
+    delivered, *lost = relay.take_frames(primary)
+    relay.receive_feedback(primary, acknowledged_ids=[delivered.transfer_id])
+    relay.scheduler.end_session(primary)
+    resent = relay.take_frames(relay.get_channel("main-relay-0", BACKUP))
+    assert len(resent) == len(lost)
+    assert deliver_frames(VirtualNode("main-relay-0"), [delivered, *resent]) == [message]
+
+
+def test_slow_route_carries_no_parity() -> None:
+    relay = VirtualNode("base-relay-0")
+    channel = relay.get_channel("main-relay-0", PRIMARY)
+    channel.estimator.capacity = 1.25e6
+    relay.router.clear_routes()
+    relay.router.send_message("main-relay-0", create_message(400_000), Priority.ALERT, 0.0)
+    assert sum(len(frame.payload) for frame in relay.take_frames(channel)) == pytest.approx(400_000, abs=200)
+
+
+def test_gateway_cannot_send_in_the_name_of_a_ledger() -> None:
+    with pytest.raises(ProtocolError, match="only relays forward"):
+        VirtualNode("base-relay-0").router.validate_fragment("base-gateway-0", FRAGMENT)
+
+
+def test_full_bulk_queue_refuses_bulk_and_admits_alerts() -> None:
+    queue, payload = FragmentQueue(), bytes(MAX_QUEUED_BYTES // 100)
+    fragments = [replace(FRAGMENT, priority=Priority.BULK, index=index) for index in range(200)]
+    assert 90 <= sum(queue.add_fragment("peer", fragment, payload) for fragment in fragments) <= 100
+    assert queue.add_fragment("peer", replace(FRAGMENT, priority=Priority.ALERT), payload)

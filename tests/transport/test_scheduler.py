@@ -1,0 +1,135 @@
+import math
+
+import pytest
+
+from polaris_relay.model.custody_messages import Chunk, Urgency
+from polaris_relay.model.network import Priority
+from polaris_relay.transport.congestion import TcpStatistics
+from polaris_relay.transport.frames import ChunkHeader, Padding
+from tests.transport.harness import BACKUP, PRIMARY, create_chunk, create_message
+from tests.transport.virtual_node import RTT_S, VirtualNode
+
+PEER = "main-relay-0"
+FRESH_CHUNK, BULK_CHUNK = create_chunk(0), create_chunk(1, Urgency.BACKLOG)
+BACKLOG = [create_chunk(index, Urgency.BACKLOG) for index in range(1000)]
+
+
+@pytest.fixture
+def node() -> VirtualNode:
+    return VirtualNode("base-relay-0")
+
+
+def take_chunks(node: VirtualNode, link: str = PRIMARY) -> list[Chunk]:
+    frames = node.take_frames(node.get_channel(PEER, link))
+    return [frame.header.chunk for frame in frames if isinstance(frame.header, ChunkHeader)]
+
+
+def test_classes_are_sent_in_order_and_bulk_waits_for_urgent_acknowledgements(node: VirtualNode) -> None:
+    channel = node.get_channel(PEER, PRIMARY)
+    node.scheduler.end_session(node.get_channel(PEER, BACKUP))
+    node.handler.add_chunks(PEER, [BULK_CHUNK, FRESH_CHUNK])
+    node.router.send_message(PEER, create_message(), Priority.BULK, 0.0)
+    node.router.send_message(PEER, create_message(50_000), Priority.ALERT, 0.0)
+    *alert_frames, fresh_frame = node.take_frames(channel)
+    assert {frame.header.priority for frame in alert_frames} == {Priority.ALERT}
+    assert fresh_frame.header.chunk == FRESH_CHUNK
+    node.receive_feedback(channel, acknowledged_ids=list(channel.transfers))
+    message_frame, chunk_frame = node.take_frames(channel)
+    assert (message_frame.header.priority, chunk_frame.header.chunk) == (Priority.BULK, BULK_CHUNK)
+
+
+def test_fresh_chunks_wait_for_the_primary_link_while_the_backup_is_idle(node: VirtualNode) -> None:
+    node.handler.add_chunks(PEER, [create_chunk(index) for index in range(1000)])
+    assert 0 < len(take_chunks(node)) < 1000
+    assert take_chunks(node, BACKUP) == []
+
+
+def test_fresh_chunks_move_to_a_costlier_link_that_measured_much_faster(node: VirtualNode) -> None:
+    node.get_channel(PEER, PRIMARY).estimator.capacity = 1e5
+    node.get_channel(PEER, BACKUP).estimator.peak_rate = 1e6
+    node.handler.add_chunks(PEER, [FRESH_CHUNK])
+    assert take_chunks(node, BACKUP) == [FRESH_CHUNK]
+
+
+def test_bulk_fills_both_links_and_a_fresh_chunk_ignores_the_full_window(node: VirtualNode) -> None:
+    node.handler.add_chunks(PEER, BACKLOG)
+    assert take_chunks(node) and take_chunks(node, BACKUP)
+    node.handler.add_chunks(PEER, [FRESH_CHUNK])
+    assert take_chunks(node) == [FRESH_CHUNK]
+
+
+def test_bulk_pauses_on_the_link_where_a_live_sibling_has_urgent_traffic(node: VirtualNode) -> None:
+    sibling = node.get_channel("base-relay-1")
+    node.receive_feedback(sibling, urgent_links=[PRIMARY])
+    node.handler.add_chunks(PEER, BACKLOG)
+    assert not take_chunks(node) and take_chunks(node, BACKUP)
+    node.scheduler.end_session(sibling)
+    assert take_chunks(node)
+
+
+def test_backpressure_stops_only_the_classes_that_it_names(node: VirtualNode) -> None:
+    node.receive_feedback(node.get_channel(PEER, PRIMARY), lowest_accepted=Priority.FRESH)
+    node.handler.add_chunks(PEER, BACKLOG)
+    assert take_chunks(node) == []
+    node.handler.add_chunks(PEER, [FRESH_CHUNK])
+    assert take_chunks(node) == [FRESH_CHUNK]
+
+
+def test_refused_and_unacknowledged_chunks_are_reported_once_and_not_resent(node: VirtualNode) -> None:
+    channel, chunks = node.get_channel(PEER, PRIMARY), [create_chunk(index) for index in range(3)]
+    node.handler.add_chunks(PEER, chunks)
+    first_id, second_id, _ = (frame.transfer_id for frame in node.take_frames(channel))
+    for _ in range(2):
+        node.receive_feedback(channel, acknowledged_ids=[first_id, 999], refused_ids=[second_id])
+    node.scheduler.end_session(channel)
+    assert node.handler.lost == chunks[1:]
+    assert take_chunks(node, BACKUP) == []
+
+
+def test_overdue_fresh_chunk_is_duplicated_once_and_counted_separately(node: VirtualNode) -> None:
+    channel = node.get_channel(PEER, PRIMARY)
+    node.handler.add_chunks(PEER, [FRESH_CHUNK])
+    for rtt_count, expected in ((0, [FRESH_CHUNK]), (1, []), (3, [FRESH_CHUNK]), (9, [])):
+        node.now = rtt_count * RTT_S
+        assert take_chunks(node) == expected
+    assert channel.sent_bytes == {"FRESH": FRESH_CHUNK.size, "duplicate": FRESH_CHUNK.size}
+    node.receive_feedback(channel, acknowledged_ids=[max(channel.transfers)])
+    node.scheduler.end_session(channel)
+    assert node.handler.lost == []
+
+
+def test_probe_pads_only_partner_channels_up_to_their_share_of_the_limit() -> None:
+    node = VirtualNode("base-relay-0", link_probe_mb=1, data_stream_count=16)
+    frames = node.take_frames(node.get_channel(PEER, PRIMARY))
+    assert {frame.header for frame in frames} == {Padding()}
+    assert sum(len(frame.payload) for frame in frames) == pytest.approx(500_000, abs=len(frames[0].payload))
+    assert node.take_frames(node.get_channel("main-relay-1", PRIMARY)) == []
+
+
+@pytest.mark.parametrize(
+    ("statistics", "expected_count"),
+    [
+        (TcpStatistics(1000, 10, 0.001), 1),
+        (TcpStatistics(1000, 10, 0.05), 0),
+        (TcpStatistics(1000, 200, 0), 0),
+    ],
+)
+def test_blocked_stream_restarts_only_on_an_underused_link(
+    node: VirtualNode, statistics: TcpStatistics, expected_count: int
+) -> None:
+    blocked, idle = node.get_channel(PEER, PRIMARY).data_streams
+    blocked.is_writable, blocked.congestion.statistics = False, statistics
+    for node.now in (0.0, 3 * RTT_S):
+        take_chunks(node)
+    assert (blocked.congestion.restart_count, idle.congestion.restart_count) == (expected_count, 0)
+
+
+def test_pacing_limit_applies_to_bulk_and_not_to_alerts(node: VirtualNode) -> None:
+    channel = node.get_channel(PEER, PRIMARY)
+    channel.estimator.capacity = 1e6
+    node.handler.add_chunks(PEER, BACKLOG)
+    node.take_frames(channel)
+    assert all(stream.congestion.pacing_limit < math.inf for stream in channel.data_streams)
+    node.router.send_message(PEER, create_message(400_000), Priority.ALERT, 0.0)
+    node.take_frames(channel)
+    assert all(stream.congestion.pacing_limit == math.inf for stream in channel.data_streams)

@@ -1,0 +1,90 @@
+"""The sans-I/O transport classes of one node, with streams that record their frames."""
+
+import random
+from typing import Any
+
+from msgspec.structs import replace
+
+from polaris_relay.model.custody_messages import Chunk, ChunkData
+from polaris_relay.model.network import LinkEstimate, Priority
+from polaris_relay.transport.channel import Channel
+from polaris_relay.transport.channel_table import ChannelTable
+from polaris_relay.transport.congestion import TcpStatistics
+from polaris_relay.transport.frames import Feedback, Frame, LinkReport, LinkRoute
+from polaris_relay.transport.link_state import LinkStateTable
+from polaris_relay.transport.router import MessageRouter
+from polaris_relay.transport.scheduler import Scheduler
+from tests.transport.harness import CONFIG, MemoryChunkHandler
+
+RTT_S = 0.15
+
+
+class RecordingCongestionControl:
+    def __init__(self) -> None:
+        self.statistics = TcpStatistics(0, 0, 0.0)
+        self.restart_count = 0
+        self.pacing_limit = 0.0
+
+    def sample_statistics(self) -> TcpStatistics:
+        return self.statistics
+
+    def restart_startup(self) -> None:
+        self.restart_count += 1
+
+    def set_pacing_limit(self, rate_bytes_per_s: float) -> None:
+        self.pacing_limit = rate_bytes_per_s
+
+
+class RecordingStream:
+    def __init__(self, frames: list[Frame]) -> None:
+        self.is_writable = True
+        self.congestion = RecordingCongestionControl()
+        self.write_frame = frames.append
+
+    def set_unsent_limit(self, limit_bytes: int) -> None:
+        pass
+
+    def close(self) -> None:
+        pass
+
+
+class VirtualNode:
+    """Every channel starts up, with two control streams."""
+
+    def __init__(self, name: str, link_probe_mb: float = 0, data_stream_count: int = 2) -> None:
+        config = replace(CONFIG, cluster=replace(CONFIG.cluster, link_probe_mb=link_probe_mb))
+        self.now = 0.0
+        self.handler = MemoryChunkHandler()
+        self.table = ChannelTable(config, name)
+        self.link_state = LinkStateTable(config, name)
+        self.router = MessageRouter(config, name, self.table, self.link_state, random.Random(name))
+        self.scheduler = Scheduler(self.table, self.router, self.handler, self._read_chunk)
+        self.frames: dict[Channel, list[Frame]] = {channel: [] for channel in self.table.channels}
+        for channel, frames in self.frames.items():
+            channel.start_session(1, self.now)
+            channel.control_streams = [RecordingStream(frames), RecordingStream(frames)]
+            channel.data_streams = {RecordingStream(frames): 0 for _ in range(data_stream_count)}
+            self.receive_feedback(channel)
+        self.router.clear_routes()
+
+    def get_channel(self, peer: str, link: str | None = None) -> Channel:
+        return next(channel for channel in self.table.by_peer[peer] if channel.spec.link == link)
+
+    def receive_feedback(self, channel: Channel, **changes: Any) -> None:
+        feedback = Feedback(self.now, self.now - RTT_S, 0, [], [], Priority.BULK, [], 1, None)
+        self.scheduler.handle_feedback(channel, replace(feedback, **changes), self.now)
+
+    def receive_report(self, sibling: str, *links: str) -> None:
+        report = LinkReport(dict.fromkeys(links, LinkRoute(LinkEstimate(None, RTT_S), ())))
+        self.link_state.put_report(self.get_channel(sibling).spec, report)
+        self.router.clear_routes()
+
+    def take_frames(self, channel: Channel) -> list[Frame]:
+        """Run the scheduler, and return the frames written to `channel` since the last call."""
+        self.scheduler.schedule_peer(channel.spec.peer, self.now)
+        frames = self.frames[channel].copy()
+        self.frames[channel].clear()
+        return frames
+
+    def _read_chunk(self, channel: Channel, transfer_id: int, chunk: Chunk) -> None:
+        self.scheduler.handle_chunk_read(channel, transfer_id, ChunkData(b"", bytes(chunk.size)), self.now)
