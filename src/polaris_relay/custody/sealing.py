@@ -75,6 +75,8 @@ class Sealer:
         if len(set(names)) != len(names):
             raise InvalidInputError(f"{key} declares the same file name more than once")
         manifests = state.manifests.list_manifests(key)
+        if all(manifest.is_supplement for manifest in manifests):
+            manifests = []  # A lost disk can leave only the stragglers' manifest, which yields no batch.
         if key not in self.submissions and not manifests:
             self._open_submission(self._create_submission(declaration, now), now)
         plans = self._list_plans(key, manifests)
