@@ -33,6 +33,7 @@ class _Snapshot(msgspec.Struct):
 
     registers: list[Register]
     committed: SequenceSet
+    requested_ids: set[str] = set()
 
 
 class Recovery:
@@ -61,10 +62,8 @@ class Recovery:
         if reply.incarnation != self._incarnation or source not in self._request_times:
             return
         self._request_times[source] = now + _REFRESH_INTERVAL_S
-        snapshot = self._snapshots[source] = _Snapshot(reply.registers, reply.committed)
+        self._snapshots[source] = _Snapshot(reply.registers, reply.committed)
         self._merge_snapshots()
-        for register in snapshot.registers[:_MAX_REQUESTED_REGISTERS]:
-            self._outbox.send(source, RegisterRequest(register.image_id, Priority.ALERT))
 
     def handle_tick(self, now: float) -> None:
         self._merge_snapshots()
@@ -79,6 +78,13 @@ class Recovery:
                 itertools.filterfalse(self._acceptor.merge_register, snapshot.registers)
             )
             snapshot.committed -= self._batches.decided | self._replicator.refused
+            self._request_registers(peer, snapshot)
             if not snapshot.registers and not snapshot.committed:
                 del self._snapshots[peer], self._request_times[peer]
                 self._acceptor.is_recovered = not self._request_times
+
+    def _request_registers(self, peer: str, snapshot: _Snapshot) -> None:
+        for register in snapshot.registers[:_MAX_REQUESTED_REGISTERS]:
+            if register.accepted and register.image_id not in snapshot.requested_ids:
+                snapshot.requested_ids.add(register.image_id)
+                self._outbox.send(peer, RegisterRequest(register.image_id, Priority.BULK))

@@ -90,6 +90,7 @@ class BatchReplicator:
         self._site = config.nodes[node_name].site
         self._is_gateway = config.nodes[node_name].role is NodeRole.GATEWAY
         self._voters = list_voters(config)
+        self._is_voter = node_name in self._voters
         sites = dict.fromkeys([self._site, *config.processing_sites, *config.sites])
         self._ledgers = [ledger for ledger in map(config.get_ledger, sites) if ledger != node_name]
         self._peers: dict[str, _Peer] = {}
@@ -256,7 +257,9 @@ class BatchReplicator:
                 del sources[sources.index(followed) + 1 :]
             is_current, has_current_ledger = followed is not None, followed in self._ledgers
         else:
-            is_current = has_current_ledger = any(name in self._voters for name in sources)
+            # Two voters are a quorum. A ledger without a vote depends on a voter that is part of one.
+            voters = [self._peers[name].advertisement for name in sources if name in self._voters]
+            is_current = has_current_ledger = any(self._is_voter or voter.is_current for voter in voters)
         has_changed = (sources, has_current_ledger) != (self._sources, self._has_current_ledger)
         self._sources, self.is_current, self._has_current_ledger = sources, is_current, has_current_ledger
         return has_changed

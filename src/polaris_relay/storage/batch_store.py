@@ -8,23 +8,20 @@ Invariants:
 
 import contextlib
 import errno
-import functools
 import logging
 import math
-import sqlite3
 from collections import Counter
-from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Protocol
 
 from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.durable import drop_cached_pages, quarantine_file, write_atomically
 from polaris_relay.model.errors import CorruptDataError, RetryableError
 from polaris_relay.model.publication_messages import BatchHeader
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.storage.database import Database
-from polaris_relay.storage.durable import drop_cached_pages, quarantine_file, write_atomically
 
 logger = logging.getLogger(__name__)
 
@@ -63,13 +60,17 @@ class BatchStore(Protocol):
 
     def get_header(self, sequence: SequenceNumber) -> BatchHeader | None: ...
 
-    def find_header(self, image_id: str) -> BatchHeader | None: ...
+    def find_header(self, image_id: str) -> BatchHeader | None:
+        """Return the header of the image's batch, even if the batch is quarantined."""
 
-    def find_sequence(self, image_id: str) -> SequenceNumber | None: ...
+    def find_sequence(self, image_id: str) -> SequenceNumber | None:
+        return header.sequence if (header := self.find_header(image_id)) else None
 
-    def get_summary(self, image_id: str) -> BatchSummary | None: ...
+    def get_summary(self, image_id: str) -> BatchSummary | None:
+        return header.summary if (header := self.find_header(image_id)) else None
 
-    def list_headers(self, since: float | None, until: float | None, limit: int) -> list[BatchHeader]: ...
+    def list_headers(self, since: float | None, until: float | None, limit: int) -> list[BatchHeader]:
+        """Return the batches read out in [`since`, `until`), newest first."""
 
     def commit(self) -> None: ...
 
@@ -89,75 +90,12 @@ def _read_batch_file(path: Path, *, from_device: bool = False) -> CommittedBatch
     return batch
 
 
-class _BatchIndex:
-    """The index queries that the owner of a store and its readers share."""
-
-    def __init__(self, query: Callable[[str, Sequence[object]], list[Any]]) -> None:
-        self._query = query
-
-    def get_header(self, sequence: SequenceNumber) -> BatchHeader | None:
-        headers = self._select_headers("epoch = ? AND counter = ?", sequence.epoch, sequence.counter)
-        return headers[0] if headers else None
-
-    def find_header(self, image_id: str) -> BatchHeader | None:
-        headers = self._select_headers("image_id = ?", image_id)
-        return headers[0] if headers else None
-
-    def find_sequence(self, image_id: str) -> SequenceNumber | None:
-        header = self.find_header(image_id)
-        return header.sequence if header else None
-
-    def get_summary(self, image_id: str) -> BatchSummary | None:
-        header = self.find_header(image_id)
-        return header.summary if header else None
-
-    def list_headers(self, since: float | None, until: float | None, limit: int) -> list[BatchHeader]:
-        """Return the batches read out in [`since`, `until`), newest first."""
-        clause = "readout_time >= ? AND readout_time < ? ORDER BY readout_time DESC LIMIT ?"
-        return self._select_headers(clause, since or 0, math.inf if until is None else until, limit)
-
-    def find_sequences_since(self, since: float) -> SequenceSet:
-        rows = self._query("SELECT epoch, counter FROM batches WHERE readout_time >= ?", (since,))
-        return SequenceSet.from_numbers(SequenceNumber(*row) for row in rows)
-
-    def _select_headers(self, clause: str, *parameters: object) -> list[BatchHeader]:
-        rows = self._query(f"SELECT header FROM batches WHERE {clause}", parameters)
-        return [decode_record(record, BatchHeader) for (record,) in rows]
-
-
-class BatchReader(_BatchIndex):
-    """Read-only access from another process. It sees a batch after the owner's `commit` has stored it."""
-
-    def __init__(self, directory: Path) -> None:
-        super().__init__(self._run_query)
-        self._directory = directory
-
-    def read_batch(self, sequence: SequenceNumber) -> CommittedBatch | None:
-        """Return the batch, or None if its file is absent or corrupt."""
-        try:
-            return _read_batch_file(get_batch_path(self._directory, sequence))
-        except (OSError, CorruptDataError):
-            return None
-
-    @functools.cached_property
-    def _connection(self) -> sqlite3.Connection:
-        uri = (self._directory / _INDEX_FILE_NAME).absolute().as_uri()
-        return sqlite3.connect(f"{uri}?mode=ro", uri=True, check_same_thread=False)
-
-    def _run_query(self, statement: str, parameters: Sequence[object]) -> list[Any]:
-        try:
-            return self._connection.execute(statement, parameters).fetchall()
-        except sqlite3.DatabaseError as error:
-            raise RetryableError(f"cannot read the batch index: {error}") from error
-
-
-class FileBatchStore(_BatchIndex):
+class FileBatchStore(BatchStore):
     """The BatchStore in the data directory `directory`. Not thread-safe."""
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._database = Database(directory / _INDEX_FILE_NAME, _SCHEMA, _SCHEMA_VERSION)
-        super().__init__(self._database.query)
         self._unwritten: dict[SequenceNumber, tuple[BatchHeader, CommittedBatch]] = {}
         self._written = self._indexed = EMPTY_SEQUENCES
         self._is_dirty = False
@@ -180,21 +118,26 @@ class FileBatchStore(_BatchIndex):
         return self._load_batch(sequence, from_device=True) is not None
 
     def get_header(self, sequence: SequenceNumber) -> BatchHeader | None:
-        return self._unwritten[sequence][0] if sequence in self._unwritten else super().get_header(sequence)
+        if sequence in self._unwritten:
+            return self._unwritten[sequence][0]
+        return next(
+            iter(self._select_headers("epoch = ? AND counter = ?", sequence.epoch, sequence.counter)), None
+        )
 
     def find_header(self, image_id: str) -> BatchHeader | None:
-        headers = [header for header, _ in self._unwritten.values() if header.image_id == image_id]
-        return headers[0] if headers else super().find_header(image_id)
+        unwritten = [header for header, _ in self._unwritten.values() if header.image_id == image_id]
+        return next(iter(unwritten or self._select_headers("image_id = ?", image_id)), None)
 
     def list_headers(self, since: float | None, until: float | None, limit: int) -> list[BatchHeader]:
-        headers = dict.fromkeys(
-            self._list_unwritten(since, until) + super().list_headers(since, until, limit)
-        )
-        return sorted(headers, key=lambda header: -header.readout_time)[:limit]
+        start, stop = since or 0, math.inf if until is None else until
+        clause = "readout_time >= ? AND readout_time < ? ORDER BY readout_time DESC LIMIT ?"
+        headers = self._list_unwritten(start, stop) + self._select_headers(clause, start, stop, limit)
+        return sorted(dict.fromkeys(headers), key=lambda header: -header.readout_time)[:limit]
 
     def find_sequences_since(self, since: float) -> SequenceSet:
-        unwritten = SequenceSet.from_numbers(header.sequence for header in self._list_unwritten(since, None))
-        return super().find_sequences_since(since) | unwritten
+        rows = self._database.query("SELECT epoch, counter FROM batches WHERE readout_time >= ?", (since,))
+        unwritten = [header.sequence for header in self._list_unwritten(since, math.inf)]
+        return SequenceSet.from_numbers([SequenceNumber(*row) for row in rows] + unwritten)
 
     def commit(self) -> None:
         """Store the new batches durably, as far as the disk allows."""
@@ -213,13 +156,13 @@ class FileBatchStore(_BatchIndex):
         self._database.close()
 
     def _select_headers(self, clause: str, *parameters: object) -> list[BatchHeader]:
+        rows = self._database.query(f"SELECT CAST(header AS BLOB) FROM batches WHERE {clause}", parameters)
         try:
-            return super()._select_headers(clause, *parameters)
+            return [decode_record(record, BatchHeader) for (record,) in rows]
         except CorruptDataError as error:
             raise self._database.discard(str(error)) from error
 
-    def _list_unwritten(self, since: float | None, until: float | None) -> list[BatchHeader]:
-        start, stop = since or 0, math.inf if until is None else until
+    def _list_unwritten(self, start: float, stop: float) -> list[BatchHeader]:
         return [header for header, _ in self._unwritten.values() if start <= header.readout_time < stop]
 
     def _load_index(self) -> None:

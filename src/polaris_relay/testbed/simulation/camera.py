@@ -16,6 +16,7 @@ from polaris_relay.testbed.simulation.scheduler import Scheduler
 
 _FILE_SIZES = {"D0.fits": 7_000_000, "D1.fits": 3_000_000}
 """Two chunks and one chunk. On a backup link the image takes 8 s, which is above the failover threshold."""
+OBJECT_BYTES = sum(_FILE_SIZES.values())
 _RETRY_INTERVAL_S = 1.0
 _MAX_UPLOAD_S = 0.4
 

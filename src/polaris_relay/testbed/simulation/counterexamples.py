@@ -15,6 +15,7 @@ from polaris_relay.model.publication_messages import (
     Accept,
     BatchTransfer,
     Prepare,
+    Promise,
     RecoveryReply,
     RecoveryRequest,
     RegisterReply,
@@ -136,15 +137,17 @@ def _lose_counted_promise(cluster: ScriptedCluster) -> None:
     """B counts the promise of S, and S loses. Unless B holds that promise, M+S commit m and B+S commit b."""
     cluster.network.add_filter(*COMMIT_ANNOUNCEMENTS)
     main_results = cluster.network.add_filter(ProcessResults, destination=MAIN)
-    base_results = cluster.network.add_filter(ProcessResults, destination=BASE)
+    promises = cluster.network.add_filter(Promise, destination=BASE)
+    prepares = cluster.network.add_filter(Prepare, source=BASE, destination=MAIN)
     cluster.submit_image_once()
     cluster.settle_cluster()
+    prepares.destination = None
     cluster.network.add_filter(Prepare, Accept, destination=BASE)
     cluster.lose_disk(SUMMIT)
     cluster.wait_for_recovery(SUMMIT)
     cluster.network.release_filter(main_results)
     cluster.wait_for_commit()
-    cluster.network.release_filter(base_results)
+    cluster.network.release_filter(promises)
 
 
 def _lose_stamped_voter(cluster: ScriptedCluster) -> None:

@@ -1,14 +1,15 @@
 """Random faults. Every combination is allowed, except that only one site at a time has destroyed data."""
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from typing import Any
 
 from polaris_relay.model import custody_messages, publication_messages
-from polaris_relay.model.config import NodeRole
 from polaris_relay.model.network import Message
 from polaris_relay.model.wire import MESSAGE_TYPES
+from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.checker import REQUIRED_SITE_COUNT
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, SimulatedCluster
 from polaris_relay.testbed.simulation.process import SimulatedProcess
@@ -58,6 +59,16 @@ class FaultInjector:
             duration_s = self._rng.expovariate(1 / self._rng.choice(_MEAN_DURATIONS_S))
             self._cluster.scheduler.trace_event("fault", kind, f"duration_s={duration_s:.3f}")
             self._cluster.scheduler.call_later(duration_s, self._end_fault, repairs)
+
+    def limit_capacity(self, site: str) -> None:
+        """Until `end_faults`, limit `site` to the reference and one or two images, so that it evicts."""
+        relays = [relay for relay in self._cluster.relays.values() if relay.site == site]
+        for relay in relays:
+            relay.disk.capacity_bytes = int(
+                OBJECT_BYTES * self._rng.uniform(2.0, 3.5) / math.sqrt(len(relays))
+            )
+        self.counts["small_disk"] += 1
+        self._active_faults.append([partial(relay.set_disk_full, False) for relay in relays])
 
     def end_faults(self) -> None:
         for repairs in self._active_faults:
@@ -152,9 +163,6 @@ class FaultInjector:
     def _inject_full_disk(self) -> list[Repair]:
         cluster = self._cluster
         processes = self._choose_processes()
-        if cluster.relays and self._rng.random() < 0.5:
-            evicting_relays = cluster.config.list_nodes(self._rng.choice(("summit", "base")), NodeRole.RELAY)
-            processes = [cluster.relays[name] for name in evicting_relays]
         for process in processes:
             cluster.scheduler.trace_event(process.name, "has a full disk")
             process.set_disk_full(True)

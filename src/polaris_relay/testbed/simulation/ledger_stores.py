@@ -4,13 +4,13 @@ import dataclasses
 import math
 from collections.abc import Callable
 
-from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.errors import StorageFullError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.publication_messages import BatchHeader, Register
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.catalog import CatalogRow
 
 
@@ -116,7 +116,7 @@ class MemoryRegisterStore:
             self._disk.registers = dict(self.registers)
 
 
-class MemoryBatchStore:
+class MemoryBatchStore(BatchStore):
     def __init__(self, disk: LedgerDisk, on_put: Callable[[CommittedBatch], None]) -> None:
         self._disk = disk
         self._on_put = on_put
@@ -147,12 +147,6 @@ class MemoryBatchStore:
 
     def find_header(self, image_id: str) -> BatchHeader | None:
         return next((header for header in self._headers.values() if header.image_id == image_id), None)
-
-    def find_sequence(self, image_id: str) -> SequenceNumber | None:
-        return header.sequence if (header := self.find_header(image_id)) else None
-
-    def get_summary(self, image_id: str) -> BatchSummary | None:
-        return header.summary if (header := self.find_header(image_id)) else None
 
     def list_headers(self, since: float | None, until: float | None, limit: int) -> list[BatchHeader]:
         headers = (

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.network import Envelope, LinkEstimate, Message, NetworkView
+from polaris_relay.model.network import Envelope, LinkEstimate, Message, NetworkView, Outgoing
 from polaris_relay.testbed.simulation.scheduler import Scheduler
 
 LOCAL_LINK = LinkEstimate(rate_bytes_per_s=125e6, rtt_s=0.002)
@@ -92,9 +92,9 @@ class SimulatedNetwork:
         relay_links = (name for name in self._live_links if self._config.links[name].role == "relay")
         return NetworkView(peers, {name: self._get_estimate(name) for name in relay_links})
 
-    def send_message(self, source: str, destination: str, message: Message) -> None:
+    def send_message(self, source: str, outgoing: Outgoing) -> None:
         scheduler, faults, nodes = self._scheduler, self.message_faults, self._config.nodes
-        envelope = Envelope(source, message, scheduler.now)
+        destination, envelope = outgoing.destination, Envelope(source, outgoing.message, scheduler.now)
         for message_filter in self.filters:
             if message_filter.matches_message(destination, envelope):
                 message_filter.withheld.append((destination, envelope))

@@ -163,4 +163,4 @@ class SimulatedProcess(abc.ABC, Generic[Disk]):
         if start_count == self._start_count:
             self._is_step_open = False
             for outgoing in self._finish_step() if self.is_responsive else ():
-                self._environment.network.send_message(self.name, outgoing.destination, outgoing.message)
+                self._environment.network.send_message(self.name, outgoing)

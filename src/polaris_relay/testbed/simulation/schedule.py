@@ -1,6 +1,7 @@
 """One random fault schedule: a cluster, its load and its faults, all drawn from one seed."""
 
 import random
+import traceback
 from collections import Counter
 from collections.abc import Callable
 
@@ -55,6 +56,9 @@ def _run_fault_period(cluster: SimulatedCluster, injector: FaultInjector) -> Non
         scheduler.call_later(rng.uniform(0, 0.7 * period_s), cluster.submit_object, ObjectKind.IMAGE)
     if cluster.relays and rng.random() < 0.2:
         scheduler.call_later(rng.uniform(0, period_s), cluster.submit_object, ObjectKind.REFERENCE)
+    for site in ("summit", "base"):
+        if cluster.relays and period_s == max(_FAULT_PERIODS_S) and rng.random() < 0.6:
+            injector.limit_capacity(site)
     for _ in range(rng.randint(3, _MAX_FAULT_COUNT)):
         scheduler.call_later(rng.uniform(0, period_s), injector.inject_fault)
     cluster.network.message_faults = MessageFaults(
@@ -70,7 +74,7 @@ def _run_fault_period(cluster: SimulatedCluster, injector: FaultInjector) -> Non
 def run_schedule(
     seed: int, scope: Scope, bug: SeededBug | None = None, write_trace: Callable[[str], None] | None = None
 ) -> ScheduleResult:
-    """Run the schedule of `seed`. An exception of a state machine propagates, with the seed as a note."""
+    """Run the schedule of `seed`. An exception in a state machine counts as a violation."""
     scheduler = Scheduler(random.Random(seed), write_trace)
     options = _draw_options(scope, scheduler.rng)
     scheduler.trace_event(options)
@@ -85,8 +89,8 @@ def run_schedule(
     except PromiseViolationError as error:
         violation = str(error)
     except Exception as error:
-        error.add_note(f"in the simulated schedule with scope={scope} seed={seed}")
-        raise
+        violation = f"exception: {error!r}"
+        scheduler.trace_event(traceback.format_exc())
     headers = list(cluster.checker.published.values())
     counts = Counter(f"batches_from_{header.summary.processing_site}" for header in headers)
     counts.update(injector.counts, events=scheduler.event_count, evicted_files=cluster.checker.eviction_count)

@@ -1,0 +1,64 @@
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.model.batch import DetectorStatus
+from polaris_relay.model.manifest import Exposure
+from polaris_relay.publication import assembly
+from polaris_relay.publication.assembly import EarlyResults, assemble_batch
+from tests.publication.samples import create_manifest, create_result
+
+
+def create_results(manifest):
+    return {task: create_result(task.detector) for task in manifest.list_tasks()}
+
+
+def test_batch_does_not_depend_on_the_order_of_results():
+    manifest = create_manifest(detector_count=4)
+    results = create_results(manifest)
+    assert assemble_batch(manifest, results) == assemble_batch(manifest, dict(reversed(results.items())))
+
+
+def test_batch_names_missing_and_unpaired_files_and_omits_sidecars():
+    manifest = create_manifest(detector_count=3)
+    paired, unpaired, sidecar = manifest.entries
+    entries = (paired, replace(unpaired, reference=None), replace(sidecar, detector=None, reference=None))
+    manifest = replace(manifest, entries=entries, missing_files=("D9",))
+    batch = assemble_batch(manifest, create_results(manifest))
+    statuses = [(result.detector, result.status) for result in batch.results]
+    assert statuses == [("D0", "ok"), ("D1", "no_reference"), ("D9", "missing")]
+    assert (batch.alert_count, batch.empty_reason) == (1, None)
+
+
+@pytest.mark.parametrize(
+    ("is_calibration", "expected"), [(True, "calibration frame"), (False, "no matching reference")]
+)
+def test_image_without_a_reference_yields_an_empty_batch_that_says_why(is_calibration, expected):
+    manifest = create_manifest()
+    entries = tuple(replace(entry, reference=None) for entry in manifest.entries)
+    exposure = Exposure(1.0, is_calibration=is_calibration)
+    batch = assemble_batch(replace(manifest, entries=entries, reference_id=None, exposure=exposure), {})
+    assert (batch.results, batch.empty_reason) == ((), expected)
+
+
+def test_largest_detector_is_marked_failed_when_the_batch_exceeds_its_limit(monkeypatch):
+    monkeypatch.setattr(assembly, "MAX_ALERTS_PER_BATCH", 10)
+    manifest = create_manifest(detector_count=3)
+    results = create_results(manifest) | {manifest.list_tasks()[0]: create_result("D0", alert_count=9)}
+    batch = assemble_batch(manifest, results)
+    assert (batch.results[0].status, batch.alert_count) == (DetectorStatus.FAILED, 2)
+
+
+def test_early_result_counts_only_for_the_task_that_the_manifest_names():
+    early_results, (first, second) = EarlyResults(), create_manifest().list_tasks()
+    early_results.add_result("image-0", first, create_result("D0"), now=0.0)
+    early_results.add_result("image-0", replace(second, pipeline_id="other"), create_result("D1"), now=0.0)
+    results = early_results.take_results("image-0")
+    results.expect_tasks([first, second])
+    assert list(results.missing_tasks) == [second]
+
+
+def test_early_results_of_the_oldest_images_are_dropped():
+    early_results, task = EarlyResults(), create_manifest().list_tasks()[0]
+    for index in range(assembly.MAX_EARLY_IMAGES + 1):
+        early_results.add_result(f"image-{index}", task, create_result("D0"), now=0.0)
+    assert "image-0" not in early_results and "image-1" in early_results

@@ -1,0 +1,106 @@
+import pytest
+
+from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
+from polaris_relay.model.network import Priority
+from polaris_relay.model.publication_messages import Accept, BatchTransfer, Prepare
+from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN, SUMMIT
+from polaris_relay.testbed.simulation.faults import COMMIT_ANNOUNCEMENTS
+from tests.publication.recording import (
+    BASE_GATEWAY,
+    MAIN_GATEWAY,
+    OCEAN_LINKS,
+    RecordingCluster,
+    carries_batch,
+)
+
+
+@pytest.mark.parametrize(("links", "crossing"), [((), (MAIN, BASE)), (OCEAN_LINKS[:1], (BASE, MAIN))])
+def test_batch_crosses_the_ocean_once_and_reaches_each_node_once(links, crossing):
+    cluster = RecordingCluster()
+    cluster.cut_links(*links)
+    cluster.publish_image()
+    cluster.wait_for_convergence()
+    expected = [crossing, (BASE, SUMMIT), (MAIN, ARCHIVE), (BASE, BASE_GATEWAY), (MAIN, MAIN_GATEWAY)]
+    assert sorted(cluster.list_transfers()) == sorted(expected)
+
+
+@pytest.mark.parametrize(("deadline_s", "expected"), [(60.0, Priority.ALERT), (0.01, Priority.BULK)])
+def test_batch_bytes_have_alert_priority_only_before_the_deadline(deadline_s, expected):
+    cluster = RecordingCluster(deadline_s=deadline_s)
+    cluster.publish_image()
+    assert {outgoing.priority for _, outgoing in cluster.sent if carries_batch(outgoing.message)} == {
+        expected
+    }
+
+
+@pytest.mark.parametrize(("is_lost", "expected_count"), [(False, 1), (True, 2)])
+def test_accept_bytes_are_resent_only_after_the_transfer_timeout(is_lost, expected_count):
+    cluster = RecordingCluster()
+    accepts = cluster.network.add_filter(Accept)
+    cluster.submit_object()
+    cluster.wait_until(lambda: accepts.withheld, "the accept")
+    accepts.types = ()
+    cluster.scheduler.advance_clock(0.8)
+    if not is_lost:
+        cluster.network.release_filter(accepts)
+    cluster.wait_for_convergence()
+    assert cluster.list_transfers().count((MAIN, BASE)) == expected_count
+    assert (MAIN, SUMMIT) not in cluster.list_transfers()
+
+
+def test_base_with_an_empty_disk_commits_new_images_during_an_ocean_outage():
+    cluster = RecordingCluster()
+    cluster.cut_links(*OCEAN_LINKS)
+    results = cluster.network.add_filter(ProcessResults)
+    cluster.submit_object()
+    cluster.scheduler.advance_clock(1.0)
+    cluster.lose_disk(BASE)
+    cluster.network.filters.remove(results)
+    cluster.scheduler.advance_clock(1.0)
+    cluster.publish_image([BASE_GATEWAY])
+    assert not cluster.ledgers[BASE].machine.publisher.is_recovered
+    assert list(cluster.checker.published) == ["image-1"]
+    cluster.cut_links()
+    cluster.wait_for_convergence()
+
+
+@pytest.mark.parametrize("summit_loses_disk", [False, True])
+def test_quarantined_batch_does_not_reopen_its_register(summit_loses_disk):
+    cluster = RecordingCluster()
+    cluster.isolate_only(BASE)
+    cluster.network.add_filter(BatchTransfer, destination=ARCHIVE)
+    cluster.publish_image([MAIN_GATEWAY])
+    cluster.settle_cluster()
+    cluster.network.add_filter(*COMMIT_ANNOUNCEMENTS)
+    cluster.ledgers[MAIN].corrupt_batch(cluster.checker.published["image-0"].sequence)
+    cluster.settle_cluster()
+    assert not cluster.ledgers[MAIN].batches.sequences and not cluster.ledgers[MAIN].disk.registers
+    cluster.isolate_only(ARCHIVE)
+    if summit_loses_disk:
+        cluster.ledgers[ARCHIVE].batches.put_batch(*cluster.ledgers[SUMMIT].disk.batches.values())
+        cluster.scheduler.advance_clock(0.1)
+        cluster.lose_disk(SUMMIT)
+        cluster.wait_for_recovery(SUMMIT)
+    manifest = next(sent for sent in cluster.list_messages(ManifestDelivery) if sent[1].destination == BASE)
+    cluster.sent.clear()
+    cluster.network.send_message(*manifest)
+    cluster.scheduler.advance_clock(10.0)
+    assert {outgoing.destination for _, outgoing in cluster.list_messages(Prepare)} == {SUMMIT, MAIN}
+    assert not cluster.list_messages(Accept)
+    cluster.network.filters.clear()
+    cluster.wait_for_convergence()
+
+
+def test_quarantined_batch_is_restored_from_a_voter_that_never_learned_of_the_commit():
+    cluster = RecordingCluster()
+    cluster.isolate_only(BASE)
+    cluster.network.add_filter(*COMMIT_ANNOUNCEMENTS)
+    cluster.submit_object()
+    cluster.settle_cluster()
+    sequence = cluster.checker.published["image-0"].sequence
+    cluster.ledgers[MAIN].corrupt_batch(sequence)
+    cluster.settle_cluster()
+    assert not any(holder.batches.sequences for holder in cluster.batch_holders)
+    cluster.network.filters.clear()
+    cluster.network.add_filter(ManifestDelivery)
+    cluster.wait_for_convergence()

@@ -1,0 +1,59 @@
+import pytest
+
+from polaris_relay.model.custody_messages import ProcessResults
+from polaris_relay.model.publication_messages import Prepare
+from polaris_relay.testbed.simulation.cluster import BASE, MAIN, Scope
+from tests.publication.recording import BASE_GATEWAY, OCEAN_DELAY_S, OCEAN_LINKS, RecordingCluster
+
+
+def test_main_publishes_by_default_and_base_counts_its_differing_result():
+    cluster = RecordingCluster()
+    assert cluster.publish_image()[0] == "main"
+    assert cluster.get_counters(BASE)["differing_results"] == 1
+    assert cluster.get_counters(MAIN)["differing_results"] == 0
+
+
+def test_both_sites_have_the_batch_one_round_trip_after_the_last_result():
+    cluster = RecordingCluster()
+    results = cluster.network.add_filter(ProcessResults, destination=MAIN)
+    cluster.scheduler.call_later(1.0, cluster.network.release_filter, results)
+    site, latency_s = cluster.publish_image()
+    assert site == "main"
+    assert latency_s - 1.0 == pytest.approx(2 * OCEAN_DELAY_S, abs=0.025)
+
+
+def test_base_proposes_only_after_the_threshold_when_main_has_no_result():
+    cluster = RecordingCluster()
+    cluster.network.add_filter(ProcessResults, destination=MAIN)
+    cluster.submit_object()
+    cluster.scheduler.advance_clock(2.9)
+    assert {source for source, _ in cluster.list_messages(Prepare)} == {MAIN}
+    cluster.scheduler.advance_clock(0.2)
+    assert cluster.checker.published["image-0"].summary.processing_site == "base"
+    assert cluster.get_counters(BASE)["failovers_timeout"] == 1
+
+
+@pytest.mark.parametrize(("links", "reason"), [(OCEAN_LINKS, "unreachable"), (OCEAN_LINKS[:1], "slow_route")])
+def test_base_commits_without_an_ocean_round_trip_when_the_route_is_down_or_slow(links, reason):
+    cluster = RecordingCluster()
+    cluster.cut_links(*links)
+    site, latency_s = cluster.publish_image([BASE_GATEWAY])
+    assert site == "base" and latency_s < OCEAN_DELAY_S
+    assert cluster.get_counters(BASE)[f"failovers_{reason}"] == 1
+
+
+@pytest.mark.parametrize("ledger", [BASE, MAIN])
+@pytest.mark.parametrize("fault", ["crash_process", "pause_process"])
+@pytest.mark.parametrize("delay_s", [0.0, 0.1, 0.2, 0.28, 0.312, 0.35])
+def test_failed_ledger_delays_the_gateways_of_both_sites_by_less_than_5_s(ledger, fault, delay_s):
+    cluster = RecordingCluster()
+    cluster.scheduler.call_later(delay_s, getattr(cluster.ledgers[ledger], fault))
+    assert cluster.publish_image()[1] < 5.0
+
+
+def test_on_demand_standby_processes_only_after_failover():
+    cluster = RecordingCluster(Scope.SYSTEM, standby_mode="on_demand")
+    assert cluster.publish_image()[0] == "main"
+    assert {outgoing.destination for _, outgoing in cluster.list_messages(ProcessResults)} == {MAIN}
+    cluster.cut_links(*OCEAN_LINKS)
+    assert cluster.publish_image([BASE_GATEWAY])[0] == "base"

@@ -1,0 +1,54 @@
+"""Custody schedules that random seeds reach too rarely for a quick test run."""
+
+import pytest
+
+from polaris_relay.model.custody_messages import ManifestDelivery
+from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
+from polaris_relay.testbed.simulation.checker import PromiseViolationError
+from polaris_relay.testbed.simulation.cluster import Scope
+from polaris_relay.testbed.simulation.seeded_bugs import SeededBug, inject_bug
+from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
+
+
+def fill_summit_during_ocean_outage():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.relays["summit-relay-0"].disk.capacity_bytes = 2 * OBJECT_BYTES
+    cluster.publish_image([BASE_GATEWAY])
+    cluster.settle_cluster()
+    return cluster
+
+
+def test_full_summit_evicts_only_after_two_other_sites_hold_the_image_and_refills_later():
+    cluster = fill_summit_during_ocean_outage()
+    assert cluster.checker.eviction_count == 0
+    cluster.cut_links()
+    cluster.wait_until(lambda: cluster.checker.eviction_count == 2, "the eviction of both files")
+    cluster.relays["summit-relay-0"].set_disk_full(False)
+    cluster.wait_for_convergence()
+
+
+def test_eviction_with_one_other_copy_is_detected():
+    with (
+        inject_bug(SeededBug.EVICT_WITH_ONE_COPY),
+        pytest.raises(PromiseViolationError, match="deleted by summit"),
+    ):
+        fill_summit_during_ocean_outage()
+
+
+def test_image_gets_a_batch_when_only_the_manifest_of_its_stragglers_survives():
+    cluster = RecordingCluster(Scope.SYSTEM, seal_timeout_s=2.0)
+    relay, manifests = cluster.relays["summit-relay-0"], cluster.network.add_filter(ManifestDelivery)
+    relay.disk.capacity_bytes = 2 * OBJECT_BYTES - 1
+    submission = cluster.submit_object()
+    cluster.settle_cluster()
+    relay.set_disk_full(False)
+    cluster.settle_cluster()
+    for process in cluster.list_site_processes("summit"):
+        process.replace_disk(None)
+        process.start_process()
+    manifests.withheld = [entry for entry in manifests.withheld if entry[1].message.manifest.is_supplement]
+    assert manifests.withheld
+    cluster.network.release_filter(manifests)
+    cluster.wait_for_convergence()
+    assert submission.key.object_id in cluster.checker.published
