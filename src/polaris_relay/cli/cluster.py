@@ -1,8 +1,6 @@
 """`polaris cluster`: run a local cluster and inject faults into it."""
 
 import asyncio
-import contextlib
-import signal
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -10,6 +8,7 @@ import typer
 
 from polaris_relay.cli.options import JsonOption, create_app
 from polaris_relay.cli.output import format_bytes, print_json, print_table
+from polaris_relay.cli.signals import run_until_signal
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.cluster_control import (
     LinkCommand,
@@ -54,18 +53,7 @@ def run_cluster(
         relays_per_site=relays_per_site,
         gateways_per_site=gateways_per_site,
     )
-    asyncio.run(_serve_until_signal(directory, options))
-
-
-async def _serve_until_signal(directory: Path, options: ClusterOptions) -> None:
-    cluster_task = asyncio.create_task(_serve_cluster(directory, options))
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
-        # A second signal must not interrupt the shutdown.
-        asyncio.get_running_loop().add_signal_handler(
-            signal_number, lambda: cluster_task.cancelling() or cluster_task.cancel()
-        )
-    with contextlib.suppress(asyncio.CancelledError):
-        await cluster_task
+    run_until_signal(_serve_cluster(directory, options))
 
 
 async def _serve_cluster(directory: Path, options: ClusterOptions) -> None:

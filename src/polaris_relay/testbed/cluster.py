@@ -23,7 +23,6 @@ from polaris_relay.model.credentials import (
     get_credential_path,
 )
 from polaris_relay.model.errors import ConflictError, InvalidInputError, PolarisError
-from polaris_relay.model.tokens import issue_token
 from polaris_relay.model.toml_tables import suggest_choice
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.cluster_control import (
@@ -50,8 +49,6 @@ from polaris_relay.testbed.site_pipeline import install_site_pipeline
 
 MAX_STARTUP_RESTARTS = 3
 READINESS_POLL_INTERVAL_S = 0.1
-SUBSCRIBER_TOKEN_LIMIT = 100_000
-"""Streams and requests per second of the cluster's token, which all subscribers of a load test share."""
 
 
 class ClusterStartError(PolarisError):
@@ -226,15 +223,7 @@ class LocalCluster:
         write_config(self.network.config, self.config_path)
         self.config = load_config(self.config_path)
         create_credentials(self.config)
-        self.subscriber_token = issue_token(
-            self.config,
-            "testbed",
-            max_streams=SUBSCRIBER_TOKEN_LIMIT,
-            requests_per_s=SUBSCRIBER_TOKEN_LIMIT,
-            is_broker=True,
-        )
-        token_path = get_credential_path(self.config, SUBSCRIBER_TOKEN_FILE)
-        write_private_file(token_path, self.subscriber_token.encode())
+        self.subscriber_token = get_credential_path(self.config, SUBSCRIBER_TOKEN_FILE).read_text().strip()
 
     def _write_description(self) -> None:
         description = {

@@ -30,15 +30,15 @@ from polaris_relay.testbed.network.emulator import NetworkName
 class ClusterProfile(NamedTuple):
     primary_rate_mbps: float
     backup_rate_mbps: float
-    failover_threshold_s: float
+    settings: Settings
     max_worker_count: int
     """Limit on the default number of worker processes of one node."""
 
 
 CLUSTER_PROFILES = {
-    "standin": ClusterProfile(1000, 10, failover_threshold_s=3, max_worker_count=6),
-    "full": ClusterProfile(100_000, 1000, failover_threshold_s=10, max_worker_count=64),
-    "tiny": ClusterProfile(100, 10, failover_threshold_s=3, max_worker_count=1),
+    "standin": ClusterProfile(1000, 10, Settings(), max_worker_count=6),
+    "full": ClusterProfile(100_000, 1000, Settings(failover_threshold_s=10), max_worker_count=64),
+    "tiny": ClusterProfile(100, 10, Settings(link_probe_mb=8), max_worker_count=1),
 }
 
 
@@ -170,7 +170,7 @@ def _plan_link(name: str, link: TopologyLink) -> LinkConfig:
 
 
 def _plan_settings(topology: Topology, profile: ClusterProfile) -> Settings:
-    values = {"failover_threshold_s": profile.failover_threshold_s, **topology.cluster}
+    values = msgspec.to_builtins(profile.settings) | topology.cluster
     # A local cluster must never reissue the certificates of the deployment whose file it was given.
     values.pop("credentials_directory", None)
     try:

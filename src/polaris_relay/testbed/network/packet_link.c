@@ -239,7 +239,7 @@ static void *run_worker(void *argument) {
         int packet_count = read_packets(worker);
         packet_count += deliver_packets(worker, &worker->in_order);
         packet_count += deliver_packets(worker, &worker->reordered);
-        if (packet_count == 0) wait_for_packet(worker);
+        if (packet_count <= 1) wait_for_packet(worker);
         else if (packet_count < MAX_BATCH_PACKETS) nanosleep(&(struct timespec){0, COALESCING_NS}, NULL);
     }
     return NULL;
