@@ -1,0 +1,1 @@
+"""The programs that goodput.py compares. Each module exports `prepare_transfer`."""
