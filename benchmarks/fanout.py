@@ -8,6 +8,7 @@ import argparse
 import asyncio
 import contextlib
 import json
+import logging
 import os
 import signal
 import statistics
@@ -156,6 +157,7 @@ def main() -> None:
     options = parser.parse_args()
     if unknown_cases := set(options.cases).difference(CASES):
         parser.error(f"unknown cases: {', '.join(sorted(unknown_cases))}")
+    logging.basicConfig(level=logging.ERROR)
     uvloop.run(run_cases(options))
 
 

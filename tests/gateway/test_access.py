@@ -44,6 +44,13 @@ async def test_expired_token_is_refused(gateway):
     assert status == 401 and "expired" in body["error"]
 
 
+async def test_packet_stream_needs_a_broker_token(gateway):
+    status, body = await gateway.fetch_json(
+        "/v1/packets/stream", token=issue_token(gateway.harness.config, "astronomer")
+    )
+    assert status == 403 and "not a broker token" in body["error"]
+
+
 async def test_token_is_not_accepted_as_a_revocation(gateway):
     async with gateway.http.post("/v1/revocations", data=gateway.token) as response:
         assert response.status == 401

@@ -6,7 +6,7 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.model.alerts import format_alert_id
+from polaris_relay.model.alerts import concatenate_detections, format_alert_id
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch
 
 NUMBER_FIELDS = (*(name for name, _ in DETECTION_FIELDS), "midpointMjdTai")
@@ -21,7 +21,7 @@ class AlertColumns:
     def __init__(self, batch: Batch) -> None:
         self._batch = batch
         self._alert_counts = np.array([result.alert_count for result in batch.results], np.intp)
-        detections = np.frombuffer(b"".join(result.detections for result in batch.results), DETECTION_FIELDS)
+        detections = concatenate_detections(batch)
         midpoints = [result.midpoint_mjd_tai for result in batch.results]
         self.alert_count = len(detections)
         self.numbers = {name: detections[name].astype(np.float64) for name, _ in DETECTION_FIELDS}

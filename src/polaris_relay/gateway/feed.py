@@ -26,8 +26,8 @@ from polaris_relay.model.tokens import (
     verify_claims,
 )
 
-BATCH_CACHE_BYTES = 64 * 1024**2
-PAYLOAD_CACHE_BYTES = 32 * 1024**2
+BATCH_CACHE_BYTES = 48 * 1024**2
+PAYLOAD_CACHE_BYTES = 16 * 1024**2
 _MAX_MISSED_UPDATES = 8
 """Ticks without an update after which the gateway is not current. A busy worker delays both alike."""
 

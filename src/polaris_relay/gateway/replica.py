@@ -85,7 +85,8 @@ class BatchReplica:
             self._next_tick_time = now + _TICK_INTERVAL_S
         fresh_batches = self._take_fresh_batches(now)
         held, fresh = self._store.sequences, tuple(sorted(self._deadlines))
-        return GatewayState(held, held, fresh, is_current=replicator.is_current), fresh_batches
+        state = GatewayState(held, replicator.known_sequences, fresh, is_current=replicator.is_current)
+        return state, fresh_batches
 
     def _take_fresh_batches(self, now: float) -> list[ServedBatch]:
         batches = [

@@ -4,6 +4,8 @@ A record takes at most 200 bytes when the image ID has at most 64 bytes, the det
 """
 
 import io
+import struct
+from collections.abc import Iterator
 from typing import Any
 
 import fastavro
@@ -114,41 +116,55 @@ def list_alerts(batch: Batch) -> list[Alert]:
     return alerts
 
 
-def _encode_measurements(result: DetectorResult) -> list[bytes]:
-    """Return the Avro encoding of the fields from `x` on. Their width is constant within a detector."""
-    detections = get_detections(result)
-    band = encode_optional_bytes(None if result.band is None else result.band.encode())
-    columns: list[Any] = [
-        detections["x"],
-        detections["y"],
-        np.void(_VALUE_BRANCH),
-        detections["ra"],
-        np.void(_VALUE_BRANCH),
-        detections["dec"],
-        np.array(result.midpoint_mjd_tai, "<f8"),
-        np.void(band),
-        detections["psfFlux"],
-        detections["psfFluxErr"],
-        detections["snr"],
-        detections["psfFlux"] < 0,
-    ]
-    table = np.empty(len(detections), [("", column.dtype) for column in columns])
-    for column_index, column in enumerate(columns):
-        table[f"f{column_index}"] = column
+def concatenate_detections(batch: Batch) -> NDArray[np.void]:
+    return np.frombuffer(b"".join(result.detections for result in batch.results), DETECTION_FIELDS)
+
+
+def _pack_rows(*columns: Any) -> list[bytes]:
+    """Return the bytes of each row. Avro floats and booleans have the layout of their numpy types."""
+    table = np.empty(len(columns[0]), [("", column.dtype) for column in columns])
+    for index, column in enumerate(columns):
+        table[f"f{index}"] = column
     rows: list[bytes] = table.view(f"V{table.itemsize}").tolist()
-    for index in _find_unlocated(detections):
-        rows[index] = rows[index][:8] + 2 * _NULL_BRANCH + rows[index][26:]  # Bytes 8 to 25 are ra and dec.
     return rows
+
+
+def _encode_measurements(batch: Batch) -> Iterator[tuple[bytes, bytes]]:
+    """Yield each alert's encoded fields from `x` to `dec`, and from `psfFlux` to `isNegative`."""
+    detections, value_branch = concatenate_detections(batch), np.void(_VALUE_BRANCH)
+    x, y, ra, dec, flux, flux_error, snr = (detections[name] for name, _ in DETECTION_FIELDS)
+    positions = _pack_rows(x, y, value_branch, ra, value_branch, dec)
+    for index in _find_unlocated(detections):
+        positions[index] = positions[index][: x.itemsize + y.itemsize] + 2 * _NULL_BRANCH
+    return zip(positions, _pack_rows(flux, flux_error, snr, flux < 0), strict=True)
 
 
 def encode_alerts(batch: Batch) -> list[bytes]:
     """Return the Avro record of each alert, in the order of `list_alerts`."""
-    records = []
+    measurements, records = _encode_measurements(batch), []
+    indexes = [
+        b"%d" % index for index in range(max((result.alert_count for result in batch.results), default=0))
+    ]
     for result in batch.results:
+        id_prefix = format_alert_id(batch.image_id, result.detector, 0).encode().removesuffix(b"0")
         detector = encode_string(result.detector)
+        band = None if result.band is None else result.band.encode()
+        exposure = struct.pack("<d", result.midpoint_mjd_tai) + encode_optional_bytes(band)
         records += [
-            encode_string(format_alert_id(batch.image_id, result.detector, index)) + detector + measurements
-            for index, measurements in enumerate(_encode_measurements(result))
+            b"".join(
+                (
+                    encode_long(len(id_prefix) + len(index)),
+                    id_prefix,
+                    index,
+                    detector,
+                    position,
+                    exposure,
+                    photometry,
+                )
+            )
+            for index, (position, photometry) in zip(
+                indexes[: result.alert_count], measurements, strict=False
+            )
         ]
     return records
 

@@ -19,6 +19,7 @@ from polaris_relay.model.credentials import create_server_context
 from polaris_relay.model.cursor import MAX_CURSOR_LENGTH
 from polaris_relay.node.logs import configure_logging
 from polaris_relay.node.main import run_until_signal
+from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.monitoring import add_monitoring_routes
 
 _IDLE_TIMEOUT_S = 60
@@ -60,6 +61,7 @@ async def serve_subscribers(config: ClusterConfig, node_name: str, listener_fd: 
 def main() -> None:
     config, node_name, log_level, listener_fd, channel_fd = pickle.load(sys.stdin.buffer)
     configure_logging(node_name, log_level)
+    record_process_metrics(config, node_name)
     run_until_signal(
         lambda: serve_subscribers(config, node_name, listener_fd, channel_fd),
         config.cluster.watchdog_timeout_s,

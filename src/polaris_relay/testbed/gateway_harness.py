@@ -15,7 +15,7 @@ from typing import Self
 import aiohttp
 from msgspec.structs import replace
 
-from polaris_relay.client.subscriber import GatewayAccess
+from polaris_relay.client.subscriber import get_gateway_access
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.gateway.revocations import RevocationSet
 from polaris_relay.model.batch import CommittedBatch
@@ -24,10 +24,9 @@ from polaris_relay.model.config_file import load_config, write_config
 from polaris_relay.model.credentials import get_ca_path
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
 from polaris_relay.model.publication_messages import BatchAdvertisement
-from polaris_relay.model.tokens import issue_token
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.storage.batch_store import FileBatchStore
-from polaris_relay.testbed.cluster import READINESS_POLL_INTERVAL_S, SUBSCRIBER_TOKEN_LIMIT
+from polaris_relay.testbed.cluster import READINESS_POLL_INTERVAL_S
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.cluster_processes import SupervisedProcess, run_reaper
 from polaris_relay.testbed.network.addresses import LOOPBACK_HOST, AddressBlock, reserve_address_block
@@ -71,7 +70,7 @@ class GatewayHarness:
                     str(self.config_path),
                 ]
                 self.gateways[name] = SupervisedProcess(
-                    command, os.environ, self._directory / f"{name}.log", reaper
+                    command, dict(os.environ), self._directory / f"{name}.log", reaper
                 )
                 stack.push_async_callback(self.gateways[name].stop)
                 await self.gateways[name].start()
@@ -109,11 +108,8 @@ class GatewayHarness:
         write_config(replace(self.config, nodes=nodes), self.config_path)
         self.config = config = load_config(self.config_path)
         create_credentials(config)
-        token = issue_token(
-            config, "harness", max_streams=SUBSCRIBER_TOKEN_LIMIT, requests_per_s=SUBSCRIBER_TOKEN_LIMIT
-        )
         urls = [config.nodes[name].url for name in config.list_nodes(_SITE, NodeRole.GATEWAY)]
-        self.access = GatewayAccess(urls, token, get_ca_path(config))
+        self.access = get_gateway_access(config)._replace(urls=urls)
 
     async def _start_ledger(self, stack: contextlib.AsyncExitStack) -> None:
         directory = Path(self.config.nodes[_LEDGER].data_directory)

@@ -21,7 +21,7 @@ from blake3 import blake3
 from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.subscriber import GatewayAccess, get_gateway_access
 from polaris_relay.gateway.rpc import RpcChannel
-from polaris_relay.model.alerts import encode_alerts
+from polaris_relay.model.alerts import concatenate_detections, encode_alerts
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch
 from polaris_relay.model.config_file import load_config
 from polaris_relay.model.records import decode_record
@@ -130,7 +130,7 @@ async def _stop_process(process: asyncio.subprocess.Process, channel_task: async
 
 def _check_deliveries(data: bytes, deliveries: Iterable[tuple[LoadFilter, ReceivedBatch]]) -> list[str]:
     batch, batch_digest = decode_record(data, Batch), blake3(data).hexdigest()
-    detections = np.frombuffer(b"".join(result.detections for result in batch.results), DETECTION_FIELDS)
+    detections = concatenate_detections(batch)
     columns = {name: detections[name].astype(np.float64) for name, _ in DETECTION_FIELDS}
     records = np.array(encode_alerts(batch), object)
     problems = []
