@@ -7,6 +7,8 @@ the driver calls `take_instructions`, sends the outbox and offers `list_pending_
 
 import random
 
+from cachetools import FIFOCache
+
 from polaris_relay.custody.instructions import Instruction, LookUpCustody
 from polaris_relay.custody.sender import FileSender
 from polaris_relay.custody.share_reporter import ShareReporter, StoreState
@@ -30,6 +32,8 @@ from polaris_relay.model.custody_messages import (
 )
 from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.network import Envelope, NetworkView, Outbox, Priority
+
+MAX_QUERIED_FILES = 16_384
 
 
 class RelayCore:
@@ -60,6 +64,8 @@ class RelayCore:
         self._is_ledger_live = False
         self._unsent_signals: dict[str, list[FileCustody]] = {}
         self._unreported_files: dict[FileKey, None] = {}
+        self._querying_peers: FIFOCache[FileKey, dict[str, None]] = FIFOCache(MAX_QUERIED_FILES)
+        """Peers that may be sending each file. They are told of blocks that another peer delivers."""
 
     def handle_file_ingested(self, file: FileKey, forwarding: Forwarding, readout: float, now: float) -> None:
         """Start moving a file that the camera uploaded and that is now durable."""
@@ -74,6 +80,10 @@ class RelayCore:
     ) -> None:
         """Signal, forward and process. `custody` is the store's answer to the write of `chunk`."""
         self._unsent_signals.setdefault(peer, []).append(custody)
+        if custody.is_durable and custody.refusal is None:
+            for other_peer in self._querying_peers.get(chunk.file, ()):
+                if other_peer != peer:
+                    self._unsent_signals.setdefault(other_peer, []).append(custody)
         if custody.is_complete and custody.is_durable:
             self._unreported_files[chunk.file] = None
         if custody.refusal is not None or chunk.forwarding is None:
@@ -158,4 +168,6 @@ class RelayCore:
         def send_signal(held: list[FileCustody], now: float) -> None:
             self._outbox.send(peer, CustodySignal(held, query.query_id))
 
+        for file in query.files:
+            self._querying_peers.setdefault(file, {})[peer] = None
         self._instructions.append(LookUpCustody(query.files, send_signal, query.accepts_transit))
