@@ -13,6 +13,10 @@ class InvalidInputError(PolarisError, ValueError):
     """A caller supplied an invalid value. Retrying cannot succeed (HTTP 400)."""
 
 
+class AuthenticationError(PolarisError):
+    """The token or certificate is absent, invalid or not permitted to make the request (HTTP 401, 403)."""
+
+
 class NotFoundError(PolarisError):
     """The named image, reference, batch or file is unknown (HTTP 404)."""
 

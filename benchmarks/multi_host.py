@@ -1,0 +1,142 @@
+"""Real-size frames on a deployed cluster, with a camera whose detectors are spread over several hosts.
+
+Run `camera` on each camera host with the same --start-time, `python -m polaris_relay.testbed.subscriber_load`
+on the subscriber hosts, then `trace` and `polaris verify` anywhere. The hosts' clocks must be synchronized.
+"""
+
+import asyncio
+import json
+import math
+import os
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+import uvloop
+
+from polaris_relay.client.gateways import GatewayPool
+from polaris_relay.client.ingest import AsyncIngestClient
+from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.client.subscriber import get_gateway_access
+from polaris_relay.custody.placement import rank_positions
+from polaris_relay.model.api import Declaration, DeclaredFile, Milestone, ObjectStatus
+from polaris_relay.model.batch import Batch
+from polaris_relay.model.config_file import load_config
+from polaris_relay.model.errors import NotFoundError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.records import decode_record
+from polaris_relay.model.stream import BATCH_PATH
+from polaris_relay.testbed.sky import PROFILES, SyntheticSky
+from polaris_relay.testbed.sky_scoring import score_results
+
+FRAME_POOL_SIZE = 3
+MIN_SCORE = 0.99
+
+app = typer.Typer(add_completion=False, help=__doc__)
+ConfigOption = Annotated[Path, typer.Option()]
+
+
+async def fetch_batch(gateways, image_id):
+    while True:
+        try:
+            data = await gateways.fetch_body(BATCH_PATH.format(image_id=image_id), {"format": "record"})
+            return decode_record(data, Batch)
+        except NotFoundError:
+            await asyncio.sleep(1)
+
+
+@app.command("camera")
+def run_camera(
+    config: ConfigOption,
+    directory: Annotated[Path, typer.Option(help="Scratch space for this host's frames.")],
+    prefix: Annotated[str, typer.Option(help="Start of each image ID.")],
+    start_time: Annotated[float, typer.Option(help="Unix time of the first readout.")],
+    host_index: int = 0,
+    host_count: int = 1,
+    detector_count: int = 189,
+    image_count: int = 10,
+    cadence_s: float = 35.0,
+    seed: int = 0,
+):
+    """Submit the detectors that placement gives to summit relay --host-index, and check their alerts."""
+    cluster = load_config(config)
+    sky = SyntheticSky(PROFILES["full"], seed)
+    detectors = [
+        index for index in range(detector_count) if rank_positions(index, host_count)[0] == host_index
+    ]
+    options = {"detectors": detectors, "thread_count": os.cpu_count()}
+    reference_paths = sky.write_reference(directory / "reference", **options)
+    frames = [
+        sky.write_exposure(directory / str(index), index, **options) for index in range(FRAME_POOL_SIZE)
+    ]
+    files = [DeclaredFile(f"D{index:03}.fits.fz", True, f"D{index:03}") for index in range(detector_count)]
+    reference_id = f"sky-{seed}-{detector_count}"
+
+    async def submit_image(client, index):
+        readout_time = start_time + index * cadence_s
+        await asyncio.sleep(readout_time - time.time())
+        key = ObjectKey(ObjectKind.IMAGE, f"{prefix}-{index:03}")
+        declaration = Declaration(key, Exposure(readout_time), files, reference_id)
+        paths = frames[index % FRAME_POOL_SIZE].paths
+        await client.submit_object(declaration, paths, Milestone.SAVED, timeout_s=math.inf)
+        return round(time.time() - readout_time, 2)
+
+    async def run_night():
+        async with AsyncIngestClient(cluster, directory / "journal") as client:
+            declaration = Declaration(
+                ObjectKey(ObjectKind.REFERENCE, reference_id), Exposure(time.time()), files
+            )
+            await client.submit_object(
+                declaration, reference_paths, Milestone.DISTRIBUTED, timeout_s=math.inf
+            )
+            margin_s = round(start_time - time.time(), 1)
+            saved_s = await asyncio.gather(*(submit_image(client, index) for index in range(image_count)))
+        print(json.dumps({"ready_before_start_s": margin_s, "saved_s": saved_s}), flush=True)
+        gateways = GatewayPool(*get_gateway_access(cluster))
+        batches = [await fetch_batch(gateways, f"{prefix}-{index:03}") for index in range(image_count)]
+        await gateways.close()
+        return [
+            score_results(batch.results, frames[index % FRAME_POOL_SIZE].truth)
+            for index, batch in enumerate(batches)
+        ]
+
+    scores = uvloop.run(run_night())
+    worst_score = min((min(score.completeness, score.purity) for score in scores), default=1.0)
+    print(json.dumps({"worst_completeness_or_purity": round(worst_score, 4)}))
+    raise typer.Exit(worst_score < MIN_SCORE)
+
+
+@app.command("trace")
+def print_trace(config: ConfigOption, prefix: Annotated[str, typer.Option()]):
+    """Print the seconds from readout to each stage, for every image whose ID starts with --prefix."""
+    cluster = load_config(config)
+    columns = [(site, "last_file") for site in cluster.sites] + [("summit", "saved")]
+    columns += [(site, stage) for stage in ("processed", "committed") for site in ("base", "main")]
+
+    async def print_rows():
+        async with AsyncOperatorClient(cluster) as client:
+            for summary in reversed(
+                await client.list_objects("summit", ObjectKind.IMAGE, None, None, 10_000)
+            ):
+                key = summary.object_key
+                if key.object_id.startswith(prefix):
+                    statuses = await client.query_sites(
+                        lambda site, key=key: client.get_object_status(site, key)
+                    )
+                    ages = {
+                        (site, event.stage): f"{event.age_s:.2f}"
+                        for site, status in statuses.items()
+                        if isinstance(status, ObjectStatus)
+                        for event in status.events
+                    }
+                    publisher = summary.batch.processing_site if summary.batch else "-"
+                    print(key.object_id, *(ages.get(column, "-") for column in columns), publisher)
+
+    print("image", *(f"{site}.{stage}" for site, stage in columns), "publisher")
+    uvloop.run(print_rows())
+
+
+if __name__ == "__main__":
+    app()
