@@ -55,7 +55,8 @@ async def measure_ingest(directory: Path, arguments: argparse.Namespace) -> None
             elapsed_s, cpu_s = time.perf_counter() - start_time, time.process_time() - start_cpu_time
             await asyncio.to_thread(check_stored_files, cluster, image_id, paths)
             print(
-                f"held={elapsed_s:.3f}s rate={total_bytes * 8 / elapsed_s / 1e9:.2f}Gb/s client_cpu={cpu_s:.2f}s",
+                f"held={elapsed_s:.3f}s rate={total_bytes * 8 / elapsed_s / 1e9:.2f}Gb/s",
+                f"client_cpu={cpu_s:.2f}s",
                 *(f"{event.stage}={event.age_s:.3f}s" for event in status.events),
                 f"max_rss={resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024}MiB",
                 f"load={os.getloadavg()[0]:.0f}",
