@@ -1,7 +1,7 @@
 """The sans-I/O core of a ledger: custody bookkeeping joined to batch publication.
 
-The driver works in steps. It delivers any number of events, calls `finish_step`, commits the stores, and
-only then sends the outbox and answers clients.
+The driver works in steps. It delivers any number of events, calls `finish_step`, commits the catalog
+and the registers, and only then sends the outbox and answers clients.
 """
 
 import itertools

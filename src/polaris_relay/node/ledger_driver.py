@@ -112,7 +112,7 @@ class LedgerDriver:
                     events.append(LedgerCore.handle_tick)
                 for event in (*events, LedgerCore.finish_step):
                     event(self._core, time.monotonic())
-                self._commit_stores()
+                self._commit_step()
                 self._release_outputs()
                 report_progress()
 
@@ -126,21 +126,22 @@ class LedgerDriver:
             pass
         return events
 
-    def _commit_stores(self) -> None:
+    def _commit_step(self) -> None:
+        messages = self._outbox.take_messages()
         try:
-            # Batches come first, because a committed batch replaces its register.
-            for store in (self._batches, self._registers, self._catalog):
-                store.commit()
+            self._registers.commit()
+            self._catalog.commit()
             self._commit_error = None
         except RetryableError as error:
             if self._commit_error is None:
                 logger.error("the ledger sends nothing until its disk accepts writes again: %s", error)
             self._commit_error = error
-
-    def _release_outputs(self) -> None:
-        messages = self._outbox.take_messages()
         if messages and self._commit_error is None:
             self._loop.call_soon_threadsafe(self._send, messages)
+        # No message waits for this sync: a committed batch is already durable at two voters.
+        self._batches.commit()
+
+    def _release_outputs(self) -> None:
         while self._replies:
             self._replies.pop()(self._commit_error)
         for future, condition in list(self._conditions.items()):

@@ -5,7 +5,7 @@ Invariants:
 - A voter that knows an image to be decided never votes on it again, even if its copy is quarantined.
 - Accepted bytes are dropped only for a higher accepted proposal, or for the durable committed batch.
 - An acceptor never infers a commit.
-- The driver syncs the stores before it sends any reply.
+- The driver syncs the registers before it sends any reply.
 """
 
 import itertools

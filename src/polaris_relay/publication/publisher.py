@@ -3,7 +3,7 @@
 Invariants:
 - The primary site proposes whenever it has a result, and prepares while it is still processing.
 - The standby site proposes its own result only after the failover policy has given a reason.
-- The driver commits the register store and the batch store before it sends the outbox.
+- The driver commits the register store before it sends the outbox. It may commit the batch store later.
 """
 
 import dataclasses

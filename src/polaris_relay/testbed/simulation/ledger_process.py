@@ -70,7 +70,7 @@ class LedgerProcess(BatchHolderProcess):
         self._checker.ledger_disks[name] = self.disk
 
     def crash_process(self) -> None:
-        """Crash before, between or after the commits of the open step, and before its messages are sent."""
+        """Crash before, between or after the commits of the open step, without sending its messages."""
         if self.is_responsive:
             with contextlib.suppress(RetryableError):
                 self._commit_stores(self._scheduler.rng.randint(0, len(self._stores)))
@@ -80,7 +80,7 @@ class LedgerProcess(BatchHolderProcess):
         config = self._environment.config
         self._open_batches()
         catalog, registers = MemoryCatalog(self.disk), MemoryRegisterStore(self.disk)
-        self._stores = (self.batches, registers, catalog)
+        self._stores = (registers, catalog, self.batches)
         arguments = (
             config,
             self.name,
@@ -107,7 +107,8 @@ class LedgerProcess(BatchHolderProcess):
 
     def _finish_step(self) -> list[Outgoing]:
         try:
-            self._commit_stores(len(self._stores))
+            # The production driver commits the batches after it sends, so a crash must be able to lose them.
+            self._commit_stores(len(self._stores) - self._scheduler.rng.randint(0, 1))
         except RetryableError:
             self._outbox.take_messages()
         else:
