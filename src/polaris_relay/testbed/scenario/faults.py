@@ -41,7 +41,7 @@ async def apply_fault(cluster: LocalCluster, fault: Fault) -> list[UndoAction]:
             undo_actions.append(
                 partial(cluster.change_link, link, LinkChange(direction=direction, **previous))
             )
-        await cluster.change_link(link, fault.change)
+    await asyncio.gather(*(cluster.change_link(link, fault.change) for link in fault.links))
     for target in fault.nodes:
         await (cluster.kill_nodes(target) if fault.action == "kill" else cluster.pause_nodes(target))
         undo_actions.append(partial(cluster.start_nodes, target))
