@@ -3,11 +3,13 @@
 burst    seconds to deliver an image of 189 files, after an idle interval
 goodput  unique verified Mb/s of bulk data; with --flap-s, on a link that is cut silently half of the time
 alert    seconds to deliver a message from ledger to ledger, from main to base unless --forward
+failure  seconds until both ledgers know of a silent cut: two-way, forward and reverse in turn
 """
 
 import argparse
 import asyncio
 import contextlib
+import itertools
 import json
 import os
 import statistics
@@ -39,6 +41,7 @@ class Benchmark:
     def __init__(self, options: argparse.Namespace, network: NetnsEmulator) -> None:
         self.options = options
         self.network = network
+        self.cut_directions = itertools.cycle((None, "forward", "reverse"))
         self.processes: dict[str, asyncio.subprocess.Process] = {}
 
     async def call_node(self, name: str, *command: object) -> Any:
@@ -99,6 +102,20 @@ class Benchmark:
             await asyncio.sleep(0.1)
         return arrival_times[index] - start_time
 
+    async def measure_failure(self) -> float:
+        await self.network.change_link(LINK, LinkChange(state="up"))
+        await self.wait_for_link(is_up=True)
+        await asyncio.sleep(self.options.interval_s)
+        start_time = time.monotonic()
+        await self.network.change_link(LINK, LinkChange("blackhole", next(self.cut_directions)))
+        await self.wait_for_link(is_up=False)
+        return time.monotonic() - start_time
+
+    async def wait_for_link(self, *, is_up: bool) -> None:
+        for ledger in ("base-ledger", "main-ledger"):
+            while bool(await self.get_statistic(ledger, "links")) != is_up:
+                await asyncio.sleep(0.02)
+
 
 @contextlib.asynccontextmanager
 async def start_benchmark(options: argparse.Namespace) -> AsyncIterator[Benchmark]:
@@ -133,8 +150,7 @@ async def start_benchmark(options: argparse.Namespace) -> AsyncIterator[Benchmar
                 stack.push_async_callback(process.wait)
                 stack.callback(process.terminate)
                 benchmark.processes[name] = process
-        while not await benchmark.get_statistic("base-ledger", "links"):
-            await asyncio.sleep(0.1)
+        await benchmark.wait_for_link(is_up=True)
         yield benchmark
 
 
@@ -142,6 +158,9 @@ async def run_benchmark(options: argparse.Namespace) -> None:
     async with start_benchmark(options) as benchmark:
         if options.measure == "goodput" or options.bulk:
             await benchmark.start_bulk()
+        if options.changed_rate_mbps:
+            await asyncio.sleep(10)
+            await benchmark.network.change_link(LINK, LinkChange(rate_mbps=options.changed_rate_mbps))
         measure = getattr(benchmark, f"measure_{options.measure}")
         values = [await asyncio.wait_for(measure(), 300) for _ in range(options.count)]
         median = statistics.median(values)
@@ -164,9 +183,10 @@ async def run_benchmark(options: argparse.Namespace) -> None:
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("measure", choices=("burst", "goodput", "alert"))
+    parser.add_argument("measure", choices=("burst", "goodput", "alert", "failure"))
     defaults = {
         "rate-mbps": 1000.0,
+        "changed-rate-mbps": 0.0,
         "rtt-ms": 150.0,
         "loss-percent": 1.0,
         "queue-ms": 50.0,

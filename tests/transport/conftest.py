@@ -10,7 +10,6 @@ from polaris_relay.model.config import Settings
 from polaris_relay.testbed.network.addresses import reserve_address_block
 from polaris_relay.testbed.network.conditions import LinkConditions
 from polaris_relay.testbed.network.proxy import ProxyEmulator
-from polaris_relay.transport.peering import list_channel_specs
 from tests.transport.harness import CONFIG, RELAY_LINKS, MeshCluster, wait_until
 
 
@@ -43,17 +42,9 @@ async def cluster(stopped_cluster: MeshCluster, monkeypatch: pytest.MonkeyPatch)
     # All nodes share one thread, whose delay makes every link look long. Full pools take seconds to open.
     monkeypatch.setattr("polaris_relay.transport.channel.LINK_STREAM_COUNT", 4)
     await stopped_cluster.start_nodes(*CONFIG.nodes)
-
-    def is_connected(name: str) -> bool:
-        mesh = stopped_cluster.nodes[name].mesh
-        peers = {
-            spec.peer
-            for spec in list_channel_specs(stopped_cluster.config, name)
-            if spec.link != "public-internet"
-        }
-        statuses = [status for status in mesh.get_link_statuses() if status.name in RELAY_LINKS]
-        return mesh.view.live_peers == peers and all(status.is_up for status in statuses)
-
-    await wait_until(lambda: all(map(is_connected, CONFIG.nodes)))
+    channels = [channel for node in stopped_cluster.nodes.values() for channel in node.mesh._table.channels]
+    await wait_until(
+        lambda: all(channel.monitor.is_up for channel in channels if channel.spec.link != "public-internet")
+    )
     await stopped_cluster.wait_for_links(RELAY_LINKS)
     return stopped_cluster

@@ -5,7 +5,7 @@ import pytest
 from polaris_relay.model.custody_messages import Chunk, Urgency
 from polaris_relay.model.network import Priority
 from polaris_relay.transport.congestion import TcpStatistics
-from polaris_relay.transport.frames import ChunkHeader, Padding
+from polaris_relay.transport.frames import ChunkHeader, Frame, Padding
 from tests.transport.harness import BACKUP, PRIMARY, create_chunk, create_message
 from tests.transport.virtual_node import RTT_S, VirtualNode
 
@@ -89,13 +89,23 @@ def test_refused_and_unacknowledged_chunks_are_reported_once_and_not_resent(node
 def test_overdue_fresh_chunk_is_duplicated_once_and_counted_separately(node: VirtualNode) -> None:
     channel = node.get_channel(PEER, PRIMARY)
     node.handler.add_chunks(PEER, [FRESH_CHUNK])
-    for rtt_count, expected in ((0, [FRESH_CHUNK]), (1, []), (3, [FRESH_CHUNK]), (9, [])):
+    for rtt_count, expected in ((0, [FRESH_CHUNK]), (3, []), (4, [FRESH_CHUNK]), (9, [])):
         node.now = rtt_count * RTT_S
         assert take_chunks(node) == expected
     assert channel.sent_bytes == {"FRESH": FRESH_CHUNK.size, "duplicate": FRESH_CHUNK.size}
     node.receive_feedback(channel, acknowledged_ids=[max(channel.transfers)])
     node.scheduler.end_session(channel)
     assert node.handler.lost == []
+
+
+def test_empty_frames_follow_urgent_data_until_it_is_acknowledged(node: VirtualNode) -> None:
+    channel = node.get_channel(PEER, PRIMARY)
+    node.handler.add_chunks(PEER, [FRESH_CHUNK])
+    node.take_frames(channel)
+    node.scheduler.schedule_peer(PEER, 0.1)
+    node.receive_feedback(channel, acknowledged_ids=list(channel.transfers))
+    node.scheduler.schedule_peer(PEER, 0.2)
+    assert node.frames[channel] == [Frame(Padding())]
 
 
 def test_probe_pads_only_partner_channels_up_to_their_share_of_the_limit() -> None:
@@ -119,7 +129,8 @@ def test_blocked_stream_restarts_only_on_an_underused_link(
 ) -> None:
     blocked, idle = node.get_channel(PEER, PRIMARY).data_streams
     blocked.is_writable, blocked.congestion.statistics = False, statistics
-    for node.now in (0.0, 3 * RTT_S):
+    for sample_index in range(4):
+        node.now = sample_index * 3 * RTT_S
         take_chunks(node)
     assert (blocked.congestion.restart_count, idle.congestion.restart_count) == (expected_count, 0)
 

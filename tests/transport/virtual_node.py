@@ -10,7 +10,7 @@ from polaris_relay.model.network import LinkEstimate, Priority
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelTable
 from polaris_relay.transport.congestion import TcpStatistics
-from polaris_relay.transport.frames import Feedback, Frame, LinkReport, LinkRoute
+from polaris_relay.transport.frames import Feedback, Frame, LinkReport, LinkRoute, Padding
 from polaris_relay.transport.link_state import LinkStateTable
 from polaris_relay.transport.router import MessageRouter
 from polaris_relay.transport.scheduler import Scheduler
@@ -80,9 +80,9 @@ class VirtualNode:
         self.router.clear_routes()
 
     def take_frames(self, channel: Channel) -> list[Frame]:
-        """Run the scheduler, and return the frames written to `channel` since the last call."""
+        """Run the scheduler, and return the new frames of `channel`, without tail padding."""
         self.scheduler.schedule_peer(channel.spec.peer, self.now)
-        frames = self.frames[channel].copy()
+        frames = [frame for frame in self.frames[channel] if frame != Frame(Padding())]
         self.frames[channel].clear()
         return frames
 

@@ -41,7 +41,12 @@ class TransferLimits(NamedTuple):
 
 
 def compute_limits(
-    rate_bytes_per_s: float, rtt_s: float, partner_count: int, *, is_measured: bool
+    rate_bytes_per_s: float,
+    rtt_s: float,
+    partner_count: int,
+    *,
+    is_measured: bool,
+    excess_delay_s: float = 0.0,
 ) -> TransferLimits:
     """Return the limits of one of the `partner_count` channels that share a link.
 
@@ -61,13 +66,12 @@ def compute_limits(
     )
     stream_rate = rate / stream_count
     block_count = int(min(stream_rate * _CHUNK_DURATION_S, MAX_PAYLOAD_BYTES) / BLOCK_BYTES)
+    window_s = _WINDOW_RTT_COUNT * rtt_s + _SCHEDULING_DELAY_S + 2 * excess_delay_s
     window_rate = max(rate, _STARTING_WINDOW_GAIN * rate_bytes_per_s) if is_starting else rate
     return TransferLimits(
         stream_count,
         chunk_bytes=max(block_count, 1) * BLOCK_BYTES,
-        window_bytes=max(
-            int(window_rate * (_WINDOW_RTT_COUNT * rtt_s + _SCHEDULING_DELAY_S)), 2 * BLOCK_BYTES
-        ),
+        window_bytes=max(int(window_rate * window_s), 2 * BLOCK_BYTES),
         unsent_bytes=int(min(max(stream_rate * _UNSENT_DURATION_S, 16 * 1024), MAX_PAYLOAD_BYTES)),
     )
 
@@ -88,7 +92,7 @@ class CapacityEstimator:
         """Highest rate over two round trips since `capacity` was measured, in bytes per second."""
         self.capacity: float | None = None
         """Mean rate of the best of the last saturated intervals, in bytes per second."""
-        self._points: deque[_Point] = deque()
+        self._points: deque[_Point] = deque(maxlen=4096)
         self._interval_start: _Point | None = None
         self._interval_rates: deque[float] = deque(maxlen=_SATURATED_INTERVAL_COUNT)
 

@@ -18,12 +18,13 @@ from polaris_relay.transport.capacity import (
     CapacityEstimator,
     compute_limits,
 )
-from polaris_relay.transport.congestion import MAX_PACING_GAIN, LinkLoad, adjust_pacing_gain, classify_load
+from polaris_relay.transport.congestion import LoadTracker
 from polaris_relay.transport.frames import ChunkHeader, Feedback, Frame, LinkReport, Padding
 from polaris_relay.transport.link_monitor import LinkMonitor
 from polaris_relay.transport.peering import ChannelSpec
 from polaris_relay.transport.transfer import Stream, Transfer
 
+_TAIL_PADDING_INTERVAL_S = 0.02
 _PROBE_DURATION_S = 4.0
 _REVERSE_PROBE_SHARE = 0.25
 """Only batches travel upstream, and they need smaller windows than images."""
@@ -62,8 +63,8 @@ class Channel:
         self._acknowledged_ids: deque[list[int]] = deque([[]], _ACKNOWLEDGEMENT_REPEAT_COUNT)
         self._refused_ids: list[int] = []
         self._sent_report: LinkReport | None = None
-        self._congestion_sample_time: float | None = None
-        self._pacing_gain = MAX_PACING_GAIN
+        self._load_tracker = LoadTracker()
+        self._next_padding_time = 0.0
         self._probe_end_time = math.inf
         share = (1.0 if self.spec.is_upstream else _REVERSE_PROBE_SHARE) / self.spec.partner_count
         self._probe_bytes = self._settings.link_probe_mb * 1e6 * share
@@ -100,7 +101,7 @@ class Channel:
 
     def count_required_streams(self, *, is_control: bool) -> int:
         if is_control:
-            return 1 if self.spec.link is None else 4 if self.spec.is_partner else 2
+            return 1 if self.spec.link is None else 4 if self.spec.is_partner else 3
         warm_count = math.ceil(LINK_STREAM_COUNT / self.spec.partner_count) if self.is_kept_warm else 1
         requested_count = self.peer_feedback.stream_count if self.peer_feedback else 0
         used_count = self.limits.stream_count if self.transfers else 0
@@ -110,7 +111,13 @@ class Channel:
         """`sibling_rate` is the rate of another channel on the link, assumed until this one is measured."""
         is_measured = self.estimator.capacity is not None
         rate = max(self.estimator.peak_rate, 0.0 if is_measured else sibling_rate)
-        self.limits = compute_limits(rate, self.rtt_s, self.spec.partner_count, is_measured=is_measured)
+        self.limits = compute_limits(
+            rate,
+            self.rtt_s,
+            self.spec.partner_count,
+            is_measured=is_measured,
+            excess_delay_s=self.monitor.excess_delay_s,
+        )
 
     def write_control(self, frame: Frame, copy_count: int = 1) -> bool:
         """Write `frame` to up to `copy_count` control streams, in rotation. False if all are congested."""
@@ -172,29 +179,41 @@ class Channel:
         """Call after each scheduling pass, when free capacity means that there was nothing to send."""
         if self.has_capacity(Priority.BULK):
             self.estimator.mark_idle()
-        if not any(self._unwritten_counts) and all(stream.is_writable for stream in self.data_streams):
-            self._congestion_sample_time = None
-        elif self.rtt_s > LONG_RTT_S:
-            self._check_congestion(now)
-
-    def _check_congestion(self, now: float) -> None:
-        previous_time = self._congestion_sample_time
-        if previous_time is not None and now - previous_time < 2 * self.rtt_s:
+            if all(stream.is_writable for stream in self.data_streams):
+                self._load_tracker.mark_idle()
+                return
+        if self.rtt_s <= LONG_RTT_S or now - self._load_tracker.sample_time < 2 * self.rtt_s:
             return
-        self._congestion_sample_time = now
-        load = classify_load([stream.congestion.sample_statistics() for stream in self.data_streams])
-        if previous_time is None:
-            return
-        self._pacing_gain = adjust_pacing_gain(self._pacing_gain, load)
-        for stream in self.data_streams:
-            if load is LinkLoad.UNDERUSED and not stream.is_writable:
-                stream.congestion.restart_startup()
+        samples = [stream.congestion.sample_statistics() for stream in self.data_streams]
+        if self._load_tracker.add_sample(samples, now):
+            self.estimator.mark_idle()  # The rate is that of the streams or the hosts, not of the link.
+            for stream in self.data_streams:
+                if not stream.is_writable:
+                    stream.congestion.restart_startup()
 
     def _compute_pacing_limit(self, priority: Priority) -> float:
         capacity = self.estimator.capacity
         if priority is not Priority.BULK or capacity is None or self.rtt_s <= LONG_RTT_S:
             return math.inf
-        return self._pacing_gain * capacity / min(self.limits.stream_count, len(self.data_streams))
+        return (
+            self._load_tracker.pacing_gain * capacity / min(self.limits.stream_count, len(self.data_streams))
+        )
+
+    def pad_tails(self, now: float) -> None:
+        """Follow unacknowledged urgent data with empty frames.
+
+        TCP detects a lost packet when a later one arrives. With nothing behind it, a lost last packet or
+        retransmission would wait for the retransmission timeout.
+        """
+        if (
+            self.rtt_s > LONG_RTT_S
+            and any(self.pending_bytes[: Priority.BULK])
+            and now >= self._next_padding_time
+        ):
+            self._next_padding_time = now + _TAIL_PADDING_INTERVAL_S
+            for stream, unacknowledged_bytes in self.data_streams.items():
+                if unacknowledged_bytes and stream.is_writable:
+                    stream.write_frame(Frame(Padding()))
 
     def create_probe(self, now: float) -> Transfer | None:
         """Return padding, until the session has had enough bytes or time to open its TCP windows."""

@@ -31,11 +31,8 @@ class ChannelTable:
         """Return the live channels to `peer`, starting with the one that delivers urgent data soonest."""
         channels = [channel for channel in self.by_peer.get(peer, ()) if channel.monitor.is_up]
         for index in range(1, len(channels)):
-            capacity = channels[0].estimator.capacity
-            if (
-                capacity is not None
-                and channels[index].estimator.peak_rate > _PREFERENCE_RATE_RATIO * capacity
-            ):
+            capacity, other = channels[0].estimator.capacity, channels[index].estimator
+            if capacity and (other.capacity or other.peak_rate) > _PREFERENCE_RATE_RATIO * capacity:
                 channels.insert(0, channels.pop(index))
         return channels
 

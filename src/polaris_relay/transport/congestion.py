@@ -6,10 +6,12 @@ and overflows the link's queue, so bulk data gets a pacing limit.
 """
 
 import enum
+import math
 import socket
 import struct
 from typing import NamedTuple
 
+from polaris_relay.transport.capacity import LONG_RTT_S
 from polaris_relay.transport.sockets import is_bbr_available, set_tcp_option
 
 _TCP_INFO = struct.Struct("=68xI28xI44xI4xI")
@@ -23,7 +25,9 @@ _UNLIMITED_PACING_RATE = 2**32 - 1
 _MIN_PACING_BYTES_PER_S = 64 * 1024
 
 _MIN_PACING_GAIN = 1.15
-MAX_PACING_GAIN = 100.0
+_MAX_PACING_GAIN = 100.0
+_UNDERUSED_SAMPLE_COUNT = 3
+"""A restart during loss recovery costs a few round trips, which a short burst would not regain."""
 _BACKGROUND_LOSS_RATIO = 0.025
 _MAX_RANDOM_LOSS_RATIO = 0.07
 _EMPTY_QUEUE_DELAY_S = 0.005
@@ -57,11 +61,28 @@ def classify_load(samples: list[TcpStatistics]) -> LinkLoad:
     return LinkLoad.UNDERUSED if delay_s < max_delay_s else LinkLoad.FULL
 
 
-def adjust_pacing_gain(gain: float, load: LinkLoad) -> float:
-    """Return the next ratio of the bulk pacing limit to the measured capacity."""
-    if load is LinkLoad.OVERFLOWING:
-        return _MIN_PACING_GAIN
-    return min(gain * (1.25 if load is LinkLoad.UNDERUSED else 1.02), MAX_PACING_GAIN)
+class LoadTracker:
+    """The load of a link over consecutive samples of one busy channel. Sans-I/O."""
+
+    def __init__(self) -> None:
+        self.pacing_gain = _MAX_PACING_GAIN
+        """Ratio of the bulk pacing limit to the measured capacity."""
+        self.sample_time = -math.inf
+        self._underused_count = 0
+
+    def mark_idle(self) -> None:
+        self.sample_time, self._underused_count = -math.inf, 0
+
+    def add_sample(self, samples: list[TcpStatistics], now: float) -> bool:
+        """Return whether the link is persistently underused. The first sample is only a baseline."""
+        previous_time, self.sample_time = self.sample_time, now
+        if previous_time == -math.inf:
+            return False
+        load = classify_load(samples)
+        self._underused_count = self._underused_count + 1 if load is LinkLoad.UNDERUSED else 0
+        raised_gain = min(self.pacing_gain * (1.25 if self._underused_count else 1.02), _MAX_PACING_GAIN)
+        self.pacing_gain = _MIN_PACING_GAIN if load is LinkLoad.OVERFLOWING else raised_gain
+        return self._underused_count >= _UNDERUSED_SAMPLE_COUNT
 
 
 class CongestionControl:
@@ -77,6 +98,8 @@ class CongestionControl:
             return TcpStatistics(0, 0, 0.0)
         data = self._connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
         rtt_us, retransmitted_count, min_rtt_us, sent_count = _TCP_INFO.unpack(data)
+        if min_rtt_us / 1e6 < LONG_RTT_S:
+            return TcpStatistics(0, 0, 0.0)  # A proxy ends the connection, so TCP does not see the link.
         statistics = TcpStatistics(
             (sent_count - self._sent_count) % 2**32,
             (retransmitted_count - self._retransmitted_count) % 2**32,

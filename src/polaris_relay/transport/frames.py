@@ -93,7 +93,7 @@ class ChunkHeader(_Header, frozen=True, tag=4):
 
 
 class Padding(_Header, frozen=True, tag=5):
-    """A probe. The receiver acknowledges and discards the payload."""
+    """A probe, or an empty frame behind urgent data. The receiver discards the payload."""
 
 
 Header = Hello | Feedback | LinkReport | Fragment | ChunkHeader | Padding

@@ -9,6 +9,7 @@ from collections import deque
 
 _HEARTBEATS_PER_TIMEOUT = 8
 _FILTER_WINDOW_S = 20.0
+_MAX_EXCESS_DELAY_S = 0.5
 _MIN_REDIAL_DELAY_S = 0.05
 _MAX_REDIAL_DELAY_S = 3.2
 
@@ -34,6 +35,8 @@ class LinkMonitor:
         self.is_up = False
         self.rtt_s: float | None = None
         """Minimum of the recent samples. It survives the end of a session."""
+        self.excess_delay_s = 0.0
+        """Moving average of the samples' excess over `rtt_s`: time in queues, or waiting for a processor."""
         self.redial_delay_s = _MIN_REDIAL_DELAY_S
         """Flap damping: doubles with each consecutive session that worked for less than the timeout."""
         self._timeout_s = timeout_s
@@ -67,7 +70,9 @@ class LinkMonitor:
         self.is_up = True
         self._peer_send_time, self._heartbeat_arrival_time = send_time, now
         if echo_time is not None:
-            self.rtt_s = self._rtt_filter.add_sample(max(now - echo_time, 0.0), now)
+            sample_s = max(now - echo_time, 0.0)
+            self.rtt_s = self._rtt_filter.add_sample(sample_s, now)
+            self.excess_delay_s += (min(sample_s - self.rtt_s, _MAX_EXCESS_DELAY_S) - self.excess_delay_s) / 8
         self._clock_offset_s = self._offset_filter.add_sample(now - send_time, now) - (self.rtt_s or 0.0) / 2
         return True
 

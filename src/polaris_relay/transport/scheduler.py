@@ -19,7 +19,8 @@ from polaris_relay.transport.frames import ChunkHeader, Feedback, Fragment
 from polaris_relay.transport.router import MessageRouter
 from polaris_relay.transport.transfer import Transfer
 
-_DUPLICATION_DELAY_RTT_COUNT = 1.5
+_DUPLICATION_DELAY_RTT_COUNT = 3.5
+"""Sending a chunk and repairing one loss takes three round trips. An earlier duplicate gains nothing."""
 _PRIORITIES = tuple(Priority)
 
 
@@ -52,6 +53,7 @@ class Scheduler:
                         break
                     self._start_transfer(channel, transfer, now)
             channel.observe_load(now)
+            channel.pad_tails(now)
 
     def handle_chunk_read(
         self, channel: Channel, transfer_id: int, data: ChunkData | None, now: float

@@ -11,6 +11,9 @@ from polaris_relay.model.errors import ConfigError
 
 _KEEPALIVE_IDLE_S = 30
 """Keeps idle data streams in the tables of stateful firewalls."""
+_RECEIVE_BUFFER_BYTES = 4 * 1024**2
+_STALL_TIMEOUT_MS = 15_000
+"""Fails a stream that makes no progress while heartbeats still pass on others."""
 
 
 def set_tcp_option(connection: socket.socket, name: str, value: int | bytes) -> bool:
@@ -41,8 +44,20 @@ def _configure_socket(connection: socket.socket) -> None:
     connection.setblocking(False)
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     set_tcp_option(connection, "TCP_KEEPIDLE", _KEEPALIVE_IDLE_S)
+    set_tcp_option(connection, "TCP_USER_TIMEOUT", _STALL_TIMEOUT_MS)
     set_tcp_option(connection, "TCP_NODELAY", 1)
     set_tcp_option(connection, "TCP_CONGESTION", b"bbr")
+
+
+def enlarge_receive_buffer(connection: socket.socket) -> None:
+    """Start the buffer at the size that autotuning would reach. SO_RCVBUF would disable autotuning.
+
+    Autotuning follows the bytes read, which packet loss holds back, so it would limit slow start. Linux grows
+    the buffer to fit the low-water mark, within tcp_rmem, and does not shrink it afterwards.
+    """
+    with contextlib.suppress(OSError):
+        for low_water_bytes in (_RECEIVE_BUFFER_BYTES, 1):
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water_bytes)
 
 
 def create_listener(host: str, port: int) -> socket.socket:

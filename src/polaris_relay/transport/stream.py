@@ -16,7 +16,7 @@ from collections.abc import Callable
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.transport.congestion import CongestionControl
 from polaris_relay.transport.frames import Frame, FrameParser, encode_frame
-from polaris_relay.transport.sockets import set_tcp_option
+from polaris_relay.transport.sockets import enlarge_receive_buffer, set_tcp_option
 
 _READ_BUDGET_BYTES = 512 * 1024
 """Bytes read in one callback before other streams get their turn."""
@@ -44,6 +44,7 @@ class TlsStream:
         self._unsent_limit_bytes = 0
         self._poller = select.poll()
         self._poller.register(self._descriptor, select.POLLOUT)
+        enlarge_receive_buffer(connection)
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._descriptor, self._handle_readable)
         if connection.pending():
