@@ -104,3 +104,17 @@ def test_quarantined_batch_is_restored_from_a_voter_that_never_learned_of_the_co
     cluster.network.filters.clear()
     cluster.network.add_filter(ManifestDelivery)
     cluster.wait_for_convergence()
+
+
+def test_register_is_not_released_for_a_batch_file_that_is_already_corrupt():
+    cluster = RecordingCluster()
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.submit_object()
+    holders = [cluster.ledgers[BASE], cluster.ledgers[SUMMIT]]
+    while holders:
+        cluster.wait_until(lambda: any(holder.disk.batches for holder in holders), "a batch file")
+        holder = next(holder for holder in holders if holder.disk.batches)
+        holder.corrupt_batch(*holder.disk.batches)
+        holders.remove(holder)
+    cluster.cut_links()
+    cluster.wait_for_convergence()
