@@ -13,6 +13,16 @@ from polaris_relay.pipeline.jobs import Job, Reply
 from polaris_relay.pipeline.worker import run_job
 
 READOUT_TIME = 1_800_000_000.0
+TANGENT_WCS = {
+    "CTYPE1": "RA---TAN",
+    "CTYPE2": "DEC--TAN",
+    "CRVAL1": 150.0,
+    "CRVAL2": -30.0,
+    "CRPIX1": 32.0,
+    "CRPIX2": 30.0,
+    "CDELT1": -2e-4,
+    "CDELT2": 2e-4,
+}
 
 
 def create_task(science_path: Path, reference_path: Path, pipeline_id: str = "builtin-1") -> DetectorTask:

@@ -1,5 +1,6 @@
 """Sky positions and exposure times from FITS headers. Nothing here uses the network."""
 
+import contextlib
 import re
 from datetime import UTC, datetime
 
@@ -43,7 +44,9 @@ def _project_with_wcslib(header: Header, positions: NDArray[np.float64]) -> NDAr
 
 def _project_with_astropy(file: FitsFile, hdu: Hdu, positions: NDArray[np.float64]) -> NDArray[np.float64]:
     header = file.astropy_hdus[hdu.index if "CTYPE1" in hdu.header.cards else 0].header
-    transform = wcs.WCS(header, file.astropy_hdus, naxis=2)
+    transform = wcs.WCS(header, file.astropy_hdus)
+    if transform.naxis > 2:
+        transform = transform.sub(2)
     world = transform.all_pix2world(positions, 0)
     from astropy.coordinates import SkyCoord  # Most workers never need this 0.3 s import.
 
@@ -62,7 +65,9 @@ def compute_sky_positions(file: FitsFile, hdu: Hdu, positions: NDArray[np.float6
         return np.full_like(positions, np.nan)
     try:
         if _is_plain_icrs_projection(hdu.header):
-            return _project_with_wcslib(hdu.header, positions)
+            # astropy.wcs.WCS repairs headers that wcslib alone refuses, such as non-standard units.
+            with contextlib.suppress(ValueError):
+                return _project_with_wcslib(hdu.header, positions)
         return _project_with_astropy(file, hdu, positions)
     except Exception:  # An invalid WCS raises anything from KeyError to MemoryError.
         return np.full_like(positions, np.nan)
@@ -72,17 +77,22 @@ def _convert_unix_to_mjd(unix_time: float) -> float:
     return _UNIX_EPOCH_MJD + unix_time / _SECONDS_PER_DAY
 
 
+def _parse_date(text: str) -> float | None:
+    try:
+        moment = datetime.fromisoformat(text)
+    except ValueError:
+        return None
+    mjd = _convert_unix_to_mjd(moment.replace(tzinfo=moment.tzinfo or UTC).timestamp())
+    return mjd if 0 < mjd < _MAX_MJD else None
+
+
 def _read_mjd(header: Header, suffix: str) -> float | None:
     """Return DATE-`suffix` if it has a time of day, else MJD-`suffix`, in the header's time scale."""
     date = header.get_text(f"DATE-{suffix}") or ""
     if ":" not in date:
         date += f"T{header.get_text(f'TIME-{suffix}')}"
-    try:
-        moment = datetime.fromisoformat(date)
-        mjd = _convert_unix_to_mjd(moment.replace(tzinfo=moment.tzinfo or UTC).timestamp())
-    except ValueError:
-        mjd = header.get_number(f"MJD-{suffix}") or 0
-    return mjd if 0 < mjd < _MAX_MJD else None
+    mjd = header.get_number(f"MJD-{suffix}") or 0
+    return _parse_date(date) or (mjd if 0 < mjd < _MAX_MJD else None)
 
 
 def compute_midpoint_mjd_tai(header: Header, readout_time: float) -> float:
@@ -95,6 +105,9 @@ def compute_midpoint_mjd_tai(header: Header, readout_time: float) -> float:
         midpoint = start + half_exposure_days
     if midpoint is None:
         midpoint, scale = _convert_unix_to_mjd(readout_time) - half_exposure_days, "UTC"
+        # For a file that is ingested long after its night, a date without a time is the better estimate.
+        if (day := _parse_date(header.get_text("DATE-OBS") or "")) and abs(midpoint - day) > 2:
+            midpoint = day + half_exposure_days
     offset_s = _TAI_MINUS_SCALE_S.get(scale)
     if offset_s is None:
         offset_s = float(erfa.dat(*erfa.jd2cal(erfa.DJM0, midpoint)))

@@ -28,6 +28,11 @@ class SkyLevel:
     noise: float
     """Standard deviation of one pixel, if the noise of neighboring pixels is independent."""
 
+    @property
+    def min_plateau_pixels(self) -> int:
+        """Equal highest pixels that show saturation. Without noise, a symmetric star has up to four."""
+        return 2 if self.noise > 1e-4 * abs(self.level) else 5
+
 
 @dataclass(frozen=True)
 class Background:
@@ -44,14 +49,14 @@ def compute_median(values: NDArray[Any]) -> Any:
 
 
 def measure_sky_level(pixels: Pixels) -> SkyLevel:
-    """Measure the noise from second differences along rows, which gradients and wide sources barely affect."""
+    """The noise comes from second differences, which gradients and wide sources barely affect."""
     row_step, step = (max(1, length // _SKY_SAMPLES_PER_AXIS) for length in pixels.shape)
     rows = pixels[::row_step]
     samples = rows[:, 1:-1:step]
     curvature = np.abs(rows[:, :-2:step] + rows[:, 2::step] - 2 * samples)
     is_finite = np.isfinite(curvature)
     if not is_finite.any():
-        return SkyLevel(0.0, 0.0)
+        return SkyLevel(0.0, float(np.nan_to_num(rows.std())))
     noise = _SIGMA_PER_MEDIAN_DEVIATION * float(compute_median(curvature[is_finite])) / math.sqrt(6)
     return SkyLevel(float(compute_median(samples[is_finite])), noise)
 
@@ -107,17 +112,21 @@ def _subtract_levels(pixels: Pixels, levels: NDArray[np.float64]) -> None:
 
 
 def _estimate_noise(samples: NDArray[np.float64], is_valid: NDArray[np.bool_]) -> NDArray[np.float64]:
-    """Return the root mean square of each cell of `samples`, without sources and their surroundings."""
+    """Return the standard deviation of each cell of `samples`, without sources and their surroundings."""
     deviations = np.abs(samples)
-    cells = _group_by_cell(deviations)
-    noise = _reject_outlier_cells(_SIGMA_PER_MEDIAN_DEVIATION * compute_median(cells.astype(np.float32)))
-    squares = cells * cells
+    cells = _group_by_cell(samples)
+    noise = _reject_outlier_cells(
+        _SIGMA_PER_MEDIAN_DEVIATION * compute_median(np.abs(cells, dtype=np.float32))
+    )
     for _ in range(2):
         limits = cv2.resize(_CLIP_SIGMA * noise, samples.shape[::-1], interpolation=cv2.INTER_NEAREST)
         is_source = cv2.dilate((deviations > limits).view(np.uint8), _NEIGHBORHOOD)
         is_sky = _group_by_cell(is_valid & (is_source == 0))
         counts = is_sky.sum(axis=2)
-        noise = np.sqrt((squares * is_sky).sum(axis=2) / np.maximum(counts, 1))
+        weights = is_sky / np.maximum(counts, 1)[..., None]
+        # Crowded sources of one sign bias the level of every cell alike, which is not noise.
+        bias = compute_median(np.vecdot(cells, weights).ravel())
+        noise = np.sqrt(np.vecdot((cells - bias) ** 2, weights))
         is_measured = counts >= 2 * _CELL_SAMPLES_PER_AXIS
         typical = compute_median(noise[is_measured] if is_measured.any() else noise.ravel())
         noise = _reject_outlier_cells(np.where(is_measured, noise, typical))

@@ -30,7 +30,7 @@ _ROUNDING_ERROR = 2e-6
 class _Settings(msgspec.Struct, forbid_unknown_fields=True):
     threshold_sigma: Annotated[float, msgspec.Meta(ge=3)] = 5.5
     """Noise alone gives about 100 alerts in 3 Gpx at 5.5, and 1,600 at 5."""
-    min_relative_change: Annotated[float, msgspec.Meta(ge=0)] = 0.06
+    min_relative_change: Annotated[float, msgspec.Meta(ge=0)] = 0.05
     """Smallest reported change of a source of the reference, as a fraction of its brightness."""
 
 
@@ -51,7 +51,7 @@ def _bound_noise(
 def _get_border_noise_factor(positions: Column, length: int, filter_variance: float) -> Column:
     """Return the growth of the noise near the ends of an axis, where the filter reads pixels twice."""
     distances = np.minimum(positions, length - 1 - positions) + 0.5
-    return np.sqrt(1 + np.exp(-(distances**2) / filter_variance))
+    return np.asarray(np.sqrt(1 + np.exp(-(distances**2) / filter_variance)))
 
 
 def detect_changes(science: Image, reference: Image, parameters: Parameters) -> Detections:
@@ -72,7 +72,9 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     height, width = difference.score.shape
     noise *= _get_border_noise_factor(x, width, difference.filter_variance[0])
     noise *= _get_border_noise_factor(y, height, difference.filter_variance[1])
-    residuals = predict_residuals(difference, match, x, y, cell_noise.min(), settings.min_relative_change)
+    residuals = predict_residuals(
+        difference, match, x, y, scores, cell_noise.min(), settings.min_relative_change
+    )
     is_change = np.abs(scores) > np.hypot(threshold * noise, residuals)
     return Detections(
         x=x[is_change] + difference.origin[0],

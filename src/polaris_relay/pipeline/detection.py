@@ -23,7 +23,7 @@ def _pack_detections(detections: Detections) -> NDArray[np.void]:
         shapes = [column.shape for column in columns]
         raise InvalidInputError(f"the pipeline returned columns of unequal length: {shapes=}")
     snr = np.abs(flux) / flux_error
-    if not (np.isfinite([*columns, snr]).all() and (flux_error > 0).all()):
+    if not (np.isfinite(np.array([*columns, snr])).all() and (flux_error > 0).all()):
         raise InvalidInputError("the pipeline returned a value that is not finite, or flux_error <= 0")
     records = np.zeros(x.size, DETECTION_FIELDS)
     for name, column in zip(("x", "y", "psfFlux", "psfFluxErr", "snr"), [*columns, snr], strict=True):

@@ -27,6 +27,7 @@ MAX_IMAGE_PIXELS = 2**27
 """Above the largest single CCD, 10,560 x 10,560 pixels."""
 MAX_HDU_COUNT = 4096
 MAX_GUNZIPPED_BYTES = 1024**3
+_COUNT_LIMITS = {"TFIELDS": 999, "GCOUNT": 1}
 
 _AUXILIARY_NAME = re.compile(
     r"(.*[_. -])?(ERR|ERROR|SIGMA|RMS|UNCERT|VAR|VARIANCE|IVAR|INVVAR|WHT|WGT|WEIGHT|DQ|MASK|MSK|BPM|FLAGS?)"
@@ -63,13 +64,22 @@ class Hdu:
 
 
 def _gunzip(stream: BinaryIO) -> bytes:
+    source, output = gzip.GzipFile(fileobj=stream), io.BytesIO()
     try:
-        data = gzip.GzipFile(fileobj=stream).read(MAX_GUNZIPPED_BYTES + 1)
+        while output.tell() <= MAX_GUNZIPPED_BYTES and (chunk := source.read(1024**2)):
+            output.write(chunk)
     except (EOFError, gzip.BadGzipFile, zlib.error) as error:
         raise InvalidInputError(f"truncated or invalid gzip file: {error}") from error
-    if len(data) > MAX_GUNZIPPED_BYTES:
+    if output.tell() > MAX_GUNZIPPED_BYTES:
         raise InvalidInputError(f"gzip file expands past the limit of {MAX_GUNZIPPED_BYTES} bytes")
-    return data
+    return output.getvalue()
+
+
+def _check_table_structure(hdu: Hdu) -> None:
+    """Refuse the counts that astropy would loop over or allocate for without a check."""
+    for keyword, limit in _COUNT_LIMITS.items():
+        if keyword in hdu.header.cards and (count := hdu.header.get_count(keyword)) > limit:
+            raise InvalidInputError(f"invalid FITS header: {keyword}={count:g} exceeds {limit}")
 
 
 def _list_hdus(data: bytes | mmap.mmap) -> list[Hdu]:
@@ -81,6 +91,7 @@ def _list_hdus(data: bytes | mmap.mmap) -> list[Hdu]:
         if len(hdus) == MAX_HDU_COUNT:
             raise InvalidInputError(f"FITS file exceeds the limit of {MAX_HDU_COUNT} HDUs")
         hdu = Hdu(len(hdus), *parse_header(data, offset))
+        _check_table_structure(hdu)
         end = hdu.data_offset + hdu.data_bytes
         if end > len(data):
             raise InvalidInputError(

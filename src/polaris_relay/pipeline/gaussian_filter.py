@@ -23,7 +23,7 @@ def _create_kernel(variance: float, shift: float) -> NDArray[np.float64]:
 
 
 class GaussianFilter:
-    """Blurs by `variance`, moves by `shift` (both along x and y; `shift` at most 0.5) and multiplies by `scale`."""
+    """`variance` and `shift` hold a value for x and one for y. A shift is at most 0.5 pixels."""
 
     def __init__(self, variance: NDArray[np.float64], shift: NDArray[np.float64], scale: float = 1.0) -> None:
         self._kernel_x = _create_kernel(variance[0], shift[0])

@@ -16,6 +16,8 @@ from polaris_relay.pipeline.fits_file import FitsFile
 from polaris_relay.pipeline.jobs import CorruptInputError
 from polaris_relay.pipeline.plugin import Image
 
+_MAP_FLAGS = mmap.MAP_SHARED | getattr(mmap, "MAP_POPULATE", 0)
+
 
 @contextmanager
 def _name_file_in_errors(file: FileKey) -> Iterator[None]:
@@ -30,7 +32,7 @@ def _open_verified(file: FileKey, path: Path, stack: ExitStack) -> FitsFile:
     try:
         stream = stack.enter_context(path.open("rb"))
         is_empty = os.fstat(stream.fileno()).st_size == 0
-        data = b"" if is_empty else mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_READ)
+        data = b"" if is_empty else mmap.mmap(stream.fileno(), 0, _MAP_FLAGS, mmap.PROT_READ)
     except OSError as error:
         if error.errno in (errno.ENOMEM, errno.EMFILE, errno.ENFILE):
             raise RetryableError(f"cannot open {file}: {error}") from error

@@ -27,6 +27,7 @@ Vector = NDArray[np.float64]
 _STAR_COUNT = 40
 _DEFAULT_PSF_VARIANCE = 1.5**2
 _FLUX_RATIO_TOLERANCE = 0.1
+_MIN_SHAPE_CHANGE = 0.4
 _MIN_OFFSET_VOTES = 5
 
 
@@ -54,7 +55,7 @@ def _select_usable(stars: Stars) -> NDArray[np.bool_]:
 
 def _find_stars(image: Image, sky: SkyLevel) -> Stars:
     candidates = find_star_candidates(image.pixels, sky.noise)
-    stars = measure_stars(image.pixels, image.saturation, candidates, _STAR_COUNT)
+    stars = measure_stars(image.pixels, image.saturation, sky.min_plateau_pixels, candidates, _STAR_COUNT)
     stars = stars[_select_usable(stars)][:_STAR_COUNT]
     # A star on the boundary of two blocks is a candidate in both.
     points = stars[:, 0] + 1j * stars[:, 1]
@@ -63,19 +64,32 @@ def _find_stars(image: Image, sky: SkyLevel) -> Stars:
     return unique_stars
 
 
-def _pair_constant_stars(science: Image, reference_stars: Stars, offset: Vector) -> tuple[Stars, Stars]:
+def _select_constant(log_ratios: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Select the stars near the mode of `log_ratios`, which is ordered by brightness and may hold NaN."""
+    centers = np.append(0.0, log_ratios)
+    distances = np.abs(centers[:, None] - log_ratios)
+    weights = np.linspace(1.0, 0.5, len(log_ratios)) ** min(len(log_ratios) / 10, 3)
+    density = np.fmax(1 - 2 * distances / _FLUX_RATIO_TOLERANCE, 0) @ weights
+    agrees = distances < _FLUX_RATIO_TOLERANCE
+    # One star alone cannot show that the flux scale changed.
+    density[1:][agrees[1:].sum(axis=1) < 2] = -1
+    return np.asarray(agrees[density.argmax()])
+
+
+def _pair_constant_stars(
+    science: Image, sky: SkyLevel, reference_stars: Stars, offset: Vector
+) -> tuple[Stars, Stars]:
     """Return the science and reference rows of the stars that agree on the flux scale."""
     positions = np.ascontiguousarray(reference_stars[:, POSITION] + offset)
-    science_stars = measure_stars(science.pixels, science.saturation, positions, _STAR_COUNT)
-    log_ratios = np.log(science_stars[:, FLUX] / reference_stars[:, FLUX])
-    is_constant = np.abs(log_ratios) < _FLUX_RATIO_TOLERANCE / 2
-    if np.isfinite(log_ratios).any():
-        agrees = (
-            np.abs(log_ratios - compute_median(log_ratios[np.isfinite(log_ratios)])) < _FLUX_RATIO_TOLERANCE
-        )
-        # One star alone cannot show that the flux scale changed.
-        if agrees.sum() >= max(2, is_constant.sum()):
-            is_constant = agrees
+    science_stars = measure_stars(
+        science.pixels, science.saturation, sky.min_plateau_pixels, positions, _STAR_COUNT
+    )
+    is_constant = _select_constant(np.log(science_stars[:, FLUX] / reference_stars[:, FLUX]))
+    if is_constant.sum() < 2:
+        # Blended stars disagree on the scale. Several that moved or changed width still show new conditions.
+        shape_changes = np.abs(science_stars - reference_stars)[:, :FLUX].max(axis=1)
+        if (has_changed := shape_changes > _MIN_SHAPE_CHANGE).sum() >= 2:
+            is_constant = has_changed
     return science_stars[is_constant], reference_stars[is_constant]
 
 
@@ -91,12 +105,12 @@ def _vote_on_offset(science_stars: Stars, reference_stars: Stars) -> Vector | No
 def match_images(science: Image, reference: Image) -> Match:
     science_sky, reference_sky = measure_sky_level(science.pixels), measure_sky_level(reference.pixels)
     reference_stars = _find_stars(reference, reference_sky)
-    after, before = _pair_constant_stars(science, reference_stars, np.zeros(2))
+    after, before = _pair_constant_stars(science, science_sky, reference_stars, np.zeros(2))
     science_stars = after
     if 3 * len(after) <= len(reference_stars):
         science_stars = _find_stars(science, science_sky)
         if (offset := _vote_on_offset(science_stars, reference_stars)) is not None:
-            after, before = _pair_constant_stars(science, reference_stars, offset)
+            after, before = _pair_constant_stars(science, science_sky, reference_stars, offset)
     if len(after) == 0:
         variances = science_stars[:, VARIANCE].T
         psf_variance = compute_median(variances) if variances.size else np.full(2, _DEFAULT_PSF_VARIANCE)

@@ -13,7 +13,7 @@ MAX_PEAK_COUNT = 1_000_000
 _MAX_REGION_PIXELS = 100_000
 _MIN_PROMINENCE_SIGMA = 4.0
 _MIN_RELATIVE_PROMINENCE = 0.02
-"""A peak is a source of its own if every path to a higher one dips by this fraction and by that many sigma."""
+"""A peak is a separate source if every path to a higher one dips by this fraction and by that many sigma."""
 _MIN_CENTROID_PIXELS = 40
 """A peak top of this area is flat, so its centroid is a better position than its highest pixel."""
 

@@ -30,6 +30,7 @@ TIMEOUT_PARAMETER = "timeout_s"
 _BASE_TIMEOUT_S = 15
 """Three attempts end within the 60 s deadline of the other detectors' alerts."""
 _BYTES_PER_EXTRA_SECOND = 10_000_000
+_MAX_START_BACKOFF_S = 60
 
 Order = tuple[int, float]
 
@@ -63,8 +64,10 @@ class WorkerPool:
     async def close(self) -> None:
         """End every worker. Callers that are waiting for a job are cancelled."""
         self._is_closed = True
-        for waiter in [*self._tasks, *(future for *_, future in self._queue)]:
-            waiter.cancel()
+        for *_, future in self._queue:
+            future.cancel()
+        for task in self._tasks:
+            task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
         for worker in self._workers:
             worker.disconnect()
@@ -123,11 +126,14 @@ class WorkerPool:
         task.add_done_callback(self._tasks.discard)
 
     async def _start_worker(self, worker: WorkerProcess) -> None:
-        try:
-            await worker.connect()
-            self.is_ready = True
-        except RetryableError as error:
-            _logger.error("%s", error)
+        for failure_count in itertools.count():
+            try:
+                await worker.connect()
+                break
+            except RetryableError as error:
+                _logger.error("%s", error)
+                await asyncio.sleep(min(2**failure_count, _MAX_START_BACKOFF_S))
+        self.is_ready = True
         await self._drain_queue(worker)
 
     async def _drain_queue(self, worker: WorkerProcess) -> None:
@@ -137,7 +143,6 @@ class WorkerPool:
                 continue
             try:
                 reply = await self._run_with_retries(worker, job)
-                self.is_ready = True
             except RetryableError as error:
                 reply = Reply(failure=FailureKind.UNAVAILABLE, reason=str(error))
             except BaseException:

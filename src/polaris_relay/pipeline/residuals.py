@@ -10,19 +10,24 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.background import compute_median
+from polaris_relay.pipeline.background import SkyLevel, compute_median
 from polaris_relay.pipeline.difference import Difference
 from polaris_relay.pipeline.jit import compile_loop
 from polaris_relay.pipeline.matching import Match
-from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.pipeline.plugin import Image, Pixels
 
 Column = NDArray[np.float64]
 
 _UNRELIABLE_TOLERANCE = 0.9
 """Applies near saturated or undefined pixels. Below 1, so that a star that vanishes is still reported."""
+_SATURATED_REFERENCE_TOLERANCE = 5.0
+"""Applies to an increase where the reference is saturated, and so understates the star."""
+_WING_WIDTH = 2.3
+"""Scale of the Moffat profile that weights a star's brightness, in widths of a point source."""
+_MIN_SATURATION_SIGMA = 50
 _TOLERANCE_PER_MEDIAN_RESIDUAL = 5.0
 _EXPECTED_NOISE_PEAK_SIGMA = 2.5
-_MIN_CALIBRATION_STARS = 3
+_MIN_CALIBRATION_STARS = 2
 
 
 @compile_loop
@@ -62,7 +67,7 @@ def _measure_brightness(template: Pixels, x: Column, y: Column, floors: Column, 
                 value = window[row, column] - floors[index]
                 if value > highest:
                     dx, dy = column - center_x, row - center_y
-                    falloff = 1 + (dx * dx + dy * dy) / (8 * sigma * sigma)
+                    falloff = 1 + (dx * dx + dy * dy) / (_WING_WIDTH * sigma) ** 2
                     highest = max(highest, value / (falloff * falloff))
         brightness[index] = highest
     return brightness
@@ -83,25 +88,21 @@ def _calibrate_tolerance(difference: Difference, match: Match, noise: float) -> 
     return float(np.fmin(_TOLERANCE_PER_MEDIAN_RESIDUAL * compute_median(residuals), _UNRELIABLE_TOLERANCE))
 
 
-def _flag_unreliable(difference: Difference, match: Match, x: Column, y: Column) -> NDArray[np.bool_]:
-    """Flag the positions near undefined or saturated pixels. A flat top is saturated, whatever its value."""
-    radius = int(3 * difference.source_sigma)
-    is_unreliable = np.zeros(x.size, np.bool_)
-    for image, sky in (difference.science, match.science_sky), (difference.reference, match.reference_sky):
-        origin = difference.origin - (0 if image is difference.science else np.rint(match.offset))
-        _, maxima, counts = _measure_windows(image.pixels, x + origin[0], y + origin[1], radius)
-        # Without noise, a symmetric star has up to four equal pixels.
-        is_flat = (counts >= (2 if sky.noise > 1e-4 * abs(sky.level) else 5)) & (
-            maxima > sky.level + 50 * sky.noise
-        )
-        is_unreliable |= is_flat | (maxima >= image.saturation)
-    if difference.is_undefined is not None:
-        is_unreliable |= _measure_windows(difference.is_undefined.astype(np.float32), x, y, radius)[1] > 0
-    return is_unreliable
+def _flag_saturated(image: Image, sky: SkyLevel, x: Column, y: Column, radius: int) -> NDArray[np.bool_]:
+    """Flag the positions within `radius` of saturated pixels. A flat top is saturated, whatever its value."""
+    _, maxima, counts = _measure_windows(image.pixels, x, y, radius)
+    is_flat = (counts >= sky.min_plateau_pixels) & (maxima > sky.level + _MIN_SATURATION_SIGMA * sky.noise)
+    return np.asarray(is_flat | (maxima >= image.saturation))
 
 
 def predict_residuals(
-    difference: Difference, match: Match, x: Column, y: Column, noise: float, min_tolerance: float
+    difference: Difference,
+    match: Match,
+    x: Column,
+    y: Column,
+    scores: Column,
+    noise: float,
+    min_tolerance: float,
 ) -> Column:
     """Return the largest score that an unchanged sky explains at each position of `difference`."""
     tolerances = np.full(x.size, max(min_tolerance, _calibrate_tolerance(difference, match, noise)))
@@ -109,9 +110,19 @@ def predict_residuals(
     mismatch = np.abs(match.offset - np.rint(match.offset)).max() + np.abs(match.excess_variance).max()
     height, width = difference.score.shape
     border_distances = np.minimum(np.minimum(x, width - 1 - x), np.minimum(y, height - 1 - y))
-    tolerances[border_distances < 2.5 * difference.source_sigma] += mismatch
-    tolerances[_flag_unreliable(difference, match, x, y)] = math.inf
+    tolerances += mismatch * np.exp(-0.5 * (border_distances / difference.source_sigma) ** 2)
+    radius = int(3 * difference.source_sigma)
+    left, top = difference.origin
+    is_unreliable = _flag_saturated(difference.science, match.science_sky, x + left, y + top, radius)
+    left, top = difference.origin - np.rint(match.offset)
+    is_reference_saturated = _flag_saturated(
+        difference.reference, match.reference_sky, x + left, y + top, radius
+    )
+    if difference.is_undefined is not None:
+        is_unreliable |= _measure_windows(difference.is_undefined.astype(np.float32), x, y, radius)[1] > 0
+    tolerances[is_unreliable | is_reference_saturated] = math.inf
     tolerances = np.minimum(tolerances, max(min_tolerance, _UNRELIABLE_TOLERANCE))
+    tolerances[is_reference_saturated & (scores > 0)] = _SATURATED_REFERENCE_TOLERANCE
     residuals: Column = tolerances * _get_reference_brightness(difference, x, y)
     if mismatch > 0.1:
         residuals[border_distances < 1.5] = math.inf

@@ -7,6 +7,9 @@ The decoders of astropy and imagecodecs read one byte at a time and would use th
 detector. This one reads 64 bits at a time. See journal/rice-decoding.md.
 """
 
+from collections.abc import Callable
+from typing import cast
+
 import numpy as np
 from numba.cpython.unsafe.numbers import leading_zeros
 from numpy import int64, uint64
@@ -18,6 +21,8 @@ PADDING_BYTES = 8
 """Bytes that must follow the last tile in the heap, so that every 64-bit load is in bounds."""
 _WINDOW_BITS = 56
 """Bits of a 64-bit load that are valid at any bit position."""
+
+_count_leading_zeros = cast(Callable[[uint64], uint64], leading_zeros)
 
 
 @compile_loop
@@ -39,13 +44,13 @@ def _get_high_bits(window: uint64, bit_count: int | int64) -> int64:
 
 
 @compile_loop
-def _read_long_code(heap: NDArray[np.uint8], position: int64, low_bits: int64) -> tuple[int64, int64]:
-    """Return a code of any length and the bit position after it."""
-    start = position
-    while _get_high_bits(_load_window(heap, position), 1) == 0:
-        position += 1
-    low = _get_high_bits(_load_window(heap, position + 1), low_bits)
-    return ((position - start) << low_bits) | low, position + 1 + low_bits
+def _take_code(window: uint64, low_bits: int64) -> tuple[int64, int64, uint64]:
+    """Return the first code of `window`, its length and the bits after it. Valid if the code fits."""
+    zeros = int64(_count_leading_zeros(window))
+    length = zeros + (low_bits + 1)
+    # The 1 that ends the unary part counts as one of its zeros.
+    code = ((zeros - 1) << low_bits) + int64(window >> uint64(-length & 63))
+    return code, length, window << uint64(length & 63)
 
 
 @compile_loop
@@ -54,34 +59,34 @@ def _decode_codes(
 ) -> int64:
     """Fill `codes` with the zigzag-coded differences at bit `position`. Return the position after them."""
     header_bits, raw_marker = (5, 25) if pixel_bits == 32 else (4, 14) if pixel_bits == 16 else (3, 6)
-    one = uint64(1)
+    # Unsigned indexes spare numba's test for negative ones.
+    one, two = uint64(1), uint64(2)
     for start in range(0, codes.size, block_size):
-        # Unsigned indexes spare numba's test for negative ones.
         index, stop = uint64(start), uint64(min(start + block_size, codes.size))
         low_bits = _get_high_bits(_load_window(heap, position), header_bits) - 1
         position += header_bits
+        while index < stop and not 0 <= low_bits < raw_marker:
+            bit_count = 0 if low_bits < 0 else pixel_bits
+            codes[index] = _get_high_bits(_load_window(heap, position), bit_count)
+            index, position = index + one, position + bit_count
         while index < stop:
-            window = _load_window(heap, position)
-            if low_bits < 0:
-                codes[index] = 0
-            elif low_bits >= raw_marker:
-                codes[index] = _get_high_bits(window, pixel_bits)
-                position += pixel_bits
-            else:
-                first_zeros = int64(leading_zeros(window))
-                first_bits = first_zeros + low_bits + 1
-                rest = window << uint64(first_bits & 63)
-                second_zeros = int64(leading_zeros(rest))
-                second_bits = second_zeros + low_bits + 1
-                if first_bits + second_bits <= _WINDOW_BITS and index + one < stop:
-                    # The 1 that ends the unary part counts as one of its zeros.
-                    codes[index] = ((first_zeros - 1) << low_bits) + int64(window >> uint64(64 - first_bits))
-                    index += one
-                    codes[index] = ((second_zeros - 1) << low_bits) + int64(rest >> uint64(64 - second_bits))
-                    position += first_bits + second_bits
-                else:
-                    codes[index], position = _read_long_code(heap, position, low_bits)
-            index += one
+            # The fast path takes three codes from one load.
+            while index + two < stop:
+                first, first_bits, window = _take_code(_load_window(heap, position), low_bits)
+                second, second_bits, window = _take_code(window, low_bits)
+                third, third_bits, _ = _take_code(window, low_bits)
+                if first_bits + second_bits + third_bits > _WINDOW_BITS:
+                    break
+                codes[index], codes[index + one], codes[index + two] = first, second, third
+                index, position = index + one + two, position + first_bits + second_bits + third_bits
+            if index < stop:
+                start_position = position
+                while _get_high_bits(_load_window(heap, position), _WINDOW_BITS) == 0:
+                    position += _WINDOW_BITS
+                position += int64(_count_leading_zeros(_load_window(heap, position)))
+                low = _get_high_bits(_load_window(heap, position + 1), low_bits)
+                codes[index] = ((position - start_position) << low_bits) | low
+                index, position = index + one, position + 1 + low_bits
     return position
 
 
@@ -110,8 +115,13 @@ def decode_tiles(
         if _decode_codes(heap, 8 * offset + pixel_bits, pixel_bits, block_size, codes) > 8 * (offset + size):
             return tile_index
         value = _get_high_bits(_load_window(heap, 8 * offset), pixel_bits) + sign_bit
+        # Separate loops, so that the compiler vectorizes the first and the last.
         for index in range(tile.size):
             code = int64(codes[index])
-            value += (code >> 1) ^ -(code & 1)
-            tile[index] = (value & mask) + (zero - sign_bit)
+            codes[index] = (code >> 1) ^ -(code & 1)
+        for index in range(tile.size):
+            value += codes[index]
+            codes[index] = value
+        for index in range(tile.size):
+            tile[index] = np.float64(np.uint32(codes[index] & mask)) + (zero - sign_bit)
     return -1

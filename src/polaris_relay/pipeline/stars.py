@@ -22,13 +22,23 @@ _MAX_DRIFT_PIXELS = 4.0
 _BLOCK_PIXELS = 16
 _MIN_CONTRAST_SIGMA = 7.0
 _MAX_CANDIDATE_COUNT = 1000
+_SAMPLE_PIXELS = 2_000_000
+_MIN_SAMPLE_COUNT = 100
+"""A large image is searched whole only if a sample of its rows has fewer candidates than this."""
 
 
 def find_star_candidates(pixels: Pixels, pixel_noise: float) -> NDArray[np.float64]:
     """Return (x, y) of the brightest pixel of each block that holds a source, highest contrast first."""
+    stride = pixels.size // _SAMPLE_PIXELS
+    if stride > 1 and len(sample := _search_strips(pixels, pixel_noise, stride)) >= _MIN_SAMPLE_COUNT:
+        return sample
+    return _search_strips(pixels, pixel_noise, 1)
+
+
+def _search_strips(pixels: Pixels, pixel_noise: float, stride: int) -> NDArray[np.float64]:
     size = min(_BLOCK_PIXELS, *pixels.shape)
     row_count, column_count = pixels.shape[0] // size, pixels.shape[1] // size
-    strips = pixels[: row_count * size].reshape(row_count, size, -1)
+    strips = pixels[: row_count * size].reshape(row_count, size, -1)[::stride]
     column_maxima = strips.max(axis=1)[:, : column_count * size].reshape(-1, size)
     transposed = np.ascontiguousarray(column_maxima.T)  # numpy reduces a short last axis slowly.
     contrast = np.ptp(transposed, axis=0)
@@ -100,23 +110,37 @@ def _refine_star(pixels: Pixels, saturation: float, star: NDArray[np.float64]) -
 
 
 @compile_loop
-def measure_stars(pixels: Pixels, saturation: float, positions: NDArray[np.float64], max_count: int) -> Stars:
-    """Measure the source near each (x, y) of `positions`, until `max_count` resolved ones have converged."""
+def _count_equal_neighbors(pixels: Pixels, x: int, y: int) -> int:
+    """Count the pixels of the 3 x 3 block around (`x`, `y`) that equal its center, which is one of them."""
+    count = 0
+    for row in range(max(y - 1, 0), min(y + 2, pixels.shape[0])):
+        for column in range(max(x - 1, 0), min(x + 2, pixels.shape[1])):
+            count += pixels[row, column] == pixels[y, x]
+    return count
+
+
+@compile_loop
+def measure_stars(
+    pixels: Pixels, saturation: float, min_plateau_pixels: int, positions: NDArray[np.float64], max_count: int
+) -> Stars:
+    """Measure the unsaturated source near each (x, y) of `positions`, up to `max_count` resolved ones."""
     stars = np.empty((len(positions), 5))
     resolved_count = 0
     for index in range(len(positions)):
         x, y, star = positions[index, 0], positions[index, 1], stars[index]
         star[0], star[1], star[2], star[3] = x, y, 3.0, 3.0
-        has_converged = False
+        is_usable = False
         for _ in range(12 if resolved_count < max_count else 0):
             update = _refine_star(pixels, saturation, star)
             drift = math.hypot(star[0] - x, star[1] - y)
             if math.isnan(update) or drift > _MAX_DRIFT_PIXELS or max(star[2], star[3]) > _MAX_VARIANCE:
                 break
             if update < 0.03:
-                has_converged = True
+                is_usable = (
+                    _count_equal_neighbors(pixels, round(star[0]), round(star[1])) < min_plateau_pixels
+                )
                 break
-        if not has_converged:
+        if not is_usable:
             for column in range(5):
                 star[column] = math.nan
         elif min(star[2], star[3]) > MIN_RESOLVED_VARIANCE:

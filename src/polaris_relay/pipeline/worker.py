@@ -1,7 +1,9 @@
 """A worker process: runs one job at a time, and reports every exception as a reply."""
 
+import ctypes
 import functools
 import logging
+import select
 import socket
 from pathlib import Path
 
@@ -19,6 +21,8 @@ from polaris_relay.pipeline.plugin import Image
 from polaris_relay.pipeline.registry import BUILTIN_PIPELINE_ID, load_pipeline
 
 _MAX_REASON_LENGTH = 600
+_IDLE_TIMEOUT_S = 120.0
+"""Above the cadence, so that a worker keeps its buffers only while images are arriving."""
 
 _logger = logging.getLogger(__name__)
 _get_pipeline = functools.cache(load_pipeline)
@@ -57,6 +61,12 @@ def load_compiled_code() -> None:
     _get_pipeline(BUILTIN_PIPELINE_ID)(science, reference, {})
 
 
+def _release_memory_if_idle(connection: socket.socket) -> None:
+    has_job = select.select([connection], [], [], _IDLE_TIMEOUT_S)[0]
+    if not has_job and hasattr(libc := ctypes.CDLL(None), "malloc_trim"):
+        libc.malloc_trim(0)
+
+
 def serve_jobs(connection: socket.socket) -> None:
     """Reply to the jobs on `connection` until the relay closes it."""
     connection.sendall(FRAME_LENGTH.pack(0))
@@ -64,3 +74,4 @@ def serve_jobs(connection: socket.socket) -> None:
         while prefix := stream.read(FRAME_LENGTH.size):
             job = msgspec.msgpack.decode(stream.read(*FRAME_LENGTH.unpack(prefix)), type=Job)
             connection.sendall(encode_frame(run_job(job)))
+            _release_memory_if_idle(connection)

@@ -30,12 +30,15 @@ _PIXEL_SCALE_DEGREES = 0.2 / 3600
 _DETECTORS_PER_ROW = 15
 _NIGHT_START = datetime(2026, 3, 1)
 _CADENCE = timedelta(seconds=35)
-_GRID_PIXELS = 17
+_GRID_PIXELS = 22
 """Changes lie in distinct cells of a grid of this pitch, so that each is a separate peak."""
 _VARIABLE_STAR_SHARE = 0.5
 """Variable stars of a detector, as a share of its usual number of changes."""
 _FADING_SHARE = 0.8
-_CHANGE_SNR_RANGE = (7.0, 60.0)
+_NEW_SOURCE_SNR_RANGE = (7.0, 60.0)
+_VARIABLE_STAR_SNR_RANGE = (20.0, 100.0)
+_VARIABILITY_RANGE = (0.3, 0.8)
+"""Change of a variable star, as a fraction of its flux."""
 _STAR_SNR_RANGE = (15.0, 5000.0)
 _CATALOG_STREAM, _REFERENCE_STREAM, _CONDITIONS_STREAM, _EXPOSURE_STREAM = range(4)
 
@@ -129,7 +132,7 @@ class SyntheticSky:
         """Write an exposure with `alert_count` changes on the whole camera, or the part on `detectors`.
 
         With `crowded_detector_count`, the changes are on that many detectors, or on as many more as they
-        need: a 400-pixel detector holds about 500.
+        need: a 400-pixel detector holds about 300.
         """
         rng = self._create_rng(_CONDITIONS_STREAM, exposure_index)
         conditions = Conditions(
@@ -203,8 +206,7 @@ class SyntheticSky:
         variable_count, constant_count = self._variable_star_count, self.profile.star_count
         cells = rng.permutation(self._grid_side**2)
         variable_positions = self._draw_positions(cells[:variable_count], rng)
-        # Bright enough that the deepest fading leaves a positive flux.
-        variable_snr = _CHANGE_SNR_RANGE[1] * rng.uniform(1.6, 2.0, variable_count)
+        variable_snr = _draw_log_uniform(rng, _VARIABLE_STAR_SNR_RANGE, variable_count)
         positions = rng.uniform(0, self.profile.side_pixels, (constant_count, 2))
         # The number of stars above a flux falls as its square root, roughly as in the Milky Way.
         snr = rng.uniform(_STAR_SNR_RANGE[1] ** -0.5, _STAR_SNR_RANGE[0] ** -0.5, constant_count) ** -2
@@ -235,12 +237,13 @@ class SyntheticSky:
     ) -> NDArray[np.float64]:
         """Return (x, y, flux) rows in the coordinates and the flux scale of the reference."""
         varying_count = min(count // 2, self._variable_star_count)
-        varying = stars[rng.permutation(self._variable_star_count)[:varying_count], :2]
-        appearing = self._draw_positions(rng.choice(free_cells, count - varying_count, replace=False), rng)
-        snr = _draw_log_uniform(rng, _CHANGE_SNR_RANGE, count)
-        snr[:varying_count] *= np.where(rng.random(varying_count) < _FADING_SHARE, -1, 1)
+        varying = stars[rng.permutation(self._variable_star_count)[:varying_count]]
+        signs = np.where(rng.random(varying_count) < _FADING_SHARE, -1, 1)
+        varying[:, 2] *= signs * rng.uniform(*_VARIABILITY_RANGE, varying_count)
+        positions = self._draw_positions(rng.choice(free_cells, count - varying_count, replace=False), rng)
+        snr = _draw_log_uniform(rng, _NEW_SOURCE_SNR_RANGE, len(positions))
         fluxes = snr * self._get_flux_error(conditions) / conditions.flux_scale
-        return np.column_stack([np.vstack([varying, appearing]), fluxes])
+        return np.vstack([varying, np.column_stack([positions, fluxes])])
 
     def _create_truth(self, changes: NDArray[np.float64], conditions: Conditions) -> NDArray[np.void]:
         truth = np.zeros(len(changes), TRUTH_FIELDS)

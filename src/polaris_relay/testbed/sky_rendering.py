@@ -27,7 +27,7 @@ class Conditions:
 
     def transform_sources(self, sources: NDArray[np.float64]) -> NDArray[np.float64]:
         """Return the (x, y, flux) rows of `sources` as they appear under these conditions."""
-        return sources * np.array([1, 1, self.flux_scale]) + np.array([*self.offset, 0])
+        return np.asarray(sources * (1, 1, self.flux_scale) + (*self.offset, 0))
 
 
 @compile_loop

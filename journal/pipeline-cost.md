@@ -1,0 +1,49 @@
+# CPU cost of the pipeline
+
+## Problem
+
+The target is 45 core-seconds for a 6 GB image, 238 ms a detector. Stand-in files are 100 times smaller, so fixed costs
+dominate there. All figures are CPU times on a shared 32-core AMD EPYC virtual machine, at load average 50 to 110 unless
+stated. Only figures in one row or one table were measured side by side.
+
+## Roofline for one detector of 16 Mpx
+
+| Stage | Bound (ms) | Basis | Profile (ms) |
+| --- | --- | --- | --- |
+| Map and hash two files | 14 | BLAKE3 at 4.4 GB/s | 20 |
+| Decode two files | 60 | [rice-decoding.md](rice-decoding.md) | 127 |
+| Two filters and the subtraction | 30 | Two copies of 64 MB at 12 ms, one subtraction at 5 ms | 131 |
+| Background and peak search | 10 | Two passes over 64 MB | 29 |
+| Stars and tolerances | | | 8 |
+
+## Changes
+
+| Change | Before | After |
+| --- | --- | --- |
+| numba Rice decoder, for each file | 238 ms | 59 ms |
+| glibc keeps freed arrays, stand-in file | 9.9 to 11.5 ms, of which 1.1 in the kernel | 8.2 to 9.0 ms, of which 0.2 |
+| glibc keeps freed arrays, kernel time of a full file (separate runs) | 105 to 263 ms | 2 to 15 ms |
+| Stars from one eighth of the rows (separate profiles) | 21 ms | 2 ms |
+| `MAP_POPULATE` for both files (separate profiles) | 39 ms | 20 ms |
+| The last two together, whole task | 308 to 335 ms | 286 to 301 ms |
+
+Keeping freed arrays costs 300 MiB for each worker that has processed a full file, so a worker trims its heap after two
+idle minutes.
+
+Headers are parsed on demand, and a plain tangent projection goes straight to wcslib (0.3 ms) without an
+`astropy.wcs.WCS`. Both were there from the first version, so their gain was not measured. In a stand-in file's profile,
+decoding, star matching, filtering, background and opening the files each take 12% to 22%; no stage dominates.
+
+## Filters
+
+Both filters of one task; each alternative ran alternately with OpenCV.
+
+| Implementation | 4,000 x 4,000, median (ms) | 400 x 400 (ms) | Cutout (ms) |
+| --- | --- | --- | --- |
+| OpenCV `sepFilter2D` | 100 to 105 | 1.0 to 1.2 | 0.11 to 0.15 |
+| numba, row by row, four taps a pass | 77 | 1.3 | 0.29 |
+| Strips of 16 rows times banded matrices, with OpenBLAS | 141 | 2.3 | 0.37 |
+
+The matrix version was expected to take 25 ms, from the processor's peak rate, and was the slowest. The numba version
+saves 9% of a full task but loses on stand-in files and cutouts, and is 50 more lines. OpenCV stays. Its time for each pixel is
+the same in cache as out of it, so strips would gain nothing.

@@ -1,0 +1,206 @@
+"""The worker pool and the plug-in mechanism, with real processes."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+
+from polaris_relay.model.batch import DETECTION_FIELDS, DetectorStatus
+from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
+from polaris_relay.pipeline.cutout_format import CutoutPosition
+from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
+from polaris_relay.pipeline.registry import ENTRY_POINT_GROUP, list_pipeline_ids
+from polaris_relay.testbed.site_pipeline import SITE_PIPELINE_ID, install_site_pipeline, register_pipelines
+from polaris_relay.testbed.sky import PROFILES, SyntheticSky
+from polaris_relay.testbed.sky_scoring import score_results
+from tests.pipeline.frames import create_task
+
+EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "sep-pipeline"
+FAULTS = [("kill", 2), ("hang", 1), ("raise", 1), ("kill", 9), ("hang", 9), ("raise", 9), ("nan", 9)]
+
+
+@pytest.fixture(autouse=True)
+def install_plugins(tmp_path, monkeypatch):
+    project = tomllib.loads((EXAMPLE_DIRECTORY / "pyproject.toml").read_text())["project"]
+    names = ["logging", *(f"{fault}-{count}" for fault, count in FAULTS)]
+    targets = (
+        dict.fromkeys(names, "faulty_plugin:detect_changes") | project["entry-points"][ENTRY_POINT_GROUP]
+    )
+    monkeypatch.setenv("PYTHONPATH", f"{Path(__file__).parent}{os.pathsep}{EXAMPLE_DIRECTORY}")
+    environment = register_pipelines(tmp_path, targets | {"broken": "absent_module:detect_changes"})
+    monkeypatch.setenv("PYTHONPATH", environment["PYTHONPATH"])
+
+
+@pytest.fixture
+def exposure(tmp_path):
+    return SyntheticSky(PROFILES["tiny"], 3).write_exposure(tmp_path / "science", 0)
+
+
+@pytest.fixture
+def pairs(tmp_path, exposure):
+    references = SyntheticSky(PROFILES["tiny"], 3).write_reference(tmp_path / "reference")
+    return list(zip(exposure.paths, references, strict=True))
+
+
+@contextlib.asynccontextmanager
+async def start_pool(worker_count=1, parameters=None):
+    pool = WorkerPool(worker_count, parameters or {})
+    await pool.start()
+    try:
+        yield pool
+    finally:
+        await pool.close()
+
+
+def run_pair(pool, pair, pipeline_id="builtin-1", order=(0, 0.0)):
+    return asyncio.create_task(pool.run_task(create_task(*pair, pipeline_id), *pair, order))
+
+
+def read_calls(log_path: Path) -> list[list[str]]:
+    return [line.split() for line in log_path.read_text().splitlines()] if log_path.exists() else []
+
+
+def is_running(process_id: str) -> bool:
+    state = subprocess.run(["ps", "-o", "stat=", "-p", process_id], capture_output=True, text=True).stdout
+    return state.strip()[:1] not in ("", "Z")
+
+
+async def wait_until(condition) -> None:
+    async with asyncio.timeout(120):
+        while not condition():
+            await asyncio.sleep(0.02)
+
+
+async def test_results_are_identical_for_any_worker_count_and_order(pairs):
+    async with start_pool(1) as single, start_pool(3) as multiple:
+        expected = await asyncio.gather(*(run_pair(single, pair) for pair in pairs))
+        actual = await asyncio.gather(*(run_pair(multiple, pair) for pair in reversed(pairs)))
+    assert actual[::-1] == expected
+    assert all(result.alert_count > 0 for result in expected)
+
+
+async def test_queued_tasks_run_in_order_and_cancelled_ones_do_not_run(tmp_path, pairs):
+    log_path = tmp_path / "calls"
+    async with start_pool(1, {"logging": {"log_path": str(log_path)}}) as pool:
+        orders = [(2, 0.0), (1, 9.0), (0, 0.0), (1, 3.0)]
+        tasks = [run_pair(pool, pair, "logging", order) for pair, order in zip(pairs, orders, strict=False)]
+        await asyncio.sleep(0)
+        tasks.pop(2).cancel()
+        results = await asyncio.gather(*tasks)
+    calls = read_calls(log_path)
+    assert [name[:4] for *_, name in calls] == ["D003", "D001", "D000"]
+    worker_niceness = np.frombuffer(results[0].detections, DETECTION_FIELDS)["psfFlux"][0] - 100
+    assert worker_niceness == min(os.nice(0) + 10, 19)
+    assert not any(map(is_running, calls[0][:2]))
+
+
+async def test_transient_faults_are_retried_and_persistent_ones_fail_the_detector(tmp_path, pairs):
+    parameters = {
+        f"{fault}-{count}": {
+            "log_path": str(tmp_path / f"{fault}-{count}"),
+            "fault": fault,
+            "fault_count": count,
+        }
+        for fault, count in FAULTS
+    }
+    parameters["hang-1"]["timeout_s"], parameters["hang-9"]["timeout_s"] = 3, 1
+    async with start_pool(3, parameters) as pool:
+        results = await asyncio.gather(*(run_pair(pool, pairs[0], name) for name in parameters))
+        assert [result.status for result in results] == [DetectorStatus.OK] * 3 + [DetectorStatus.FAILED] * 4
+        expected_reasons = ["process died", "timeout_s=1", "ZeroDivisionError: bad flat field", "not finite"]
+        for result, expected in zip(results[3:], expected_reasons, strict=True):
+            assert expected in result.reason
+        assert len(read_calls(tmp_path / "kill-9")) == 3
+        assert not any(is_running(call[0]) for call in read_calls(tmp_path / "hang-9"))
+        assert (await run_pair(pool, pairs[0])).status is DetectorStatus.OK
+
+
+async def test_pool_recovers_from_the_death_of_an_idle_worker_or_the_fork_server(tmp_path, pairs):
+    log_path = tmp_path / "calls"
+    async with start_pool(1, {"logging": {"log_path": str(log_path)}}) as pool:
+        expected = await run_pair(pool, pairs[0], "logging")
+        for process_count in 1, 2:
+            for process_id in read_calls(log_path)[-1][:process_count]:
+                os.kill(int(process_id), signal.SIGKILL)
+            assert await run_pair(pool, pairs[0], "logging") == expected
+
+
+_RELAY_SCRIPT = """
+import asyncio, sys, msgspec
+from polaris_relay.model.manifest import DetectorTask
+from polaris_relay.pipeline.pool import WorkerPool
+assert not {"astropy", "cv2", "numba", "scipy"} & sys.modules.keys()
+async def main(log_path, task, *paths):
+    pool = WorkerPool(1, {"hang-9": {"log_path": log_path, "fault": "hang", "fault_count": 9}})
+    await pool.start()
+    await pool.run_task(msgspec.json.decode(task, type=DetectorTask), *paths, (0, 0))
+asyncio.run(main(*sys.argv[1:]))
+"""
+
+
+async def test_busy_worker_ends_when_its_relay_is_killed(tmp_path, pairs):
+    log_path = tmp_path / "calls"
+    task = msgspec.json.encode(create_task(*pairs[0], "hang-9"))
+    with subprocess.Popen([sys.executable, "-c", _RELAY_SCRIPT, log_path, task, *pairs[0]]) as relay:
+        try:
+            await wait_until(lambda: read_calls(log_path) or relay.poll() is not None)
+            process_ids = read_calls(log_path)[0][:2]
+            assert all(map(is_running, process_ids))
+        finally:
+            relay.kill()
+    await wait_until(lambda: not any(map(is_running, process_ids)))
+
+
+async def test_local_faults_raise_instead_of_failing_the_detector(pairs):
+    science, reference = pairs[0]
+    task = create_task(science, reference)
+    async with start_pool() as pool:
+        for pipeline_id in "not-installed", "broken":
+            with pytest.raises(RetryableError, match=pipeline_id):
+                await run_pair(pool, pairs[0], pipeline_id)
+        assert (
+            len(await pool.compute_cutouts(task, *pairs[0], [CutoutPosition(0, 5, 5)] * 512, (0, 0))) == 512
+        )
+        with pytest.raises(InvalidInputError, match="extension_index=4"):
+            await pool.compute_cutouts(task, *pairs[0], [CutoutPosition(4, 5, 5)], (0, 0))
+        reference.write_bytes(reference.read_bytes()[:-1] + b"x")
+        with pytest.raises(CorruptInputError) as altered:
+            await pool.run_task(task, *pairs[0], (0, 0))
+        science.unlink()
+        with pytest.raises(CorruptInputError) as absent:
+            await pool.run_task(task, *pairs[0], (0, 0))
+    assert (altered.value.file, absent.value.file) == (task.reference, task.science)
+
+
+async def test_example_plugin_runs_beside_the_builtin_pipeline(pairs, exposure):
+    async with start_pool(2) as pool:
+        results = await asyncio.gather(*(run_pair(pool, pair, "sep-1") for pair in pairs))
+        assert (await run_pair(pool, pairs[0])).detections != results[0].detections
+    assert score_results(results, exposure.truth, min_snr=25).completeness > 0.85
+    assert score_results(results, exposure.truth).purity > 0.85
+
+
+async def test_site_pipeline_differs_by_site_and_is_absent_by_default(tmp_path, monkeypatch, pairs):
+    assert "builtin-1" in list_pipeline_ids()
+    assert SITE_PIPELINE_ID not in list_pipeline_ids()
+    results = []
+    for site in "base", "main":
+        for name, value in install_site_pipeline(tmp_path, site).items():
+            monkeypatch.setenv(name, value)
+        async with start_pool() as pool:
+            results.append(await run_pair(pool, pairs[0], SITE_PIPELINE_ID))
+    assert results[0].alert_count == results[1].alert_count > 0
+    assert results[0].detections != results[1].detections
+
+
+def test_invalid_timeout_names_its_key():
+    with pytest.raises(ConfigError, match=r"pipelines\.sep-1\.timeout_s"):
+        WorkerPool(1, {"sep-1": {"timeout_s": "long"}})
