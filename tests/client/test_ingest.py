@@ -10,13 +10,18 @@ from blake3 import blake3
 
 from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.client.declaration import create_declaration
-from polaris_relay.client.http_errors import AuthenticationError
 from polaris_relay.client.ingest import AsyncIngestClient, IngestClient
 from polaris_relay.client.journal import get_journal_path
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.model import api
 from polaris_relay.model.config import Settings
-from polaris_relay.model.errors import ConflictError, InvalidInputError, PolarisError, RetryableError
+from polaris_relay.model.errors import (
+    AuthenticationError,
+    ConflictError,
+    InvalidInputError,
+    PolarisError,
+    RetryableError,
+)
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import FileEntry, Manifest
 from polaris_relay.model.sequence import SequenceNumber

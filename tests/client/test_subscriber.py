@@ -9,14 +9,13 @@ from aiohttp import web
 from blake3 import blake3
 
 from polaris_relay.client import event_stream
-from polaris_relay.client.http_errors import AuthenticationError
 from polaris_relay.client.subscriber import AsyncSubscriber, Subscriber
 from polaris_relay.model import stream
 from polaris_relay.model.alerts import encode_alerts, list_alerts
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult, DetectorStatus
 from polaris_relay.model.credentials import get_ca_path
-from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.errors import AuthenticationError, InvalidInputError
 from polaris_relay.model.stream_codec import encode_batch, encode_event, encode_header, encode_packet
 from polaris_relay.node.http_server import create_json_response
 

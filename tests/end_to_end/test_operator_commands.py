@@ -33,9 +33,22 @@ def test_commands_answer_and_name_a_site_that_they_cannot_see(cluster):
     try:
         assert "Cannot see site archive" in cluster.read_output("status")
         assert "no data from site archive" in cluster.read_error("verify")
-        wait_until(lambda: "main-archive" in cluster.read_output("report"))
     finally:
         cluster.read_output("cluster", "resume", "archive")
+
+
+def test_cut_summit_explains_the_wait_and_appears_in_the_report(cluster):
+    cluster.read_output("cluster", "link", "summit-base", "--state", "down")
+    try:
+        assert not cluster.read_json("ingest", cluster.write_exposure(20), "--image-id", "cut")["saved"]
+        wait_until(lambda: "no link is up" in cluster.read_output("status", "cut"))
+        assert ("summit-base", None) in [
+            (outage["link"], outage["end_time"]) for outage in cluster.read_json("report")["outages"]
+        ]
+    finally:
+        cluster.read_output("cluster", "link", "summit-base", "--state", "up")
+    cluster.wait_for_archive("cut")
+    assert "summit-base" in cluster.read_output("report")
 
 
 def test_corrupt_copy_is_skipped_by_fetch_and_repaired_after_verify(cluster, tmp_path):

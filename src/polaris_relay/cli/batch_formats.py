@@ -91,7 +91,7 @@ def format_batch_table(batch: "AlertBatch", max_rows: int) -> str:
         for problem in problems[:max_rows]
     ]
     if len(problems) > max_rows:
-        lines.append(f"... and {len(problems) - max_rows} detectors with problems")
+        lines.append(f"detectors with problems: {len(problems)} in all")
     if max_rows and batch.alert_count:
         rows = (
             (

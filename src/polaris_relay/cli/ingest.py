@@ -21,7 +21,7 @@ from polaris_relay.model.times import parse_time
 
 app = create_app()
 
-PATHS_ARGUMENT = typer.Argument(metavar="PATH...", help="Files or directories.")
+PATHS_ARGUMENT = typer.Argument(metavar="PATH", help="Files or directories.")
 FieldOption = Annotated[str | None, typer.Option(help="Sky field. Default: the FITS headers.")]
 BandOption = Annotated[str | None, typer.Option(help="Filter band. Default: the FITS headers.")]
 WaitOption = Annotated[

@@ -4,6 +4,7 @@ import msgspec
 
 from polaris_relay.model.api import ErrorBody
 from polaris_relay.model.errors import (
+    AuthenticationError,
     ConflictError,
     InvalidInputError,
     NotFoundError,
@@ -12,10 +13,6 @@ from polaris_relay.model.errors import (
 )
 
 MAX_ERROR_BODY_BYTES = 16 * 1024
-
-
-class AuthenticationError(PolarisError):
-    """The server refused the client's token or certificate, or the client could not verify the server's."""
 
 
 _ERROR_TYPES_BY_STATUS: dict[int, type[PolarisError]] = {

@@ -15,16 +15,11 @@ from polaris_relay.gateway.positions import PositionTable
 from polaris_relay.gateway.rpc import RpcChannel
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.errors import AuthenticationError
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.stream import Heartbeat
 from polaris_relay.model.times import format_time
-from polaris_relay.model.tokens import (
-    TOKEN_AUDIENCE,
-    AuthenticationError,
-    TokenClaims,
-    read_public_key,
-    verify_claims,
-)
+from polaris_relay.model.tokens import TOKEN_AUDIENCE, TokenClaims, read_public_key, verify_claims
 
 BATCH_CACHE_BYTES = 48 * 1024**2
 PAYLOAD_CACHE_BYTES = 16 * 1024**2

@@ -13,17 +13,11 @@ from blake3 import blake3
 
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.durable import write_atomically
-from polaris_relay.model.errors import CorruptDataError, PolarisError
+from polaris_relay.model.errors import AuthenticationError, CorruptDataError, PolarisError
 from polaris_relay.model.gateway_messages import RevocationQuery, RevocationUpdate
 from polaris_relay.model.network import Envelope, Message, Priority
 from polaris_relay.model.records import decode_record, encode_record
-from polaris_relay.model.tokens import (
-    REVOCATION_AUDIENCE,
-    AuthenticationError,
-    read_public_key,
-    read_revocations,
-    verify_claims,
-)
+from polaris_relay.model.tokens import REVOCATION_AUDIENCE, read_public_key, read_revocations, verify_claims
 
 _logger = logging.getLogger(__name__)
 

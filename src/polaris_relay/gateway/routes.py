@@ -26,10 +26,16 @@ from polaris_relay.model import stream
 from polaris_relay.model.api import ErrorBody
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.cursor import Cursor
-from polaris_relay.model.errors import InvalidInputError, NotFoundError, PolarisError, RetryableError
+from polaris_relay.model.errors import (
+    AuthenticationError,
+    InvalidInputError,
+    NotFoundError,
+    PolarisError,
+    RetryableError,
+)
 from polaris_relay.model.gateway_messages import CUTOUT_KINDS
 from polaris_relay.model.times import parse_time
-from polaris_relay.model.tokens import REVOCATION_AUDIENCE, AuthenticationError, TokenClaims, verify_claims
+from polaris_relay.model.tokens import REVOCATION_AUDIENCE, TokenClaims, verify_claims
 from polaris_relay.pipeline.cutout_format import render_png
 
 _MAX_BODY_BYTES = 4096

@@ -16,7 +16,12 @@ import msgspec
 from polaris_relay.model.config import ClusterConfig, PositiveInt
 from polaris_relay.model.credentials import TOKEN_PRIVATE_KEY_FILE, TOKEN_PUBLIC_KEY_FILE, get_credential_path
 from polaris_relay.model.durable import write_atomically
-from polaris_relay.model.errors import ConfigError, InvalidInputError, NotFoundError, PolarisError
+from polaris_relay.model.errors import (
+    AuthenticationError,
+    ConfigError,
+    InvalidInputError,
+    NotFoundError,
+)
 
 DEFAULT_LIFETIME_S = 365 * 86_400
 DEFAULT_MAX_STREAMS = 20
@@ -24,10 +29,6 @@ DEFAULT_REQUESTS_PER_S = 50
 TOKEN_AUDIENCE = "polaris-subscriber-v1"
 REVOCATION_AUDIENCE = "polaris-revocation-v1"
 _ALGORITHM = "EdDSA"
-
-
-class AuthenticationError(PolarisError):
-    """A token is absent, invalid, expired or revoked (HTTP 401)."""
 
 
 class TokenClaims(

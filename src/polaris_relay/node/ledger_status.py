@@ -187,6 +187,9 @@ def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
         return "evicted; it is fetched again when space returns"
     if sequence not in inventory.receipts:
         return "queued behind older or more urgent objects"
+    if not state.is_saved(sequence):
+        has_link = bool(list_neighbors(state.config, state.view.live_links, state.site))
+        return f"no second site has confirmed a copy{'' if has_link else ', and no link is up'}"
     if sequence not in state.unresolved:
         return None
     if not core.publisher.is_recovered:
