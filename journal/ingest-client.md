@@ -1,0 +1,52 @@
+# The ingest client
+
+Ingest is the first stage of every alert's latency. A 6 GB image must be hashed, encrypted and sent in a few seconds,
+and nothing moves until the files are declared. All figures are from a shared 32-core machine with a load average of 80
+to 100, so only the ratios mean much.
+
+## Threads or an event loop
+
+An event loop encrypts on one core. A blocking `SSLSocket` releases the interpreter lock for a whole 1 MiB write. Both
+ran alternately against the same four summit relays: 24 files of 32 MB, four uploads per relay, until the summit held
+the image. The aiohttp variant replaced only `FileUploader._send_file`, and was not committed.
+
+| Sender | Elapsed, three runs | Client CPU | CPU on the event loop's thread |
+| --- | --- | --- | --- |
+| `http.client` in threads | 3.21, 3.27, 2.93 s | 1.7 to 2.1 s | 0.04 to 0.06 s |
+| aiohttp on uvloop | 5.74, 4.85, 4.74 s | 2.1 to 2.3 s | 1.45 to 1.65 s |
+
+At that cost, 6 GB would occupy the loop's thread for 12 s however many relays there are. Threads won. They also keep
+aiohttp's import off the command's path, and pooled connections do not belong to one event loop.
+
+The price is cancellation: a blocked thread has to be woken by shutting its socket down. The first version used
+`HTTPSConnection`, which hides the socket during the TLS handshake. With one ledger paused, `polaris report` could not exit
+until a 60 s timeout expired, and an end-to-end test took 70 s. The handshake is now a separate step.
+
+## Reading headers
+
+| Reader | Import | CPU for 189 Rice-compressed files |
+| --- | --- | --- |
+| astropy | 0.85 s | 255 to 327 ms |
+| `model.fits_header`, which parses only the cards that are asked for | negligible | 19 to 23 ms |
+
+The field falls back to `OBJECT` but not to `TARGNAME`: two public JWST frames of the same field have the target names
+`ABELL2744` and `ABELL2744-PREIMG`, and would not have matched.
+
+## Dead or slow
+
+A timeout short enough to leave a paused relay quickly would also abandon one that is syncing a large file, and double
+its load. So an upload that lasts over 0.5 s is accompanied by health checks. A paused relay is left after 2.5 s, while
+a relay that answers gets 10 s plus the time to write the file at 20 MB/s.
+
+## Which journal belongs to which cluster
+
+The token journal must survive exactly the events in which the summit forgets. The ledger's address and data directory
+change when its machine is replaced, and the CA changes at each rotation, so either would silently start an empty journal.
+The token-signing public key outlasts both. `--resubmit` erases the token durably, because otherwise a later retry
+without the flag would record a new one.
+
+## Late files in a watched directory
+
+An image's file list is fixed when it is declared. The first watcher answered a conflict by submitting all unsaved files
+under the next ID. If it crashed before it recorded them as saved, and a sidecar then appeared, the whole exposure would
+have been alerted twice. It now asks the summit file by file, and only the conflicting files get the next ID.
