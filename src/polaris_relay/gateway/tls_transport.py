@@ -6,12 +6,16 @@ encrypts only what the kernel accepts, and an idle connection holds no buffer. S
 
 import asyncio
 import logging
+import select
 import socket
 import ssl
+import time
+from collections import deque
 from collections.abc import Callable
 from typing import Any
 
-HANDSHAKE_TIMEOUT_S = 10.0
+HANDSHAKE_TIMEOUT_S = 30.0
+_HANDSHAKE_TIME_SLICE_S = 0.02
 _RECORD_BYTES = 16_384
 """The largest TLS record. A read of this size leaves nothing inside OpenSSL that epoll would not report."""
 _UNSENT_KERNEL_BYTES = 65_536
@@ -21,31 +25,70 @@ _WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
 _logger = logging.getLogger(__name__)
 
 
+class HandshakeQueue:
+    """Runs handshake steps in order, for a bounded time in each iteration of the event loop.
+
+    When another gateway dies, thousands of handshakes arrive at once. Run in one iteration, they would
+    silence the open streams, whose subscribers would then reconnect too.
+    """
+
+    def __init__(self) -> None:
+        self._steps: deque[Callable[[], None]] = deque()
+
+    def add_step(self, step: Callable[[], None]) -> None:
+        if not self._steps:
+            asyncio.get_running_loop().call_soon(self._run_steps)
+        self._steps.append(step)
+
+    def _run_steps(self) -> None:
+        deadline = time.monotonic() + _HANDSHAKE_TIME_SLICE_S
+        while self._steps and time.monotonic() < deadline:
+            self._steps.popleft()()
+        if self._steps:
+            asyncio.get_running_loop().call_soon(self._run_steps)
+
+
+def _has_peer_closed(descriptor: int) -> bool:
+    poller = select.poll()
+    poller.register(descriptor, getattr(select, "POLLRDHUP", select.POLLHUP))  # POLLRDHUP is Linux only.
+    return bool(poller.poll(0))
+
+
 class TlsTransport(asyncio.Transport):
     """The server side of one connection. The protocol is paused whenever any byte is unsent."""
 
-    def __init__(self, connection: ssl.SSLSocket, protocol: asyncio.Protocol) -> None:
+    def __init__(
+        self, connection: ssl.SSLSocket, protocol: asyncio.Protocol, handshakes: HandshakeQueue
+    ) -> None:
         self._extra_info: dict[str, Any] = {"socket": connection, "sslcontext": connection.context}
         super().__init__(self._extra_info)
         self._loop = asyncio.get_running_loop()
         self._socket = connection
         self._descriptor = connection.fileno()
         self._protocol = protocol
+        self._handshakes = handshakes
         self._unsent = bytearray()
         self._is_drained = asyncio.Event()
         self._is_closing = False
         self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.abort)
-        self._loop.add_reader(self._descriptor, self._continue_handshake)
+        self._loop.add_reader(self._descriptor, self._queue_handshake)
+
+    def _queue_handshake(self) -> None:
+        self._loop.remove_reader(self._descriptor)
+        self._loop.remove_writer(self._descriptor)
+        self._handshakes.add_step(self._continue_handshake)
 
     def _continue_handshake(self) -> None:
-        self._loop.remove_writer(self._descriptor)
+        if self._is_closing or _has_peer_closed(self._descriptor):  # The client timed out in the queue.
+            self.abort()
+            return
         try:
             self._socket.do_handshake()
             self._extra_info["peercert"] = self._socket.getpeercert()
         except ssl.SSLWantReadError:
-            pass
+            self._loop.add_reader(self._descriptor, self._queue_handshake)
         except ssl.SSLWantWriteError:
-            self._loop.add_writer(self._descriptor, self._continue_handshake)
+            self._loop.add_writer(self._descriptor, self._queue_handshake)
         except OSError:
             self.abort()
         else:
@@ -145,11 +188,12 @@ async def accept_connections(
 ) -> None:
     """Serve each connection to `listener` with a TlsTransport, until cancelled."""
     listener.setblocking(False)
+    handshakes = HandshakeQueue()
     while True:
         try:
             connection, _ = await asyncio.get_running_loop().sock_accept(listener)
             while True:  # Empties the backlog, because one iteration of a busy event loop can be long.
-                _start_transport(connection, context, create_protocol())
+                TlsTransport(_wrap_socket(connection, context), create_protocol(), handshakes)
                 connection, _ = listener.accept()
         except (BlockingIOError, ConnectionError):
             pass
@@ -158,11 +202,9 @@ async def accept_connections(
             await asyncio.sleep(0.1)
 
 
-def _start_transport(connection: socket.socket, context: ssl.SSLContext, protocol: asyncio.Protocol) -> None:
+def _wrap_socket(connection: socket.socket, context: ssl.SSLContext) -> ssl.SSLSocket:
     with connection:  # wrap_socket takes over the descriptor unless it fails.
         connection.setblocking(False)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_KERNEL_BYTES)
-        TlsTransport(
-            context.wrap_socket(connection, server_side=True, do_handshake_on_connect=False), protocol
-        )
+        return context.wrap_socket(connection, server_side=True, do_handshake_on_connect=False)

@@ -33,6 +33,8 @@ from polaris_relay.transport.tasks import TaskSet
 
 _BLOCK_CACHE_BYTES = 32 * 1024**2
 _POLL_INTERVAL_S = 0.05
+_MAX_CONNECTING_COUNT = 32
+"""For the first connections only. More handshakes at once block the event loop that the subscribers share."""
 
 
 class ReceivedBatch(msgspec.Struct, frozen=True, gc=False):
@@ -80,10 +82,13 @@ class LoadWorker:
             )
             self._logs.append(SubscriberLog(load_filter))
             self.tasks.start_task(self._run_subscriber(gateways, stream, self._logs[-1]))
-            await asyncio.sleep(0)
-        while not all(log.gateway_url or log.error for log in self._logs):
-            await asyncio.sleep(_POLL_INTERVAL_S)
+            await self._wait_for_connections(_MAX_CONNECTING_COUNT)
+        await self._wait_for_connections(0)
         gc.freeze()
+
+    async def _wait_for_connections(self, max_connecting_count: int) -> None:
+        while sum(not (log.gateway_url or log.error) for log in self._logs) > max_connecting_count:
+            await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def wait_for_batches(self, batch_count: int, timeout_s: float) -> bool:
         deadline = time.monotonic() + timeout_s
