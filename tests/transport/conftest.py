@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.model.config import Settings
+from polaris_relay.model.network import Priority
 from polaris_relay.testbed.network.addresses import reserve_address_block
 from polaris_relay.testbed.network.conditions import LinkConditions
 from polaris_relay.testbed.network.proxy import ProxyEmulator
@@ -44,7 +45,11 @@ async def cluster(stopped_cluster: MeshCluster, monkeypatch: pytest.MonkeyPatch)
     await stopped_cluster.start_nodes(*CONFIG.nodes)
     channels = [channel for node in stopped_cluster.nodes.values() for channel in node.mesh._table.channels]
     await wait_until(
-        lambda: all(channel.monitor.is_up for channel in channels if channel.spec.link != "public-internet")
+        lambda: all(
+            channel.is_accepted(Priority.BULK)
+            for channel in channels
+            if channel.spec.link != "public-internet"
+        )
     )
     await stopped_cluster.wait_for_links(RELAY_LINKS)
     return stopped_cluster
