@@ -64,6 +64,7 @@ def list_failed_checks(record, expected=None):
         ({"deliveries": [LATE_DELIVERY]}, ["P4"]),
         ({"deliveries": [replace(DELIVERY, is_late=True)]}, ["P4"]),
         ({"completeness": 0.9}, ["Alerts"]),
+        ({"completeness": 0.98, "change_count": 10_000}, ["Alerts"]),
         ({"purity": None}, ["Alerts"]),
     ],
 )

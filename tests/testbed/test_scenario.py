@@ -13,6 +13,7 @@ from polaris_relay.testbed.scenario.runner import run_scenario
 FAULT_SCENARIO = """
 cluster = { profile = "tiny", relays_per_site = 1, settings.pipeline_id = "testbed-site-1" }
 camera = { exposure_count = 3, cadence_s = 2 }
+load = { subscriber_count = 10, process_count = 1 }
 
 [[faults]]
 after = { image_index = 1, site = "summit", stage = "declared" }

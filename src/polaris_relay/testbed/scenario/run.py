@@ -193,7 +193,9 @@ class ScenarioRun:
     async def _score_batch(self, subscriber: AsyncSubscriber, image: ImageRecord) -> None:
         with contextlib.suppress(PolarisError):  # An image without a score fails `check_alerts`.
             batch = await subscriber.fetch_batch(image.image_id)
-            score = score_alerts(batch.alerts, self._frames[image.frame_index].exposure)
+            exposure = self._frames[image.frame_index].exposure
+            score = score_alerts(batch.alerts, exposure)
+            image.change_count = sum(map(len, exposure.truth.values()))
             image.completeness, image.purity = score.completeness, score.purity
 
     async def _collect_trace(self, image: ImageRecord, delay_s: float = 0.0) -> None:
