@@ -74,5 +74,7 @@ async def test_prometheus_scrapes_every_node_and_finds_every_metric_that_a_rule_
         async with asyncio.timeout(60):
             while {labels["node"] for labels in await query_series("up == 1")} != set(config.nodes):
                 await asyncio.sleep(0.2)
+        expiry_series = await query_series("polaris_certificate_expiry_timestamp_seconds > time()")
+        assert {labels["node"] for labels in expiry_series} == set(config.nodes)
         scraped_names = {labels["__name__"] for labels in await query_series('{job="polaris"}')}
     assert set(re.findall(r"\b(?:polaris|process)_\w+", read_alert_rules())) - scraped_names == set()

@@ -134,12 +134,18 @@ async def test_replaced_disks_and_sites_refill(config_path):
             await observatory.assert_promises()
 
 
-async def test_added_relay_takes_over_from_a_drained_one(config_path):
+async def test_nodes_are_added_and_a_relay_is_drained(config_path):
     async with run_observatory(config_path) as (deployment, observatory):
         nodes = deployment.config.nodes
         old_relay = nodes["main-relay-0"]
         data_directory = str(deployment.directory / "data/main-relay-1")
         nodes["main-relay-1"] = replace(old_relay, port=7410, http_port=8410, data_directory=data_directory)
+        nodes["base-gateway-1"] = replace(
+            nodes["base-gateway-0"],
+            port=7410,
+            http_port=8410,
+            data_directory=str(deployment.directory / "data/base-gateway-1"),
+        )
         await deployment.apply_config()
         await deployment.restart_each_site()
         await observatory.assert_promises()

@@ -54,13 +54,15 @@ async def monitor_event_loop(timeout_s: float) -> None:
 
 def start_watchdog(timeout_s: float) -> None:
     """Enforce `timeout_s` on every monitored activity for the rest of the process's life."""
-    threading.Thread(target=_run_checks, args=(timeout_s,), name="watchdog", daemon=True).start()
+    # Child processes must not inherit the variable: systemd accepts notifications from the main process only.
+    address = os.environ.pop("NOTIFY_SOCKET", None)
+    threading.Thread(target=_run_checks, args=(timeout_s, address), name="watchdog", daemon=True).start()
 
 
-def _run_checks(timeout_s: float) -> None:
-    _notify_systemd("READY=1")
+def _run_checks(timeout_s: float, notify_address: str | None) -> None:
+    _notify_systemd(notify_address, "READY=1")
     while not (hung_names := _count_missed_check()):
-        _notify_systemd("WATCHDOG=1")
+        _notify_systemd(notify_address, "WATCHDOG=1")
         time.sleep(timeout_s / CHECKS_PER_TIMEOUT)
     # The hung thread may hold the logging lock or be blocked on stderr, so diagnostics can block as well.
     diagnostics = threading.Thread(target=_log_hang, args=(hung_names, timeout_s), daemon=True)
@@ -82,9 +84,8 @@ def _log_hang(hung_names: list[str], timeout_s: float) -> None:
     faulthandler.dump_traceback(all_threads=True)
 
 
-def _notify_systemd(state: str) -> None:
-    """Send `state` to the service manager, if there is one, as sd_notify(3) specifies."""
-    address = os.environ.get("NOTIFY_SOCKET")
+def _notify_systemd(address: str | None, state: str) -> None:
+    """Send `state` to the service manager at `address`, if there is one, as sd_notify(3) specifies."""
     if not address:
         return
     with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as notifier:

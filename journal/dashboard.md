@@ -1,0 +1,36 @@
+# What the dashboard measures
+
+**Problem.** The dashboard matters most during a partition, when no single ledger knows the state of the cluster.
+
+**Where it runs.** A page served by a ledger would die with its site. The dashboard is a separate client that polls each
+ledger in its own task and trusts a site only about its own copies. The page polls one JSON snapshot, which was 37 kB,
+or 6 kB compressed, after 21 images. At that size a stream of differences is not worth its reconnection logic.
+
+**Latency** comes from a real subscription. A batch's publication time would be simpler, but it omits the commit, the
+replication and the gateway.
+
+**Backlog.** A site that is cut off reports none, because it has not heard of the new images. The first version added
+the difference from the largest image count in the cluster. That counted an image twice when the ledger had seen its
+sequence number but not its manifest, so the sum is now capped by the number of images that the site does not hold.
+
+**Time to drain.** The slope of the backlog was rejected without being built. On the backup link the backlog rises every
+35 s and falls every 52 s, so a short window would predict an end to a backlog that is growing. The estimate subtracts
+the camera's rate from the rate at which the site stores bytes.
+
+## What the screenshots showed
+
+Runs of 23 or 24 stand-in images on packet-level links, with the primary link cut twice:
+
+- The three newest alerts had blank cutouts, because alerts were shown before their cutouts arrived. They now change
+  together, after at most 8 s.
+- An image was drawn without a batch while the total above said 23 of 23 delivered. The ledgers' reports are up to 1 s
+  older than the subscription, which now takes precedence.
+- In seed 3, exposure 21, the strongest alerts of detector D064 (signal-to-noise 402, 296 and 190, against about 60 in
+  the next image) lay on stars that are also in the reference. Ranking by significance makes a bad subtraction on one of
+  189 detectors visible at once.
+
+## An alert rule that would have misfired
+
+`changes(process_start_time_seconds[15m]) >= 3` is the usual rule for a crash loop, and it passed `promtool`. But any
+worker process of a gateway can answer a scrape, and their start times differ. The rule now fires when the newest start
+stays younger than 5 minutes for 10 minutes.
