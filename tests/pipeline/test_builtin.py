@@ -5,6 +5,7 @@ import pytest
 from scipy import ndimage
 
 from polaris_relay.pipeline.jobs import FailureKind
+from polaris_relay.pipeline.stars import find_star_candidates
 from tests.pipeline.frames import (
     assert_detections_match,
     detect_in_arrays,
@@ -156,3 +157,11 @@ def test_parameters_set_the_threshold_and_a_misspelled_one_is_named(tmp_path):
     reply = process_files(*paths, parameters={"treshold": 5})
     assert reply.failure is FailureKind.UNAVAILABLE
     assert "treshold" in reply.reason
+
+
+def test_star_candidates_from_a_sample_of_a_large_image_are_on_stars():
+    pixels = np.zeros((2500, 2500), np.float32)
+    pixels[tuple(np.random.default_rng(0).integers(2500, size=(2, 900)))] = 100
+    x, y = find_star_candidates(pixels, pixel_noise=1).astype(int).T
+    assert 100 <= len(x) < 450
+    assert (pixels[y, x] == 100).all()

@@ -46,7 +46,7 @@ def _search_strips(pixels: Pixels, pixel_noise: float, stride: int) -> NDArray[n
     blocks = blocks[np.argsort(-contrast[blocks], kind="stable")[:_MAX_CANDIDATE_COUNT]]
     strip_indexes = blocks // column_count
     x = blocks % column_count * size + column_maxima[blocks].argmax(axis=1)
-    y = strip_indexes * size + strips[strip_indexes, :, x].argmax(axis=1)
+    y = strip_indexes * stride * size + strips[strip_indexes, :, x].argmax(axis=1)
     return np.column_stack([x, y]).astype(np.float64)
 
 
