@@ -72,9 +72,7 @@ class GatewayBackend:
         return sequence
 
     async def find_sequences_before(self, readout_time: float) -> SequenceSet:
-        return await self.replica.query_store(
-            lambda store: store.sequences - store.find_sequences_since(readout_time)
-        )
+        return await self.replica.find_sequences_before(readout_time)
 
     async def list_images(
         self, since: float | None, until: float | None, limit: int

@@ -1,6 +1,7 @@
 """The gateway's copy of the committed batches: the replicator and its store, on one thread."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +12,7 @@ from typing import TypeVar
 from polaris_relay.gateway.state import GatewayState, ServedBatch
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.network import Envelope, NetworkView, Outbox, Outgoing
-from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.storage.batch_store import FileBatchStore
 
@@ -66,6 +67,21 @@ class BatchReplica:
 
     async def query_store(self, query: Callable[[FileBatchStore], T]) -> T:
         return await self._run_on_thread(partial(query, self._store))
+
+    async def find_sequences_before(self, readout_time: float, page_size: int = 1000) -> SequenceSet:
+        """Read the later batches in pages, so that a start time years ago delays no fresh batch."""
+        sequences = await self.query_store(lambda store: store.sequences)
+        until = math.inf
+        while True:
+            headers = await self._run_on_thread(
+                partial(self._store.list_headers, readout_time, until, page_size)
+            )
+            sequences -= SequenceSet.from_numbers(header.sequence for header in headers)
+            if len(headers) < page_size:
+                return sequences
+            if headers[0].readout_time == headers[-1].readout_time:
+                page_size *= 2
+            until = math.nextafter(headers[-1].readout_time, math.inf)  # Other batches may share that time.
 
     async def get_readout_monotonic(self, sequence: SequenceNumber) -> float | None:
         return await self._run_on_thread(partial(self._replicator.get_readout_monotonic, sequence))
