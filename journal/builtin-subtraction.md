@@ -39,6 +39,9 @@ Two changes were to the synthetic sky and not to the pipeline, and they raise th
 
 ## What remains
 
+Over 48 stand-in exposures of six seeds, with 4,000 to 40,000 changes, completeness was 99.04% to 99.79% and purity at
+least 99.99%. Most missed changes are beside bright stars.
+
 Of 400 random small frames (64 to 512 pixels, 3 to 100 Gaussian or Moffat stars, all four conditions changed, one
 transient), 388 gave exactly the transient. Eleven had false alerts and one missed the transient. Eleven of those twelve had
 at most five stars, nine of them in 64 x 64 pixels.

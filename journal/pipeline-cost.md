@@ -12,7 +12,7 @@ stated. Only figures in one row or one table were measured side by side.
 | --- | --- | --- | --- |
 | Map and hash two files | 14 | BLAKE3 at 4.4 GB/s | 20 |
 | Decode two files | 60 | [rice-decoding.md](rice-decoding.md) | 127 |
-| Two filters and the subtraction | 30 | Two copies of 64 MB at 12 ms, one subtraction at 5 ms | 131 |
+| Two filters and the subtraction | 30 | Two copies of 64 MB at 12 ms, one subtraction at 5 ms | 92 |
 | Background and peak search | 10 | Two passes over 64 MB | 29 |
 | Stars and tolerances | | | 8 |
 
@@ -26,6 +26,9 @@ stated. Only figures in one row or one table were measured side by side.
 | Stars from one eighth of the rows (separate profiles) | 21 ms | 2 ms |
 | `MAP_POPULATE` for both files (separate profiles) | 39 ms | 20 ms |
 | The last two together, whole task | 308 to 335 ms | 286 to 301 ms |
+
+The first version of the row sample computed wrong row numbers. Every test passed, because none used a large frame. The
+benchmark's own check caught it, with a purity of 24%.
 
 Keeping freed arrays costs 300 MiB for each worker that has processed a full file, so a worker trims its heap after two
 idle minutes.
@@ -43,7 +46,10 @@ Both filters of one task; each alternative ran alternately with OpenCV.
 | OpenCV `sepFilter2D` | 100 to 105 | 1.0 to 1.2 | 0.11 to 0.15 |
 | numba, row by row, four taps a pass | 77 | 1.3 | 0.29 |
 | Strips of 16 rows times banded matrices, with OpenBLAS | 141 | 2.3 | 0.37 |
+| numba, row by row, seven unrolled taps a pass | 58 | 1.0 | 0.19 |
+| The same with fused multiply-add | 62 | 0.7 | 0.12 |
 
-The matrix version was expected to take 25 ms, from the processor's peak rate, and was the slowest. The numba version
-saves 9% of a full task but loses on stand-in files and cutouts, and is 50 more lines. OpenCV stays. Its time for each pixel is
-the same in cache as out of it, so strips would gain nothing.
+The matrix version was expected to take 25 ms, from the processor's peak rate, and was the slowest. OpenCV's time for each
+pixel is the same in cache as out of it, so strips would gain nothing there. The seven-tap loop is used. Fused
+multiply-add stays off: it gains nothing on full files, and would make the rounding depend on the processor. A whole task on
+a full file took 250 to 318 ms (median 267) with this loop, and 296 to 316 ms (median 305) with OpenCV.

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.pipeline.gaussian_filter import MIN_KERNEL_RADIUS, GaussianFilter
+from polaris_relay.pipeline.gaussian_filter import MIN_KERNEL_RADIUS, GaussianFilter, Region
 from polaris_relay.pipeline.matching import Match, Vector
 from polaris_relay.pipeline.plugin import Image, Pixels
 
@@ -41,9 +41,9 @@ class Difference:
     """Standard deviation of `score` if the noise of all pixels of both images is independent."""
 
 
-def _crop_to_overlap(pixels: Pixels, shift: Vector) -> Pixels:
-    (height, width), x, y = pixels.shape, int(shift[0]), int(shift[1])
-    return pixels[max(y, 0) : height + min(y, 0), max(x, 0) : width + min(x, 0)]
+def _get_overlap(shape: tuple[int, ...], shift: Vector) -> Region:
+    x, y = int(shift[0]), int(shift[1])
+    return slice(max(y, 0), shape[0] + min(y, 0)), slice(max(x, 0), shape[1] + min(x, 0))
 
 
 def _fill_undefined(science: Pixels, reference: Pixels, match: Match) -> NDArray[np.bool_]:
@@ -66,8 +66,8 @@ def _get_filtered_noise(pixel_noise: float, variance: Vector) -> float:
 def subtract_images(science: Image, reference: Image, match: Match) -> Difference:
     """Overwrites the undefined pixels of both images."""
     shift = np.rint(match.offset)
-    science_pixels = _crop_to_overlap(science.pixels, shift)
-    reference_pixels = _crop_to_overlap(reference.pixels, -shift)
+    science_region = _get_overlap(science.pixels.shape, shift)
+    reference_region = _get_overlap(reference.pixels.shape, -shift)
     lowest_variance = _MIN_FILTER_VARIANCE + np.maximum(-match.excess_variance, 0)
     filter_variance = np.maximum(np.minimum(match.psf_variance, _MAX_FILTER_VARIANCE), lowest_variance)
     template_variance = filter_variance + match.excess_variance
@@ -75,8 +75,8 @@ def subtract_images(science: Image, reference: Image, match: Match) -> Differenc
     template_filter = GaussianFilter(template_variance, match.offset - shift, match.flux_scale)
 
     def apply_filters() -> tuple[Pixels, Pixels]:
-        template = template_filter.apply(reference_pixels)
-        score = science_filter.apply(science_pixels)
+        template = template_filter.apply(reference.pixels, reference_region)
+        score = science_filter.apply(science.pixels, science_region)
         score -= template
         return score, template
 
@@ -84,7 +84,9 @@ def subtract_images(science: Image, reference: Image, match: Match) -> Differenc
     is_undefined = None
     # The filters spread an undefined pixel over neighboring rows, so a subset of the rows shows it.
     if not np.isfinite(score[:: MIN_KERNEL_RADIUS + 1]).all():
-        is_undefined = _fill_undefined(science_pixels, reference_pixels, match)
+        is_undefined = _fill_undefined(
+            science.pixels[science_region], reference.pixels[reference_region], match
+        )
         score, template = apply_filters()
     return Difference(
         science,

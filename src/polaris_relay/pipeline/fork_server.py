@@ -17,8 +17,6 @@ import sys
 import warnings
 from typing import NoReturn
 
-import cv2
-
 from polaris_relay.pipeline.jobs import FORK_REQUEST
 from polaris_relay.pipeline.worker import load_compiled_code, serve_jobs
 
@@ -69,7 +67,6 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     # astropy warns about each non-standard card of each file.
     warnings.simplefilter("ignore")
-    cv2.setNumThreads(0)
     load_compiled_code()
     # Collections in a worker would otherwise copy every page that holds an imported object.
     gc.freeze()

@@ -1,4 +1,4 @@
-"""The pool of pipeline workers of one relay. This module imports neither astropy nor OpenCV nor numba.
+"""The pool of pipeline workers of one relay. This module imports neither astropy nor numba.
 
 Invariants:
 - A worker is idle or runs exactly one job. No worker is idle while a job is queued.
