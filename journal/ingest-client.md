@@ -22,6 +22,20 @@ The price is cancellation: a blocked thread has to be woken by shutting its sock
 `HTTPSConnection`, which hides the socket during the TLS handshake. With one ledger paused, `polaris report` could not exit
 until a 60 s timeout expired, and an end-to-end test took 70 s. The handshake is now a separate step.
 
+## Concurrent uploads per relay
+
+Four were chosen for 32 MB files, so that files finish in turn and the next hop starts early. For 189 files of 315 kB on
+two relays that was too few, because each upload mostly waits for its sync. Four alternating runs each:
+
+| Uploads per relay | Until held | Until the first file is stored |
+| --- | --- | --- |
+| 4 | 1.49 to 1.83 s | 0.19 to 0.25 s |
+| 8 | 1.16 to 1.63 s | 0.15 to 0.35 s |
+| 16 | 1.23 to 1.48 s | 0.15 to 0.26 s |
+
+The count now follows the mean file size: 16 MiB in flight per relay, within 4 to 16 uploads. Two hashing threads instead
+of eight made no difference beyond the noise.
+
 ## Reading headers
 
 | Reader | Import | CPU for 189 Rice-compressed files |

@@ -20,7 +20,7 @@ from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.client.declaration import InputPaths, create_declaration, list_input_files
 from polaris_relay.client.journal import IngestJournal, get_journal_path
 from polaris_relay.client.progress import ProgressCallback
-from polaris_relay.client.upload import UPLOADS_PER_RELAY, FileUploader
+from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY, FileUploader
 from polaris_relay.model.api import Declaration, Milestone, ObjectStatus, SummitIdentity, UploadPlan
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.credentials import get_key_path
@@ -89,7 +89,7 @@ class AsyncIngestClient(AsyncClient):
 
     async def open_connections(self) -> None:
         """Connect to the summit's live nodes now, so that the first image pays for no TLS handshake."""
-        node_names = [self._ledger_name, *self._relay_names * UPLOADS_PER_RELAY]
+        node_names = [self._ledger_name, *self._relay_names * MAX_UPLOADS_PER_RELAY]
         await asyncio.gather(*map(self._connections.check_health, node_names), return_exceptions=True)
 
     async def ingest_image(

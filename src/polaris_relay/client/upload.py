@@ -18,13 +18,22 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey
 logger = logging.getLogger(__name__)
 
 
-UPLOADS_PER_RELAY = 4
+_MIN_UPLOADS_PER_RELAY = 4
 """Enough to overlap one file's fsync with the next transfers, and few enough that files finish in turn."""
+MAX_UPLOADS_PER_RELAY = 16
+"""For small files, whose time is mostly the wait for a sync (journal/ingest-client.md)."""
+_TARGET_BYTES_PER_RELAY = 16 * 1024**2
 _HASH_THREAD_COUNT = min(8, os.cpu_count() or 1)
 _HEALTH_CHECK_INTERVAL_S = 0.5
 _STALL_TIMEOUT_S = 10.0
 """Limit on the wait for a relay that passes its health checks, plus the time to sync the file."""
 _MIN_SYNC_BYTES_PER_S = 20e6
+
+
+def _choose_uploads_per_relay(paths: list[Path]) -> int:
+    total_bytes = sum(path.stat().st_size for path in paths)
+    upload_count = _TARGET_BYTES_PER_RELAY * len(paths) // max(total_bytes, 1)
+    return min(max(upload_count, _MIN_UPLOADS_PER_RELAY), MAX_UPLOADS_PER_RELAY)
 
 
 class FileUploader:
@@ -45,9 +54,8 @@ class FileUploader:
             name: self._hash_executor.submit(compute_file_key, object_key, path)
             for name, path in self.paths_by_name.items()
         }
-        self._semaphores: dict[str, asyncio.Semaphore] = defaultdict(
-            lambda: asyncio.Semaphore(UPLOADS_PER_RELAY)
-        )
+        upload_count = _choose_uploads_per_relay(list(self.paths_by_name.values()))
+        self._semaphores: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(upload_count))
         self._relay_errors: dict[str, RetryableError] = {}
         """Relays that the current call of `upload_files` skips."""
 
