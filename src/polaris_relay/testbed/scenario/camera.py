@@ -36,8 +36,10 @@ class Camera:
                 submissions.create_task(self._submit_image(key, image))
 
     async def _submit_image(self, key: ObjectKey, image: ImageRecord) -> None:
-        paths = self._frames[image.frame_index].exposure.paths
-        await self._client.ingest_image(paths, image.image_id, timeout_s=math.inf)
+        frame = self._frames[image.frame_index]
+        await self._client.ingest_image(
+            frame.exposure.paths, image.image_id, is_calibration=frame.is_calibration, timeout_s=math.inf
+        )
         image.held_s = self._clock.elapsed_s
         await self._client.wait_for_milestone(key, Milestone.SAVED, timeout_s=math.inf)
         image.saved_s = self._clock.elapsed_s

@@ -44,6 +44,8 @@ class ClusterTable(_Table, frozen=True):
 class FrameTable(_Table, frozen=True):
     alert_count: Count | None = None
     crowded_detector_count: PositiveInt | None = None
+    is_calibration: bool = False
+    """A calibration frame has no changes, and is archived without being processed."""
 
 
 class CameraTable(_Table, frozen=True):

@@ -21,6 +21,7 @@ _MAX_THREAD_COUNT = 8
 class Frame(NamedTuple):
     exposure: SyntheticExposure
     files: dict[str, FileDigests]
+    is_calibration: bool
 
 
 async def generate_frames(scenario: Scenario, directory: Path) -> tuple[list[Path], list[Frame]]:
@@ -37,11 +38,13 @@ async def generate_frames(scenario: Scenario, directory: Path) -> tuple[list[Pat
             sky.write_exposure,
             directory / f"frame-{index}",
             index,
-            alert_count=table.alert_count,
+            alert_count=0 if table.is_calibration else table.alert_count,
             crowded_detector_count=table.crowded_detector_count,
             thread_count=thread_count,
         )
-        frames.append(Frame(exposure, await asyncio.to_thread(hash_files, exposure.paths)))
+        frames.append(
+            Frame(exposure, await asyncio.to_thread(hash_files, exposure.paths), table.is_calibration)
+        )
     return reference_paths, frames
 
 
