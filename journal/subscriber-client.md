@@ -7,6 +7,10 @@ gateway may be current, and 5,000 subscribers would circle through TLS handshake
 stream, polls `/v1/status` on the other gateways about once a second, and moves only to one that says it is current. If
 its own gateway recovers first, the search is cancelled. The simple rule was not built.
 
+The first probe timeout, 2 s, was a wrong guess. When a gateway was paused under the fan-out benchmark, its subscribers
+abandoned handshakes that were still queued at the survivor: failover took 17 to 27 s, against 9.4 to 10.4 s with a
+10 s timeout (three pairs of runs, load average about 100).
+
 ## When to save the cursor
 
 Saving before the handler runs can lose a batch, and saving afterwards can repeat one. A repeat is harmless to a handler

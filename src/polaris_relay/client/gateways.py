@@ -19,7 +19,8 @@ from polaris_relay.model.stream import STATUS_PATH, Heartbeat
 _REQUEST_STAGGER_S = 1.0
 """Time that a gateway has to answer before the next one is tried in parallel (as in RFC 8305)."""
 _PROBE_STAGGER_S = 0.25
-_PROBE_TIMEOUT_S = 2.0
+_PROBE_TIMEOUT_S = 10.0
+"""Outlasts the queue of TLS handshakes at a gateway to which thousands of subscribers move at once."""
 _PROBE_INTERVAL_S = 1.0
 _TIMEOUT = aiohttp.ClientTimeout(connect=10.0, sock_read=60.0)
 
@@ -98,12 +99,10 @@ class GatewayPool:
 
     async def find_current_gateway(self, excluded_url: str) -> str:
         """Poll the other gateways until one reports that it is current, and return its URL."""
-        while True:
-            with contextlib.suppress(PolarisError):
-                urls = [url for url in self.urls if url != excluded_url]
-                url, _ = await _race_requests(urls, self._check_is_current, _PROBE_STAGGER_S)
-                return url
-            await asyncio.sleep(_PROBE_INTERVAL_S * random.uniform(0.5, 1.5))
+        while not (urls := [url for url in self.urls if url != excluded_url]):
+            await asyncio.sleep(_PROBE_INTERVAL_S)
+        current_url, _ = await _race_requests(urls, self._wait_until_current, _PROBE_STAGGER_S)
+        return current_url
 
     @contextlib.contextmanager
     def convert_errors(self, url: str) -> Iterator[None]:
@@ -120,13 +119,15 @@ class GatewayPool:
             reason = "connection closed" if is_closed else getattr(error, "strerror", None) or str(error)
             raise RetryableError(f"{url}: {reason or 'timeout'}") from error
 
-    async def _check_is_current(self, url: str) -> None:
-        with self.convert_errors(url):
-            body = await asyncio.wait_for(self._read_body(url, STATUS_PATH, {}), _PROBE_TIMEOUT_S)
-        with contextlib.suppress(msgspec.DecodeError):
-            if msgspec.json.decode(body, type=Heartbeat).is_current:
-                return
-        raise RetryableError(f"{url} is not current")
+    async def _wait_until_current(self, url: str) -> None:
+        """Each gateway has its own polling loop, so that a silent one does not delay the others."""
+        while True:
+            with contextlib.suppress(PolarisError, TimeoutError, msgspec.DecodeError):
+                async with asyncio.timeout(_PROBE_TIMEOUT_S):
+                    body = await self._read_body(url, STATUS_PATH, {})
+                if msgspec.json.decode(body, type=Heartbeat).is_current:
+                    return
+            await asyncio.sleep(_PROBE_INTERVAL_S * random.uniform(0.5, 1.5))
 
     async def _read_body(self, url: str, path: str, query: Mapping[str, str]) -> bytes:
         with self.convert_errors(url):
