@@ -1,0 +1,32 @@
+# Power loss and a destroyed site, on separate machines
+
+`kill -9` keeps the page cache, so it cannot show that custody follows the sync. This run used virtual machines whose
+data disks drop unsynced writes when their power is cut. Commit 0f0f606, deployed from the bundles of `polaris init`:
+two machines a site, MTU 9000, 150 ms and 1% loss on the ocean.
+
+## Method
+
+Letting the cluster restart and then running `polaris verify` would have proved little: a site that lost a file would
+fetch it again from the other one. So the ocean was cut, which left exactly two copies of each saved image, and each
+disk was hashed after the power cut and before any node restarted.
+
+Three clients submitted images (four random files of 300 kB) back to back with `wait=saved` and logged each reply.
+Every power cut therefore came within a fraction of a second of custody signals and "saved" replies.
+
+| Power cut, whole site | Images reported saved before it | Their files absent or different at that site |
+| --- | --- | --- |
+| base | 166 | 0 |
+| summit | 339 | 0 |
+| base | 478 | 0 |
+| summit | 563 | 0 |
+| base | 668 | 0 |
+
+After the last cut base stayed off and both summit machines were destroyed, so the disks of base held the only copies.
+Two empty machines replaced the summit, base was started and the ocean healed. `polaris verify`, tried every 10 s, passed
+after 76 s with 669 images and 669 batches at each site (one image was in flight at the last cut). The files of the 668
+saved images matched the clients' own MD5 digests at all four sites.
+
+## What this does not show
+
+On these disks any fsync also saves all earlier creates and renames, and no 4 KiB block is ever half written. A missing
+directory sync or a torn block would not have been caught here.
