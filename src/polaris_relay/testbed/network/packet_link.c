@@ -39,6 +39,7 @@
 
 #define NS_PER_MS 1000000
 #define NS_PER_S 1000000000
+#define NICENESS -10
 #define MAX_QUEUE_COUNT 4
 #define MAX_PACKET_BYTES 65536
 #define MAX_BATCH_PACKETS 32
@@ -289,10 +290,20 @@ static void run_command(const char *line, struct direction *directions) {
     fflush(stdout);
 }
 
+/* A real link does not wait for the hosts' CPUs. Without the privilege, the link only has more jitter. */
+static void raise_priority(void) {
+    setpriority(PRIO_PROCESS, 0, NICENESS);
+    /* With autogroup scheduling (see sched(7)), only the session's niceness counts against other sessions. */
+    FILE *autogroup = getsid(0) == getpid() ? fopen("/proc/self/autogroup", "w") : NULL;
+    if (autogroup) {
+        fprintf(autogroup, "%d", NICENESS);
+        fclose(autogroup);
+    }
+}
+
 int main(int argc, char **argv) {
     if (argc != 4) errx(2, "usage: packet-link DEVICE FIRST_NAMESPACE_PATH SECOND_NAMESPACE_PATH");
-    /* A real link does not wait for the hosts' CPUs. Without the privilege, the link only has more jitter. */
-    setpriority(PRIO_PROCESS, 0, -10);
+    raise_priority();
     int queue_count = MIN(howmany(sysconf(_SC_NPROCESSORS_ONLN), 4), MAX_QUEUE_COUNT);
     static struct direction directions[2];
     int queue_fds[2][MAX_QUEUE_COUNT];
