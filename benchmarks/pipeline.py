@@ -94,8 +94,9 @@ async def measure_exposure(
     sky = SyntheticSky(PROFILES[arguments.profile], arguments.seed)
     detectors = range(arguments.detectors or sky.profile.detector_count)
     options = {"field_index": index, "detectors": detectors, "thread_count": arguments.workers}
-    references = sky.write_reference(directory / "reference", **options)
-    exposure = sky.write_exposure(
+    references = await asyncio.to_thread(sky.write_reference, directory / "reference", **options)
+    exposure = await asyncio.to_thread(
+        sky.write_exposure,
         directory / "science",
         index,
         alert_count=arguments.alerts,
