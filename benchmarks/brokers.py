@@ -51,9 +51,10 @@ async def measure_image(
         )
         broker_logs = await brokers.collect_logs()
     assert not await brokers.find_problems(broker_logs)
-    assert all(
-        log.packet_count == sum(batch.total_alert_count for batch in log.batches) for log in broker_logs
-    )
+    for (
+        log
+    ) in broker_logs:  # A reconnection repeats the packets of an unfinished batch, and fails this check.
+        assert log.packet_count == sum(batch.total_alert_count for batch in log.batches), log
     receive_times = group_receive_times(await load.collect_logs())
     return {
         "broker_count": len(broker_logs),

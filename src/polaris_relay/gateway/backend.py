@@ -4,7 +4,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 
-from polaris_relay.gateway.cutouts import CutoutFetcher
+from polaris_relay.gateway.cutouts import CutoutFetcher, CutoutSpans
 from polaris_relay.gateway.limits import TokenLimiter
 from polaris_relay.gateway.listing import ImageLister
 from polaris_relay.gateway.replica import BatchReplica
@@ -13,7 +13,7 @@ from polaris_relay.gateway.state import ServedBatch
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import NotFoundError, RetryableError
-from polaris_relay.model.gateway_messages import AlertPosition, CutoutFiles
+from polaris_relay.model.gateway_messages import AlertPosition
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.model.network import Envelope, Message, Priority
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -28,7 +28,7 @@ class GatewayBackend:
         self.replica = BatchReplica(config, node_name)
         self.revocations = RevocationSet(config, node_name, send)
         self.counters: Counter[str] = Counter()
-        self._cutouts = CutoutFetcher(config, node_name, send)
+        self.cutouts = CutoutFetcher(config, node_name, send)
         self._lister = ImageLister(config, node_name, self.replica)
         self._limiter = TokenLimiter()
         self._streams: dict[tuple[int, int], TokenClaims] = {}
@@ -37,7 +37,7 @@ class GatewayBackend:
     def handle_message(self, envelope: Envelope) -> None:
         self.replica.add_event(envelope)
         self.revocations.handle_message(envelope)
-        self._cutouts.handle_message(envelope)
+        self.cutouts.handle_message(envelope)
 
     async def admit_request(self, claims: TokenClaims) -> None:
         self.counters["requests"] += 1
@@ -87,10 +87,10 @@ class GatewayBackend:
         """Return the inputs of the batch's subtractions, by detector."""
         return {task.detector: task for task in (await self._read_batch(sequence)).manifest.list_tasks()}
 
-    async def get_cutouts(
+    async def locate_cutouts(
         self, task: DetectorTask, positions: tuple[AlertPosition, ...]
-    ) -> list[CutoutFiles]:
-        return await self._cutouts.get_cutouts(task, positions)
+    ) -> list[CutoutSpans]:
+        return await self.cutouts.locate_cutouts(task, positions)
 
     async def _read_batch(self, sequence: SequenceNumber) -> CommittedBatch:
         batch = await self.replica.query_store(lambda store: store.get_batch(sequence))

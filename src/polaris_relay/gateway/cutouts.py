@@ -1,4 +1,7 @@
-"""Fetches cutouts from whichever relay of a processing site holds the pixels, and caches them."""
+"""Fetches cutouts from whichever relay of a processing site holds the pixels, and caches them.
+
+The cache is a SharedRing, so the main process handles each byte once however many brokers receive it.
+"""
 
 import asyncio
 import contextlib
@@ -7,16 +10,20 @@ from collections.abc import Callable
 from functools import partial
 
 from polaris_relay.gateway.cache import LoadingCache
+from polaris_relay.gateway.shared_ring import RingSpan, SharedRing, create_ring_file
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.gateway_messages import AlertPosition, CutoutFiles, CutoutReply, CutoutRequest
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.model.network import Envelope, Message, Priority
 
-CACHE_BYTES = 1024**3
-"""Holds the 780 MB of an image with 10,000 alerts, so that brokers share one computation."""
+_INDEX_BYTES = 16 * 1024**2
+_INDEX_BYTES_PER_ALERT = 1024
 _LOCATE_TIMEOUT_S = 2.0
 _COMPUTE_TIMEOUT_S = 30.0
+
+CutoutSpans = list[RingSpan]
+"""The files of one alert, in the order of CUTOUT_KINDS."""
 
 
 class CutoutFetcher:
@@ -28,8 +35,9 @@ class CutoutFetcher:
         """This gateway's site first."""
         self._send = send
         self._replies: dict[int, asyncio.Queue[tuple[str, CutoutReply]]] = {}
-        self._cache: LoadingCache[tuple[DetectorTask, tuple[AlertPosition, ...]], list[CutoutFiles]] = (
-            LoadingCache(CACHE_BYTES, lambda cutouts: sum(len(file) for files in cutouts for file in files))
+        self.ring = SharedRing(create_ring_file())
+        self._index = LoadingCache[tuple[DetectorTask, tuple[AlertPosition, ...]], list[CutoutSpans]](
+            _INDEX_BYTES, lambda alerts: len(alerts) * _INDEX_BYTES_PER_ALERT
         )
 
     def handle_message(self, envelope: Envelope) -> None:
@@ -37,21 +45,24 @@ class CutoutFetcher:
         if isinstance(reply, CutoutReply) and reply.request_id in self._replies:
             self._replies[reply.request_id].put_nowait((envelope.source, reply))
 
-    async def get_cutouts(
+    async def locate_cutouts(
         self, task: DetectorTask, positions: tuple[AlertPosition, ...]
-    ) -> list[CutoutFiles]:
+    ) -> list[CutoutSpans]:
         """Raises RetryableError while the pixels are unreachable, and NotFoundError if they are unusable."""
-        return await self._cache.get_value((task, positions), partial(self._fetch_cutouts, task, positions))
+        key = task, positions
+        if (cached := self._index.values.get(key)) and self.ring.is_overwritten(cached[0][0]):
+            del self._index.values[key]
+        return await self._index.get_value(key, partial(self._fetch_cutouts, task, positions))
 
     async def _fetch_cutouts(
         self, task: DetectorTask, positions: tuple[AlertPosition, ...]
-    ) -> list[CutoutFiles]:
+    ) -> list[CutoutSpans]:
         for relays in self._relays_by_site:
             holder, _ = await self._request_cutouts(relays, task, ())
             if holder is not None:
                 _, cutouts = await self._request_cutouts([holder], task, positions)
                 if len(cutouts) == len(positions):
-                    return cutouts
+                    return [list(map(self.ring.append_value, files)) for files in cutouts]
         raise RetryableError(f"no reachable relay holds both {task.science} and {task.reference}")
 
     async def _request_cutouts(

@@ -13,6 +13,7 @@ from polaris_relay.gateway.filters import AlertFilter
 from polaris_relay.gateway.pacing import BulkPacer
 from polaris_relay.gateway.positions import PositionTable
 from polaris_relay.gateway.rpc import RpcChannel
+from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.errors import AuthenticationError
@@ -44,7 +45,10 @@ class FeedListener(Protocol):
 
 
 class Feed:
-    def __init__(self, config: ClusterConfig, node_name: str, backend: RpcChannel) -> None:
+    def __init__(
+        self, config: ClusterConfig, node_name: str, backend: RpcChannel, cutout_ring: SharedRing
+    ) -> None:
+        self.cutout_ring = cutout_ring
         self.backend = backend
         self.state = GatewayState()
         self.is_current = False

@@ -1,9 +1,9 @@
 """Finds the cutouts of alerts, singly and for the full-packet stream."""
 
 import asyncio
+import contextlib
 import itertools
 from bisect import bisect_right
-from collections import deque
 from collections.abc import AsyncGenerator, Iterator, Sequence
 
 import numpy as np
@@ -16,8 +16,9 @@ from polaris_relay.gateway.filters import AlertFilter
 from polaris_relay.model.alerts import get_detections, parse_alert_id
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.errors import NotFoundError, RetryableError
-from polaris_relay.model.gateway_messages import CUTOUT_KINDS, AlertPosition, CutoutFiles
+from polaris_relay.model.gateway_messages import CUTOUT_KINDS, AlertPosition
 from polaris_relay.model.manifest import DetectorTask
+from polaris_relay.transport.tasks import TaskSet
 
 _ALERTS_PER_REQUEST = 128
 """A request decodes its detector once, and returns at most 10 MB."""
@@ -37,7 +38,7 @@ def _list_positions(result: DetectorResult, indexes: list[int]) -> tuple[AlertPo
     )
 
 
-async def fetch_alert_cutouts(feed: Feed, alert_id: str) -> CutoutFiles:
+async def fetch_alert_cutouts(feed: Feed, alert_id: str) -> list[bytes]:
     image_id, detector, index = parse_alert_id(alert_id)
     sequence = await feed.backend.call_method(GatewayBackend.find_sequence, image_id)
     results = (await feed.get_batch(sequence)).batch.results
@@ -45,10 +46,10 @@ async def fetch_alert_cutouts(feed: Feed, alert_id: str) -> CutoutFiles:
     task = (await feed.backend.call_method(GatewayBackend.get_tasks, sequence)).get(detector)
     if result is None or task is None or index >= result.alert_count:
         raise NotFoundError(f"the batch of image {image_id} has no alert {alert_id[:350]!r}")
-    (cutouts,) = await feed.backend.call_method(
-        GatewayBackend.get_cutouts, task, _list_positions(result, [index])
+    (spans,) = await feed.backend.call_method(
+        GatewayBackend.locate_cutouts, task, _list_positions(result, [index])
     )
-    return cutouts
+    return list(map(feed.cutout_ring.read_value, spans))
 
 
 def _group_alerts(
@@ -65,19 +66,28 @@ def _group_alerts(
         offset += result.alert_count
 
 
-async def _fetch_packets(
-    feed: Feed, task: DetectorTask, positions: tuple[AlertPosition, ...], records: list[bytes]
-) -> list[PacketFields]:
-    """Wait until some relay can compute the cutouts."""
-    while True:
+async def _prefetch_cutouts(feed: Feed, task: DetectorTask, positions: tuple[AlertPosition, ...]) -> None:
+    with contextlib.suppress(NotFoundError, RetryableError):
+        await feed.backend.call_method(GatewayBackend.locate_cutouts, task, positions)
+
+
+async def _generate_cutouts(
+    feed: Feed, task: DetectorTask, positions: tuple[AlertPosition, ...]
+) -> AsyncGenerator[Sequence[bytes | None], None]:
+    """Yield the cutouts at each position. Waits while no relay can compute them, and outlasts an eviction."""
+    completed_count = 0
+    while completed_count < len(positions):
         try:
-            cutouts = await feed.backend.call_method(GatewayBackend.get_cutouts, task, positions)
+            alerts = await feed.backend.call_method(GatewayBackend.locate_cutouts, task, positions)
+            for spans in alerts[completed_count:]:
+                yield list(map(feed.cutout_ring.read_value, spans))
+                completed_count += 1
         except NotFoundError:
-            return [(record, [None] * len(CUTOUT_KINDS)) for record in records]
+            for _ in positions[completed_count:]:
+                yield [None] * len(CUTOUT_KINDS)
+            return
         except RetryableError:
             await asyncio.sleep(_RETRY_INTERVAL_S)
-        else:
-            return list(zip(records, cutouts, strict=True))
 
 
 async def generate_packets(
@@ -85,16 +95,16 @@ async def generate_packets(
 ) -> AsyncGenerator[PacketFields, None]:
     """Yield each alert that passes `alert_filter` with its cutouts, in batch order."""
     tasks = await feed.backend.call_method(GatewayBackend.get_tasks, batch.served.sequence)
-    requests = (
-        asyncio.create_task(_fetch_packets(feed, tasks[detector], positions, records))
-        for detector, positions, records in _group_alerts(batch, alert_filter.select_indexes(batch.columns))
-    )
-    in_flight = deque(itertools.islice(requests, _REQUESTS_IN_FLIGHT))
+    groups = list(_group_alerts(batch, alert_filter.select_indexes(batch.columns)))
+    unrequested_groups, prefetches = iter(groups), TaskSet()
     try:
-        while in_flight:
-            for packet in await in_flight.popleft():
-                yield packet
-            in_flight.extend(itertools.islice(requests, 1))
+        for index, (detector, positions, records) in enumerate(groups):
+            for next_detector, next_positions, _ in itertools.islice(
+                unrequested_groups, 1 if index else _REQUESTS_IN_FLIGHT
+            ):
+                prefetches.start_task(_prefetch_cutouts(feed, tasks[next_detector], next_positions))
+            async with contextlib.aclosing(_generate_cutouts(feed, tasks[detector], positions)) as cutouts:
+                for record in records:
+                    yield record, await anext(cutouts)
     finally:
-        for request in in_flight:
-            request.cancel()
+        await prefetches.close()

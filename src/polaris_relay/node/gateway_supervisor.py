@@ -66,7 +66,7 @@ class WorkerSupervisor:
             await self._backend.close_worker_streams(process.pid)
 
     async def _start_process(self, worker_socket: socket.socket) -> asyncio.subprocess.Process:
-        descriptors = self._listener.fileno(), worker_socket.fileno()
+        descriptors = self._listener.fileno(), worker_socket.fileno(), self._backend.cutouts.ring.descriptor
         # Only the main process reports to systemd, and a worker uses no BLAS threads.
         environment = os.environ | {"NOTIFY_SOCKET": "", "OPENBLAS_NUM_THREADS": "1"}
         command = sys.executable, "-m", "polaris_relay.node.gateway_worker"

@@ -12,6 +12,7 @@ from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.feed import Feed
 from polaris_relay.gateway.routes import create_application
 from polaris_relay.gateway.rpc import RpcChannel
+from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.gateway.tls_transport import accept_connections
 from polaris_relay.model.api import NodeStatus
 from polaris_relay.model.config import ClusterConfig, NodeRole
@@ -26,9 +27,11 @@ _IDLE_TIMEOUT_S = 60
 """For a connection without a request in progress."""
 
 
-async def serve_subscribers(config: ClusterConfig, node_name: str, listener_fd: int, channel_fd: int) -> None:
+async def serve_subscribers(
+    config: ClusterConfig, node_name: str, listener_fd: int, channel_fd: int, ring_fd: int
+) -> None:
     backend = await RpcChannel.open(socket.socket(fileno=channel_fd))
-    feed = Feed(config, node_name, backend)
+    feed = Feed(config, node_name, backend, SharedRing(ring_fd))
 
     async def collect_status() -> NodeStatus:
         counters = await backend.call_method(GatewayBackend.get_counters)
@@ -59,11 +62,11 @@ async def serve_subscribers(config: ClusterConfig, node_name: str, listener_fd: 
 
 
 def main() -> None:
-    config, node_name, log_level, listener_fd, channel_fd = pickle.load(sys.stdin.buffer)
+    config, node_name, log_level, *descriptors = pickle.load(sys.stdin.buffer)
     configure_logging(node_name, log_level)
     record_process_metrics(config, node_name)
     run_until_signal(
-        lambda: serve_subscribers(config, node_name, listener_fd, channel_fd),
+        lambda: serve_subscribers(config, node_name, *descriptors),
         config.cluster.watchdog_timeout_s,
     )
 

@@ -1,0 +1,66 @@
+# Fan-out to 5,000 subscribers
+
+Figures are from a shared 32-core machine with a load average of 25 to 120, so CPU times and side-by-side pairs mean more than
+wall times. "One worker" is `benchmarks/fanout.py --subscribers 625 --workers 1 --load-processes 1`, an eighth of the load.
+
+## Encoding
+
+A batch of 10,000 alerts is 838 KB of Avro.
+
+| Step | CPU | Bytes |
+| --- | --- | --- |
+| Avro records through Python objects and fastavro | 156 to 172 ms | |
+| numpy record layout, once per detector | 21.5 ms | |
+| numpy record layout, once per batch (chosen) | 10.6 ms | |
+| Unfiltered block, deflate level 1 | 19.8 ms | 414 KB |
+| Unfiltered block, Zstandard level 1 | 9.4 ms | 397 KB |
+| Unfiltered JSON event, plain / gzip | 8 / 46 ms | 2,939 / 800 KB |
+| 1,000 filters, masks only | 105 to 129 ms | |
+| 1,000 filters to blocks, deflate / Zstandard | 721 / 359 ms | |
+
+The binary stream is an Avro container with a constant sync marker, so one compressed block serves every connection with the
+same filter, and the cursor goes in a block of its own. Deflate is the default because every Avro reader has it; the client
+library asks for Zstandard. With one worker the standard mix cost 0.30 CPU-seconds an image. TLS writes were 27% of the
+profile, compression 10%, and no other line was above 5%.
+
+## TLS transport
+
+The guess was that uvloop's TLS buffers would break the limit of 150 KB a connection, and that writing directly to a
+non-blocking `SSLSocket` would also be faster. Both were run side by side with one worker, writing 32 KB slices. Memory is the
+growth of the gateway's resident set per connection, caches included and kernel buffers excluded.
+
+| | uvloop TLS | `SSLSocket` |
+| --- | --- | --- |
+| Unfiltered, CPU-seconds an image (3 runs) | 0.52, 0.50, 0.54 | 0.65, 0.51, 0.62 |
+| Unfiltered, KB a connection (3 runs) | 111, 111, 110 | 95, 101, 101 |
+| With stalled and replaying readers, KB a connection (1 run) | 232 | 108 |
+
+The guess about speed was wrong: the direct transport makes a system call per TLS record and costs up to a quarter more. The
+guess about memory holds only with stalled and replaying readers; slicing alone fixes the rest. uvloop ran with its default
+write limits, and lower ones were not tried. The direct transport stays, for that memory and because it can schedule handshakes.
+
+## Reconnection storms
+
+The first failover run collapsed. This host's OpenSSL configuration prefers P-384, and a handshake costs the server 4.6 ms
+(0.8 ms with X25519). A worker ran all of its handshakes in one iteration of the event loop, which on the loaded machine lasted
+over 10 s, and the supervisor killed healthy workers as hung. Handshakes now run from a queue for 20 ms per iteration, and a
+connection that the client has closed is dropped before any key exchange. The gateway does not override the host's choice of
+groups: that is the operator's policy, and pinning one curve would exclude post-quantum groups.
+
+Failover from a paused gateway still took 26.4, 26.5 and 17.3 s. The client abandoned each probe after 2 s, which wasted its
+position in the queue. With a 10 s timeout, run side by side, it took 10.4, 9.9 and 9.4 s.
+
+## Slow readers and replay
+
+A stream has no queue. After 2 s without progress it releases its payload and keeps an offset; encoding is deterministic, so it
+can continue later. `TCP_NOTSENT_LOWAT` bounds the kernel's share. The first version ended such streams: a timeout cancelled
+aiohttp's drain future, and the next drain awaited the cancelled future. A test with a stalled reader found it.
+
+Replay runs one batch per loop iteration and pauses for up to 1 s while a fresh batch goes out.
+
+## Brokers
+
+An image's packets are 780 MB. At first the main process cached cutouts and pickled them to each worker that asked. With 7
+brokers, pickling was the largest Python item in its profile and the benchmark's packet count failed. Reconnections are the
+likely reason, but that was not confirmed. Now the main process writes each cutout once to a 1 GiB ring in a shared anonymous
+file, and workers read it from there. The same run then passed, with the last broker at 35.7 s (load average 68).
