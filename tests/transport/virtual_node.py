@@ -55,7 +55,7 @@ class VirtualNode:
         config = replace(CONFIG, cluster=replace(CONFIG.cluster, link_probe_mb=link_probe_mb))
         self.now = 0.0
         self.handler = MemoryChunkHandler()
-        self.table = ChannelTable(config, name)
+        self.table = ChannelTable(config, name, uses_bbr=True)
         self.link_state = LinkStateTable(config, name)
         self.router = MessageRouter(config, name, self.table, self.link_state, random.Random(name))
         self.scheduler = Scheduler(self.table, self.router, self.handler, self._read_chunk)

@@ -26,6 +26,8 @@ from polaris_relay.transport.transfer import Stream, Transfer
 
 _TAIL_PADDING_INTERVAL_S = 0.02
 _PROBE_DURATION_S = 4.0
+_UNMEASURED_PROBE_DURATION_S = 30.0
+"""Urgent traffic or a busy host can interrupt a measurement."""
 _REVERSE_PROBE_SHARE = 0.25
 """Only batches travel upstream, and they need smaller windows than images."""
 _ACKNOWLEDGEMENT_REPEAT_COUNT = 3
@@ -33,7 +35,7 @@ _ACKNOWLEDGEMENT_REPEAT_COUNT = 3
 
 
 class Channel:
-    def __init__(self, spec: ChannelSpec, settings: Settings) -> None:
+    def __init__(self, spec: ChannelSpec, settings: Settings, *, uses_bbr: bool) -> None:
         self.spec = spec
         self.monitor = LinkMonitor(settings.link_timeout_s)
         self.estimator = CapacityEstimator()
@@ -42,6 +44,7 @@ class Channel:
         """Payload by class name, and under "duplicate" and "probe"."""
         self.ended_session_count = 0
         self._settings = settings
+        self._uses_bbr = uses_bbr
         self._transfer_count = 0
         self._control_write_count = 0
         self._clear_session()
@@ -65,7 +68,7 @@ class Channel:
         self._sent_report: LinkReport | None = None
         self._load_tracker = LoadTracker()
         self._next_padding_time = 0.0
-        self._probe_end_time = math.inf
+        self._probe_start_time = math.inf
         share = (1.0 if self.spec.is_upstream else _REVERSE_PROBE_SHARE) / self.spec.partner_count
         self._probe_bytes = self._settings.link_probe_mb * 1e6 * share
 
@@ -109,7 +112,8 @@ class Channel:
 
     def update_limits(self, sibling_rate: float = 0.0) -> None:
         """`sibling_rate` is the rate of another channel on the link, assumed until this one is measured."""
-        is_measured = self.estimator.capacity is not None
+        # Without BBR, loss limits each stream, so a low rate is no reason to use fewer streams.
+        is_measured = self._uses_bbr and self.estimator.capacity is not None
         rate = max(self.estimator.peak_rate, 0.0 if is_measured else sibling_rate)
         self.limits = compute_limits(
             rate,
@@ -217,11 +221,12 @@ class Channel:
 
     def create_probe(self, now: float) -> Transfer | None:
         """Return padding, until the session has had enough bytes or time to open its TCP windows."""
-        if not self.is_kept_warm or self._probe_bytes <= 0 or now >= self._probe_end_time:
+        duration_s = _PROBE_DURATION_S if self.estimator.capacity else _UNMEASURED_PROBE_DURATION_S
+        if not self.is_kept_warm or self._probe_bytes <= 0 or now >= self._probe_start_time + duration_s:
             return None
         if len(self.data_streams) < LINK_STREAM_COUNT / self.spec.partner_count:
             return None
-        self._probe_end_time = min(self._probe_end_time, now + _PROBE_DURATION_S)
+        self._probe_start_time = min(self._probe_start_time, now)
         return Transfer(Padding(), Priority.BULK, self.limits.chunk_bytes, bytes(self.limits.chunk_bytes))
 
     def add_transfer(self, transfer: Transfer) -> int:

@@ -14,10 +14,10 @@ _PREFERENCE_RATE_RATIO = 4
 
 
 class ChannelTable:
-    def __init__(self, config: ClusterConfig, node_name: str) -> None:
+    def __init__(self, config: ClusterConfig, node_name: str, *, uses_bbr: bool) -> None:
         specs = list_channel_specs(config, node_name)
         specs.sort(key=lambda spec: config.links[spec.link].cost if spec.link else 0)
-        self.channels = [Channel(spec, config.cluster) for spec in specs]
+        self.channels = [Channel(spec, config.cluster, uses_bbr=uses_bbr) for spec in specs]
         self.by_peer: dict[str, list[Channel]] = {}
         """Cheapest link first."""
         self.by_link: dict[str, list[Channel]] = {}

@@ -62,7 +62,7 @@ class Mesh:
         self._on_message, self._on_view = on_message, on_view
         self._handler = chunk_handler
         self._tasks = TaskSet()
-        self._table = ChannelTable(config, node_name)
+        self._table = ChannelTable(config, node_name, uses_bbr=is_bbr_available())
         self._link_state = LinkStateTable(config, node_name)
         self._router = MessageRouter(config, node_name, self._table, self._link_state, random.Random())
         self._scheduler = Scheduler(self._table, self._router, chunk_handler, self._start_read)
