@@ -69,7 +69,7 @@ class WorkerSupervisor:
         descriptors = self._listener.fileno(), worker_socket.fileno(), self._backend.cutouts.ring.descriptor
         # Only the main process reports to systemd, and a worker uses no BLAS threads.
         environment = os.environ | {"NOTIFY_SOCKET": "", "OPENBLAS_NUM_THREADS": "1"}
-        command = sys.executable, "-m", "polaris_relay.node.gateway_worker"
+        command = sys.executable, "-P", "-m", "polaris_relay.node.gateway_worker"
         process = await asyncio.create_subprocess_exec(
             *command, stdin=asyncio.subprocess.PIPE, pass_fds=descriptors, env=environment
         )
