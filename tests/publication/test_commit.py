@@ -118,3 +118,16 @@ def test_register_is_not_released_for_a_batch_file_that_is_already_corrupt():
         holders.remove(holder)
     cluster.cut_links()
     cluster.wait_for_convergence()
+
+
+def test_register_is_not_released_for_a_repaired_batch_that_is_only_in_memory():
+    cluster = RecordingCluster()
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.submit_object()
+    base = cluster.ledgers[BASE]
+    cluster.wait_until(lambda: base.disk.batches, "a batch file")
+    base.corrupt_batch(*base.disk.batches)
+    base.batches.commit = lambda: None  # The batch cannot be written again, while registers still can.
+    cluster.settle_cluster()
+    assert base.batches.sequences and not base.disk.batches
+    assert base.disk.holds_value(cluster.checker.published["image-0"])

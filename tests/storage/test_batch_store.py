@@ -80,7 +80,9 @@ def test_damaged_batch_is_quarantined_and_stays_decided(store, tmp_path, damage)
     assert (list(reopened.sequences), list(reopened.decided)) == (SEQUENCES[1:], SEQUENCES)
     assert reopened.find_sequence("image-0") == SEQUENCES[0]
     reopened.put_batch(BATCHES[0])
+    assert list(reopened.durable) == SEQUENCES[1:]
     reopened.commit()
+    assert list(reopened.durable) == SEQUENCES
     assert path.read_bytes() == data
 
 

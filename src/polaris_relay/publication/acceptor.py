@@ -107,8 +107,8 @@ class Acceptor:
         return list(filter(None, map(self.find_decision, self._store.registers)))
 
     def release_register(self, header: BatchHeader) -> None:
-        """Delete the register of the decided image if its committed batch is durable and reads back intact."""
-        if header.sequence in self._batches.decided and self._batches.verify_batch(header.sequence):
+        """Delete the register of the decided image if its batch is durable and reads back intact."""
+        if header.sequence in self._batches.durable and self._batches.verify_batch(header.sequence):
             self._store.delete_register(header.image_id)
 
     def _update_register(self, register: Register) -> None:

@@ -77,7 +77,7 @@ class Recovery:
             snapshot.registers = list(
                 itertools.filterfalse(self._acceptor.merge_register, snapshot.registers)
             )
-            snapshot.committed -= self._batches.decided | self._replicator.refused
+            snapshot.committed -= self._batches.durable | self._replicator.refused
             self._request_registers(peer, snapshot)
             if not snapshot.registers and not snapshot.committed:
                 del self._snapshots[peer], self._request_times[peer]

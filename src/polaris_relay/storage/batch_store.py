@@ -44,13 +44,15 @@ CREATE TABLE sequence_sets (id INTEGER PRIMARY KEY, record BLOB NOT NULL)
 class BatchStore(Protocol):
     sequences: SequenceSet
     """Batches that `get_batch` can return."""
+    durable: SequenceSet
+    """The members of `sequences` that survive a crash."""
     decided: SequenceSet
     """Batches that were ever durable here, including those since quarantined."""
     is_writable: bool
     """False while the last `commit` left batches in memory only."""
 
     def put_batch(self, batch: CommittedBatch) -> None:
-        """Make `batch` readable at once. It is durable when its sequence number is in `decided`."""
+        """Make `batch` readable at once. A successful `commit` makes it durable."""
 
     def get_batch(self, sequence: SequenceNumber) -> CommittedBatch | None:
         """Return the batch, or None if it is absent or has just been quarantined."""
@@ -102,7 +104,8 @@ class FileBatchStore(BatchStore):
         self.counters: Counter[str] = Counter()
         self.is_writable = True
         self._load_index()
-        self.sequences, self.decided = self._written, self._indexed
+        self.sequences = self.durable = self._written
+        self.decided = self._indexed
         self.commit()
 
     def put_batch(self, batch: CommittedBatch) -> None:
@@ -209,7 +212,7 @@ class FileBatchStore(BatchStore):
             self._database.write("INSERT OR REPLACE INTO sequence_sets VALUES (0, ?)", (record,))
             self._is_dirty = False
         self._database.commit()
-        self.decided = self._indexed
+        self.durable, self.decided = self._written, self._indexed
 
     def _limit_unwritten(self) -> None:
         """Drop the oldest batches above MAX_UNWRITTEN_BYTES. Replication fetches them when space returns."""
@@ -230,6 +233,7 @@ class FileBatchStore(BatchStore):
             if getattr(error, "errno", None) not in _RESOURCE_ERRORS:
                 self._quarantine_file(path, error)
                 self.sequences = self.sequences.without_number(sequence)
+                self.durable = self.durable.without_number(sequence)
                 self._written = self._written.without_number(sequence)
                 self._is_dirty = True
             return None

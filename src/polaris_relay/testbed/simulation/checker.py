@@ -119,8 +119,8 @@ class SafetyChecker:
         return self.find_file_sites(file) | damaged
 
     def _find_corrupt_holders(self, header: BatchHeader) -> set[str]:
-        indexed = {ledger for ledger, disk in self.ledger_disks.items() if header.sequence in disk.headers}
-        return indexed - self.find_batch_holders(header)
+        decided = {ledger for ledger, disk in self.ledger_disks.items() if disk.knows_decision(header)}
+        return decided - self.find_batch_holders(header)
 
     def _check_copies(self, file: FileKey, event: str) -> None:
         if len(sites := self._find_counted_sites(file)) < REQUIRED_SITE_COUNT:

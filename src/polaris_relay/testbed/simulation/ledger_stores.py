@@ -30,6 +30,10 @@ class LedgerDisk:
         if self.is_full:
             raise StorageFullError("the simulated disk is full")
 
+    def knows_decision(self, header: BatchHeader) -> bool:
+        register = self.registers.get(header.image_id)
+        return header.sequence in self.headers or (register is not None and register.decision == header)
+
     def holds_value(self, header: BatchHeader) -> bool:
         """Return whether the bytes of `header` are intact here, as a batch or in a register."""
         register = self.registers.get(header.image_id)
@@ -122,7 +126,7 @@ class MemoryBatchStore(BatchStore):
         self._on_put = on_put
         self._headers = dict(disk.headers)
         self._unwritten: dict[SequenceNumber, CommittedBatch] = {}
-        self.sequences = SequenceSet.from_numbers(disk.batches)
+        self.sequences = self.durable = SequenceSet.from_numbers(disk.batches)
         self.decided = SequenceSet.from_numbers(disk.headers)
         self.is_writable = True
 
@@ -136,6 +140,7 @@ class MemoryBatchStore(BatchStore):
         batch = self._unwritten.get(sequence) or self._disk.batches.get(sequence)
         if batch is None and sequence in self.sequences:
             del self._disk.batches[sequence]
+            self.durable = self.durable.without_number(sequence)
             self.sequences = self.sequences.without_number(sequence)
         return batch
 
@@ -159,5 +164,5 @@ class MemoryBatchStore(BatchStore):
         if self._unwritten and self.is_writable:
             self._disk.batches.update(self._unwritten)
             self._disk.headers = dict(self._headers)
-            self.decided = SequenceSet.from_numbers(self._headers)
+            self.durable, self.decided = self.sequences, SequenceSet.from_numbers(self._headers)
             self._unwritten.clear()
