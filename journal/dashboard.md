@@ -29,6 +29,10 @@ Runs of 23 or 24 stand-in images on packet-level links, with the primary link cu
   the next image) lay on stars that are also in the reference. Ranking by significance makes a bad subtraction on one of
   189 detectors visible at once.
 
+`docs/dashboard.png` is the fourth complete run: an 8 s cadence, MTU 1500 and `failover_threshold_s = 10`, on a 32-core
+machine with a load average of 50 to 85. With the default of 3 s under a similar load, `base` published 22 of 24 images,
+including most of those with every link up. The maximum latencies of the four runs were 12, 6.1, 14 and 7.9 s.
+
 ## An alert rule that would have misfired
 
 `changes(process_start_time_seconds[15m]) >= 3` is the usual rule for a crash loop, and it passed `promtool`. But any
