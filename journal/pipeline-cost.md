@@ -53,3 +53,12 @@ The matrix version was expected to take 25 ms, from the processor's peak rate, a
 pixel is the same in cache as out of it, so strips would gain nothing there. The seven-tap loop is used. Fused
 multiply-add stays off: it gains nothing on full files, and would make the rounding depend on the processor. A whole task on
 a full file took 250 to 318 ms (median 267) with this loop, and 296 to 316 ms (median 305) with OpenCV.
+
+## Result
+
+`benchmarks/pipeline.py --profile full --detectors 32 --exposures 4` gave 76.6, 50.4, 49.4 and 47.7 core-seconds an image
+at load average 50. The first figure includes each worker's first use of its memory, spread over only eight files. The
+target of 45 is missed on a busy machine; an idle one was not measured. About half of the time is decoding.
+
+Two more changes showed no gain together (median 265 ms against 270 ms, within the noise) and were dropped: subtracting inside the filter
+loop, and decoding the last two codes of each Rice block from one load.
