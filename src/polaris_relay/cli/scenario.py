@@ -1,5 +1,6 @@
 """`polaris scenario`: run a scripted night on a local cluster and check the promises."""
 
+import logging
 from pathlib import Path
 from typing import Annotated
 
@@ -69,6 +70,8 @@ def execute_scenario(
     # The runner imports astropy and the HTTP libraries, which `--help` and `list` do not need.
     from polaris_relay.testbed.scenario.runner import run_scenario
 
+    # Every subscriber would otherwise warn of each injected fault.
+    logging.getLogger("polaris_relay.client").setLevel(logging.ERROR)
     typer.echo(scenario.description, err=True)
     report = run_until_signal(
         run_scenario(

@@ -2,8 +2,10 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, ParamSpec, TypeVar
 
 import numpy as np
 
@@ -17,6 +19,9 @@ from polaris_relay.testbed.sky_scoring import Score, score_results
 
 _MAX_THREAD_COUNT = 8
 
+P = ParamSpec("P")
+T = TypeVar("T")
+
 
 class Frame(NamedTuple):
     exposure: SyntheticExposure
@@ -29,12 +34,12 @@ async def generate_frames(scenario: Scenario, directory: Path) -> tuple[list[Pat
     profile = PROFILES[scenario.cluster.profile]
     sky = SyntheticSky(profile, scenario.camera.seed)
     thread_count = min(get_core_count(), _MAX_THREAD_COUNT)
-    reference_paths = await asyncio.to_thread(
+    reference_paths = await _finish_in_thread(
         sky.write_reference, directory / "reference", thread_count=thread_count
     )
     frames = []
     for index, table in enumerate(scenario.camera.frames[: scenario.camera.exposure_count]):
-        exposure = await asyncio.to_thread(
+        exposure = await _finish_in_thread(
             sky.write_exposure,
             directory / f"frame-{index}",
             index,
@@ -43,9 +48,15 @@ async def generate_frames(scenario: Scenario, directory: Path) -> tuple[list[Pat
             thread_count=thread_count,
         )
         frames.append(
-            Frame(exposure, await asyncio.to_thread(hash_files, exposure.paths), table.is_calibration)
+            Frame(exposure, await _finish_in_thread(hash_files, exposure.paths), table.is_calibration)
         )
     return reference_paths, frames
+
+
+async def _finish_in_thread(function: Callable[P, T], *arguments: P.args, **options: P.kwargs) -> T:
+    """Like asyncio.to_thread, but cancellation waits for `function`, so its directory can then be removed."""
+    with ThreadPoolExecutor(1) as executor:
+        return await asyncio.wrap_future(executor.submit(function, *arguments, **options))
 
 
 def hash_files(paths: list[Path]) -> dict[str, FileDigests]:
