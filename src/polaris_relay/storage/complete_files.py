@@ -13,7 +13,6 @@ import logging
 import threading
 from collections import OrderedDict
 from pathlib import Path
-from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
@@ -22,7 +21,6 @@ from polaris_relay.model.identifiers import FileKey
 from polaris_relay.storage.counters import StoreCounters
 from polaris_relay.storage.digests import FileDigests, hash_file
 from polaris_relay.storage.file_index import FileIndex
-from polaris_relay.storage.group_commit import GroupCommit
 from polaris_relay.storage.layout import StoreLayout
 
 logger = logging.getLogger(__name__)
@@ -60,7 +58,6 @@ class CompleteFiles:
         self._counters = counters
         self._digest_cache = _BlockDigestCache()
         self._synced_directories: set[Path] = set()
-        self._group_commits: WeakValueDictionary[Path, GroupCommit] = WeakValueDictionary()
         self._directory_mutex = threading.Lock()
 
     def find_path(self, file: FileKey) -> Path | None:
@@ -94,10 +91,9 @@ class CompleteFiles:
         """Give the synced, verified content at `source` its final name. `file` must not be held yet."""
         is_alternate = self.find_primary_content(file) is not None
         path = self._layout.get_file_path(file, is_alternate)
-        group_commit = self._group_commits.setdefault(path.parent, GroupCommit())
+        self._move_file(source, path)
         try:
-            with group_commit.commit_changes(lambda: durable.sync_directory(path.parent)):
-                self._move_file(source, path)
+            durable.sync_directory(path.parent)
         except OSError:
             # The name may not be on the device, and a later sync would not say so.
             path.unlink(missing_ok=True)

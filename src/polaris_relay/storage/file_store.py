@@ -41,9 +41,10 @@ class FileStore:
         self._store = ChunkStore(directory, capacity_bytes)
         self._maintenance = Maintenance(self._store, reserve)
         self._maintenance_task: asyncio.Task[None] | None = None
-        self._urgent_write_pool = ThreadPoolExecutor(8, "store-urgent-write")
+        # More than four writers only add contention for the interpreter lock (journal/group-commit.md).
+        self._urgent_write_pool = ThreadPoolExecutor(4, "store-urgent-write")
         self._urgent_read_pool = ThreadPoolExecutor(4, "store-urgent-read")
-        self._bulk_pool = ThreadPoolExecutor(8, "store-bulk")
+        self._bulk_pool = ThreadPoolExecutor(4, "store-bulk")
         self._query_pool = ThreadPoolExecutor(8, "store-query")
         self._verification_pool = ThreadPoolExecutor(4, "store-verification")
 

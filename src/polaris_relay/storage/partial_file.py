@@ -21,7 +21,6 @@ from polaris_relay.model.durable import drop_cached_pages, open_descriptor, sync
 from polaris_relay.model.identifiers import BLOCK_BYTES, BLOCK_DIGEST_BYTES, FileKey
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.storage import digests
-from polaris_relay.storage.group_commit import GroupCommit
 from polaris_relay.storage.locks import FileLock
 
 
@@ -39,7 +38,6 @@ class PartialFile:
         self._table_offset = file.block_count * BLOCK_BYTES
         self._blocks_in_flight = EMPTY_RANGES
         self._has_failed_write = False
-        self._group_commit = GroupCommit()
         self._hasher = blake3()
         self._hashed_bytes = 0
         self._is_hashing = False
@@ -124,14 +122,6 @@ class PartialFile:
     def _write_blocks(self, descriptor: int, blocks: RangeSet, chunk: Chunk, data: ChunkData) -> int:
         # A file that arrives in one chunk is signalled only after `remove_table`, so it needs no record.
         needs_record = self._is_durable and len(blocks) < self.file.block_count
-        if not needs_record:
-            return self._write_ranges(descriptor, blocks, chunk, data, needs_record)
-        with self._group_commit.commit_changes(lambda: sync_file(descriptor)):
-            return self._write_ranges(descriptor, blocks, chunk, data, needs_record)
-
-    def _write_ranges(
-        self, descriptor: int, blocks: RangeSet, chunk: Chunk, data: ChunkData, needs_record: bool
-    ) -> int:
         written_bytes = 0
         for start_block, stop_block in blocks.ranges:
             start, stop = start_block - chunk.start_block, stop_block - chunk.start_block
@@ -143,6 +133,8 @@ class PartialFile:
             if needs_record:
                 write_at_offset(descriptor, entries, self._table_offset + table_slice.start)
             written_bytes += len(payload)
+        if needs_record:
+            sync_file(descriptor)
         return written_bytes
 
     def _get_prefix_bytes(self) -> int:
