@@ -2,7 +2,7 @@ import pytest
 
 from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
 from polaris_relay.model.network import Priority
-from polaris_relay.model.publication_messages import Accept, BatchTransfer, Prepare
+from polaris_relay.model.publication_messages import Accept, AcceptReply, BatchTransfer, Prepare
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN, SUMMIT
 from polaris_relay.testbed.simulation.faults import COMMIT_ANNOUNCEMENTS
 from tests.publication.recording import (
@@ -131,3 +131,16 @@ def test_register_is_not_released_for_a_repaired_batch_that_is_only_in_memory():
     cluster.settle_cluster()
     assert base.batches.sequences and not base.disk.batches
     assert base.disk.holds_value(cluster.checker.published["image-0"])
+
+
+def test_restarted_proposer_finishes_an_accepted_value_without_receiving_its_manifest_again():
+    cluster = RecordingCluster()
+    replies = cluster.network.add_filter(AcceptReply)
+    cluster.submit_object()
+    cluster.wait_until(lambda: replies.withheld, "an acceptance")
+    cluster.network.add_filter(ManifestDelivery)
+    cluster.scheduler.advance_clock(0.5)
+    cluster.network.filters.remove(replies)
+    cluster.restart_ledger(BASE)
+    cluster.restart_ledger(MAIN)
+    cluster.wait_for_convergence()

@@ -67,6 +67,7 @@ class Publisher:
         get_wall_time: Callable[[], float],
     ) -> None:
         self._config = config
+        self._registers = registers
         self._batches = batches
         self._outbox = outbox
         self._get_wall_time = get_wall_time
@@ -81,6 +82,7 @@ class Publisher:
         self._policy = FailoverPolicy(config, self._replicator.monitor)
         self._early_results = EarlyResults()
         self._images: dict[str, _PendingImage] = {}
+        self._has_resumed = False
         self._events: list[PublicationEvent] = []
         self.counters: Counter[str] = self._replicator.counters
         self.counters.update(differing_results=0, conflicting_batches=0)
@@ -119,6 +121,8 @@ class Publisher:
             self._voter.handle_tick(now)
         self._replicator.handle_tick(now)
         self._resolve_images()
+        if self.is_recovered and not self._has_resumed:
+            self._resume_accepted_images(now)
         for image in self._images.values():
             self._advance_image(image, now)
 
@@ -147,6 +151,7 @@ class Publisher:
             deadline = self._policy.compute_deadline(results.start_time, now) if is_standby else None
             image = _PendingImage(manifest, manifest.total_bytes, readout_monotonic, results, deadline)
             self._images[image_id] = image
+        self._images[image_id].readout_monotonic = readout_monotonic
         self._stamps.record_stamp(image_id, stamp)
         self._advance_image(self._images[image_id], now)
 
@@ -168,6 +173,14 @@ class Publisher:
 
     def _get_readout_monotonic(self, image_id: str) -> float | None:
         return self._images[image_id].readout_monotonic if image_id in self._images else None
+
+    def _resume_accepted_images(self, now: float) -> None:
+        """Work on each accepted value, because after a disk loss it may hold the only copy of a manifest."""
+        self._has_resumed = True
+        for register in list(self._registers.registers.values()):
+            if register.value and register.image_id not in self._images:
+                age_s = max(0.0, self._get_wall_time() - register.value.manifest.exposure.readout_time)
+                self.add_image(register.value.manifest, now - age_s, None, now)
 
     def _handle_results(self, message: ProcessResults, now: float) -> None:
         for task, result in message.results:
