@@ -135,6 +135,20 @@ def test_blocked_stream_restarts_only_on_an_underused_link(
     assert (blocked.congestion.restart_count, idle.congestion.restart_count) == (expected_count, 0)
 
 
+def test_image_after_idleness_restarts_its_stream_under_the_limit_that_an_overflow_set() -> None:
+    node = VirtualNode("base-relay-0", data_stream_count=1)
+    (stream,) = node.get_channel(PEER, PRIMARY).data_streams
+    stream.is_writable, stream.congestion.statistics = False, TcpStatistics(1000, 200, 0.05, 1_000_000)
+    for node.now in (0.0, 1.0):
+        take_chunks(node)
+    stream.is_writable = True
+    for node.now in (2.0, 2.1, 37.0, 37.1):
+        node.handler.add_chunks(PEER, [FRESH_CHUNK])
+        assert take_chunks(node)
+    assert stream.congestion.restart_count == 1
+    assert stream.congestion.pacing_limit == pytest.approx(1.3e6)
+
+
 def test_pacing_limit_applies_to_bulk_and_not_to_alerts(node: VirtualNode) -> None:
     channel = node.get_channel(PEER, PRIMARY)
     channel.estimator.capacity = 1e6

@@ -28,6 +28,9 @@ class RecordingCongestionControl:
     def sample_statistics(self) -> TcpStatistics:
         return self.statistics
 
+    def has_left_startup(self) -> bool:
+        return True
+
     def restart_startup(self) -> None:
         self.restart_count += 1
 

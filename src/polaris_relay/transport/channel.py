@@ -24,6 +24,8 @@ from polaris_relay.transport.link_monitor import LinkMonitor
 from polaris_relay.transport.peering import ChannelSpec
 from polaris_relay.transport.transfer import Stream, Transfer
 
+_RESTART_IDLE_S = 2.0
+"""After this idle time an image starts all streams at the same rate, instead of at their stale estimates."""
 _TAIL_PADDING_INTERVAL_S = 0.02
 _PROBE_DURATION_S = 4.0
 _UNMEASURED_PROBE_DURATION_S = 30.0
@@ -67,6 +69,7 @@ class Channel:
         self._refused_ids: list[int] = []
         self._sent_report: LinkReport | None = None
         self._load_tracker = LoadTracker()
+        self._write_times: dict[Stream, float] = {}
         self._next_padding_time = 0.0
         self._probe_start_time = math.inf
         share = (1.0 if self.spec.is_upstream else _REVERSE_PROBE_SHARE) / self.spec.partner_count
@@ -192,16 +195,17 @@ class Channel:
         if self._load_tracker.add_sample(samples, now):
             self.estimator.mark_idle()  # The rate is that of the streams or the hosts, not of the link.
             for stream in self.data_streams:
-                if not stream.is_writable:
+                if not stream.is_writable and stream.congestion.has_left_startup():
                     stream.congestion.restart_startup()
 
     def _compute_pacing_limit(self, priority: Priority) -> float:
         capacity = self.estimator.capacity
-        if priority is not Priority.BULK or capacity is None or self.rtt_s <= LONG_RTT_S:
+        if priority <= Priority.ALERT or self.rtt_s <= LONG_RTT_S:
             return math.inf
-        return (
-            self._load_tracker.pacing_gain * capacity / min(self.limits.stream_count, len(self.data_streams))
-        )
+        rate = self._load_tracker.fresh_rate_limit
+        if priority is Priority.BULK and capacity is not None:
+            rate = self._load_tracker.pacing_gain * capacity
+        return rate / min(self.limits.stream_count, len(self.data_streams))
 
     def pad_tails(self, now: float) -> None:
         """Follow unacknowledged urgent data with empty frames.
@@ -263,14 +267,21 @@ class Channel:
                     ready_ids.popleft(), min(streams, key=self.data_streams.__getitem__), now
                 )
 
+    def _tune_stream(self, stream: Stream, priority: Priority, now: float) -> None:
+        stream.set_unsent_limit(self.limits.unsent_bytes)
+        stream.congestion.set_pacing_limit(self._compute_pacing_limit(priority))
+        idle_s = now - self._write_times.get(stream, now)
+        self._write_times[stream] = now
+        if priority is Priority.FRESH and self.rtt_s > LONG_RTT_S and idle_s > _RESTART_IDLE_S:
+            stream.congestion.restart_startup()
+
     def _write_transfer(self, transfer_id: int, stream: Stream, now: float) -> None:
         transfer = self.transfers[transfer_id]
         transfer.stream, transfer.write_time = stream, now
         self._unwritten_counts[transfer.priority] -= 1
         self.data_streams[stream] += transfer.size
         self._probe_bytes -= transfer.size
-        stream.congestion.set_pacing_limit(self._compute_pacing_limit(transfer.priority))
-        stream.set_unsent_limit(self.limits.unsent_bytes)
+        self._tune_stream(stream, transfer.priority, now)
         stream.write_frame(Frame(transfer.header, transfer.payload, transfer_id))
         if isinstance(transfer.header, Padding):
             self.sent_bytes["probe"] += transfer.size

@@ -2,7 +2,7 @@
 
 A stream that left start-up early, because a host stalled or the link was slower then, gains only 25% in
 eight round trips, so it is returned to start-up. A stream that its send buffer limits never leaves start-up
-and overflows the link's queue, so bulk data gets a pacing limit.
+and overflows the link's queue, so chunks get a pacing limit.
 """
 
 import enum
@@ -14,8 +14,8 @@ from typing import NamedTuple
 from polaris_relay.transport.capacity import LONG_RTT_S
 from polaris_relay.transport.sockets import is_bbr_available, set_tcp_option
 
-_TCP_INFO = struct.Struct("=68xI28xI44xI4xI")
-"""tcpi_rtt, tcpi_total_retrans, tcpi_min_rtt and tcpi_data_segs_out of struct tcp_info in linux/tcp.h."""
+_TCP_INFO = struct.Struct("=16xI48xI28xI44xI4xI32xI")
+"""snd_mss, rtt, total_retrans, min_rtt, data_segs_out and delivered of struct tcp_info in linux/tcp.h."""
 _TCP_CC_INFO = 26
 _BBR_INFO = struct.Struct("=12xI4x")
 """bbr_pacing_gain of struct tcp_bbr_info in linux/inet_diag.h, in units of 1/256."""
@@ -24,6 +24,7 @@ _SO_MAX_PACING_RATE = 47
 _UNLIMITED_PACING_RATE = 2**32 - 1
 _MIN_PACING_BYTES_PER_S = 64 * 1024
 
+_FRESH_PACING_GAIN = 1.3
 _MIN_PACING_GAIN = 1.15
 _MAX_PACING_GAIN = 100.0
 _UNDERUSED_SAMPLE_COUNT = 3
@@ -40,6 +41,8 @@ class TcpStatistics(NamedTuple):
     sent_segments: int
     retransmitted_segments: int
     queue_delay_s: float
+    delivered_bytes: int = 0
+    """Includes selectively acknowledged bytes, so head-of-line blocking does not distort it."""
 
 
 class LinkLoad(enum.Enum):
@@ -69,6 +72,13 @@ class LoadTracker:
         """Ratio of the bulk pacing limit to the measured capacity."""
         self.sample_time = -math.inf
         self._underused_count = 0
+        self._max_delivery_rate = 0.0
+        self._has_overflowed = False
+
+    @property
+    def fresh_rate_limit(self) -> float:
+        """Pacing limit for fresh chunks, in bytes per second. It applies after an overflow."""
+        return _FRESH_PACING_GAIN * self._max_delivery_rate if self._has_overflowed else math.inf
 
     def mark_idle(self) -> None:
         self.sample_time, self._underused_count = -math.inf, 0
@@ -79,10 +89,15 @@ class LoadTracker:
         if previous_time == -math.inf:
             return False
         load = classify_load(samples)
+        delivery_rate = sum(sample.delivered_bytes for sample in samples) / (now - previous_time)
+        self._max_delivery_rate = max(self._max_delivery_rate, delivery_rate)
+        self._has_overflowed |= load is LinkLoad.OVERFLOWING
         self._underused_count = self._underused_count + 1 if load is LinkLoad.UNDERUSED else 0
         raised_gain = min(self.pacing_gain * (1.25 if self._underused_count else 1.02), _MAX_PACING_GAIN)
         self.pacing_gain = _MIN_PACING_GAIN if load is LinkLoad.OVERFLOWING else raised_gain
-        return self._underused_count >= _UNDERUSED_SAMPLE_COUNT
+        is_underused = self._underused_count >= _UNDERUSED_SAMPLE_COUNT
+        self._has_overflowed &= not is_underused
+        return is_underused
 
 
 class CongestionControl:
@@ -90,28 +105,33 @@ class CongestionControl:
 
     def __init__(self, connection: socket.socket) -> None:
         self._connection = connection
-        self._sent_count = self._retransmitted_count = 0
+        self._sent_count = self._retransmitted_count = self._delivered_count = 0
         self._pacing_limit = _UNLIMITED_PACING_RATE
 
     def sample_statistics(self) -> TcpStatistics:
         if not is_bbr_available():
             return TcpStatistics(0, 0, 0.0)
         data = self._connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        rtt_us, retransmitted_count, min_rtt_us, sent_count = _TCP_INFO.unpack(data)
+        mss, rtt_us, retransmitted_count, min_rtt_us, sent_count, delivered_count = _TCP_INFO.unpack(data)
         if min_rtt_us / 1e6 < LONG_RTT_S:
             return TcpStatistics(0, 0, 0.0)  # A proxy ends the connection, so TCP does not see the link.
         statistics = TcpStatistics(
             (sent_count - self._sent_count) % 2**32,
             (retransmitted_count - self._retransmitted_count) % 2**32,
             (rtt_us - min_rtt_us) / 1e6,
+            (delivered_count - self._delivered_count) % 2**32 * mss,
         )
+        self._delivered_count = delivered_count
         self._sent_count, self._retransmitted_count = sent_count, retransmitted_count
         return statistics
 
-    def restart_startup(self) -> None:
-        """Selecting BBR anew resets its model and keeps the congestion window."""
+    def has_left_startup(self) -> bool:
         data = self._connection.getsockopt(socket.IPPROTO_TCP, _TCP_CC_INFO, _BBR_INFO.size)
-        if len(data) == _BBR_INFO.size and _BBR_INFO.unpack(data)[0] < _MIN_STARTUP_GAIN:
+        return len(data) == _BBR_INFO.size and bool(_BBR_INFO.unpack(data)[0] < _MIN_STARTUP_GAIN)
+
+    def restart_startup(self) -> None:
+        """Selecting BBR anew resets its model and its PROBE_RTT timer, and keeps the congestion window."""
+        if is_bbr_available():
             set_tcp_option(self._connection, "TCP_CONGESTION", b"reno")
             set_tcp_option(self._connection, "TCP_CONGESTION", b"bbr")
 
