@@ -60,9 +60,8 @@ class PeerLink:
         self._processes.append(process)
         return process
 
-    async def start_servers(self, *commands: Sequence[str]) -> None:
-        for command in commands:
-            await self.start_program("receiver", command)
+    async def start_servers(self, *commands: Sequence[str]) -> list[asyncio.subprocess.Process]:
+        servers = [await self.start_program("receiver", command) for command in commands]
         list_command = self._network.wrap_command(
             "receiver", ["ss", "-H", "--listening", "--tcp", "--udp", "-n"]
         )
@@ -71,6 +70,7 @@ class PeerLink:
             if time.monotonic() > deadline:
                 raise RuntimeError(f"the server is not listening: log={self.log_path.read_text()[-1000:]}")
             await asyncio.sleep(0.1)
+        return servers
 
     async def run_clients(self, *commands: Sequence[str]) -> None:
         for process in [await self.start_program("sender", command) for command in commands]:

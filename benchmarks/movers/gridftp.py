@@ -13,7 +13,7 @@ CONTROL_PORT = 2811
 
 @contextlib.asynccontextmanager
 async def prepare_transfer(
-    workload: Workload, streams: int = 16, processes: int = 1, block_kib: int = 256
+    workload: Workload, streams: int = 1, processes: int = 32, block_kib: int = 256
 ) -> AsyncIterator[PreparedTransfer]:
     """Each of `processes` clients sends a share of the files over `streams` parallel streams."""
     async with open_peer_link(workload) as link:

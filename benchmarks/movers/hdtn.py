@@ -6,14 +6,19 @@ congestion control: the sender is told the rate and the round trip.
 
 import asyncio
 import contextlib
+import ctypes
 import json
 import math
+import os
+import socket
 from collections.abc import AsyncIterator
 from pathlib import Path
 
 from movers.common import PeerLink, PreparedTransfer, Workload, open_peer_link, partition_files
 
 FIRST_PORT = 4556
+SYS_PIDFD_GETFD = 438
+RECEIVE_BUFFER_BYTES = 4 * 1024**2
 SENDER_ENGINE_ID = 1
 RECEIVER_ENGINE_ID = 2
 HEADER_BYTES = 64
@@ -25,10 +30,11 @@ WINDOW_RTT_COUNT = 8
 @contextlib.asynccontextmanager
 async def prepare_transfer(
     workload: Workload,
-    rate_percent: int = 97,
+    rate_percent: int = 100,
     bundle_kb: int = 1000,
-    processes: int = 1,
+    processes: int = 2,
     batch_packets: int = 100,
+    pacing_ms: int = 40,
 ) -> AsyncIterator[PreparedTransfer]:
     """`processes` independent pairs of programs share the files and `rate_percent` of the link's rate."""
     conditions = workload.conditions
@@ -72,6 +78,7 @@ async def prepare_transfer(
             "maxNumberOfBundlesInPipeline": window_bundles,
             "maxSumOfBundleBytesInPipeline": 2 * window_bundles * bundle_bytes,
             "ltpCheckpointEveryNthDataSegment": 0,
+            "rateLimitPrecisionMicroSec": pacing_ms * 1000,
             "ltpSenderPingSecondsOrZeroToDisable": 0,
             "delaySendingOfDataSegmentsTimeMsOrZeroToDisable": 20,
         }
@@ -100,8 +107,23 @@ async def prepare_transfer(
                     "--bundle-send-timeout-seconds=60",
                 ]
             )
-        await link.start_servers(*receiver_commands)
+        for receiver in await link.start_servers(*receiver_commands):
+            _enlarge_receive_buffers(receiver.pid)
         yield link.describe_transfer(lambda: _send_files(link, sender_commands, len(workload.source_paths)))
+
+
+def _enlarge_receive_buffers(pid: int) -> None:
+    """Set SO_RCVBUF on a child's sockets, in place of raising net.core.rmem_default for the whole machine.
+
+    HDTN has no setting for it, and with the default it dropped a third of its datagrams at 1 Gb/s.
+    """
+    process_descriptor = os.pidfd_open(pid)
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        if path.is_socket():
+            descriptor = ctypes.CDLL(None).syscall(SYS_PIDFD_GETFD, process_descriptor, int(path.name), 0)
+            with socket.socket(fileno=descriptor) as duplicate:
+                duplicate.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+    os.close(process_descriptor)
 
 
 def _write_config(share_directory: Path, kind: str, settings: dict[str, object]) -> Path:

@@ -42,7 +42,9 @@
 #define NICENESS -10
 #define MAX_QUEUE_COUNT 4
 #define MAX_PACKET_BYTES 65536
-#define MAX_BATCH_PACKETS 32
+/* Reads are cheaper than writes and take precedence, because a full device queue would drop packets. */
+#define MAX_READ_BATCH_PACKETS 256
+#define MAX_WRITE_BATCH_PACKETS 32
 #define REORDER_DELAY_NS (10 * NS_PER_MS)
 /* Longest transmission time of the segments merged into one packet, and a busy thread's sleep between
  * batches. Like interrupt moderation, it trades this much jitter for fewer wake-ups. */
@@ -191,7 +193,7 @@ static int read_packets(struct worker *worker) {
     struct packet *input = worker->input;
     struct iovec buffers[] = {{&input->offload, sizeof input->offload}, {input->data, MAX_PACKET_BYTES}};
     int packet_count = 0;
-    for (; packet_count < MAX_BATCH_PACKETS; packet_count++) {
+    for (; packet_count < MAX_READ_BATCH_PACKETS; packet_count++) {
         ssize_t size = readv(worker->input_fd, buffers, 2);
         if (size <= (ssize_t)sizeof input->offload) break;
         input->size = size - sizeof input->offload;
@@ -210,7 +212,7 @@ static int deliver_packets(struct worker *worker, struct fifo *fifo) {
     struct direction *direction = worker->direction;
     int64_t now_ns = get_time_ns();
     int packet_count = 0;
-    for (; packet_count < MAX_BATCH_PACKETS && get_delivery_ns(fifo) <= now_ns; packet_count++) {
+    for (; packet_count < MAX_WRITE_BATCH_PACKETS && get_delivery_ns(fifo) <= now_ns; packet_count++) {
         struct packet *packet = fifo->head;
         fifo->head = packet->next;
         struct iovec buffers[] = {{&packet->offload, sizeof packet->offload}, {packet->data, packet->size}};
@@ -241,7 +243,7 @@ static void *run_worker(void *argument) {
         packet_count += deliver_packets(worker, &worker->in_order);
         packet_count += deliver_packets(worker, &worker->reordered);
         if (packet_count <= 1) wait_for_packet(worker);
-        else if (packet_count < MAX_BATCH_PACKETS) nanosleep(&(struct timespec){0, COALESCING_NS}, NULL);
+        else if (packet_count < MAX_WRITE_BATCH_PACKETS) nanosleep(&(struct timespec){0, COALESCING_NS}, NULL);
     }
     return NULL;
 }
