@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 
-number_sets = st.sets(st.builds(SequenceNumber, st.integers(0, 2), st.integers(0, 20)))
+number_sets = st.sets(st.builds(SequenceNumber, st.integers(0, 4), st.integers(0, 12)))
 
 
 @given(number_sets, number_sets, st.sampled_from([operator.or_, operator.and_, operator.sub]))

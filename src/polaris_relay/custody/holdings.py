@@ -79,6 +79,8 @@ class SiteHoldings:
 
     def find_unavailable(self, now: float) -> SequenceSet:
         """Return the complete objects that wait for a relay which is absent and not yet given up."""
+        if self.has_all_relays:
+            return EMPTY_SEQUENCES
         deadline = now - self._replacement_timeout_s
         abandoned = [relay for relay, time in self._absence_times.items() if time < deadline]
         return self.complete - self.evicted - self.receipts - self._join_shares(abandoned)

@@ -9,7 +9,7 @@ import msgspec
 from polaris_relay.model.errors import InvalidInputError
 
 
-class RangeSet(msgspec.Struct, frozen=True, array_like=True):
+class RangeSet(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A set of non-negative integers. Operations cost O(range count), not O(member count)."""
 
     boundaries: tuple[int, ...] = ()
@@ -17,6 +17,8 @@ class RangeSet(msgspec.Struct, frozen=True, array_like=True):
 
     def __post_init__(self) -> None:
         values = self.boundaries
+        if len(values) == 2 and 0 <= values[0] < values[1]:
+            return  # The usual case. A relay report can hold thousands of them.
         if values and (len(values) % 2 or values[0] < 0 or not all(map(operator.lt, values, values[1:]))):
             raise InvalidInputError(f"range boundaries must be increasing pairs: boundaries={values[:8]}")
 

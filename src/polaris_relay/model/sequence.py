@@ -1,7 +1,8 @@
 """Sequence numbers, and the compact sets of them behind cursors, receipts and reconciliation."""
 
+import operator
 import random
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Annotated
 
 import msgspec
@@ -34,7 +35,11 @@ class SequenceNumber(msgspec.Struct, frozen=True, order=True, array_like=True):
 
 
 class SequenceSet(msgspec.Struct, frozen=True, array_like=True):
-    """An immutable set of sequence numbers. Iteration is lazy, oldest first."""
+    """An immutable set of sequence numbers. Iteration is lazy, oldest first.
+
+    After years a set has a thousand epochs, and the other operand is either small or nearly equal. The
+    operators do no range arithmetic on the remaining epochs (journal/catalog-scale.md).
+    """
 
     epochs: dict[int, RangeSet] = {}
     """Counters by epoch. No value is empty."""
@@ -56,6 +61,9 @@ class SequenceSet(msgspec.Struct, frozen=True, array_like=True):
     def without_number(self, number: SequenceNumber) -> "SequenceSet":
         return self - SequenceSet.from_numbers([number])
 
+    def select_epochs(self, epochs: Iterable[int]) -> "SequenceSet":
+        return SequenceSet({epoch: self.epochs[epoch] for epoch in epochs if epoch in self.epochs})
+
     def __bool__(self) -> bool:
         return bool(self.epochs)
 
@@ -76,20 +84,39 @@ class SequenceSet(msgspec.Struct, frozen=True, array_like=True):
                 yield SequenceNumber(epoch, counter)
 
     def __or__(self, other: "SequenceSet") -> "SequenceSet":
-        shared = self.epochs.keys() & other.epochs.keys()
-        merged = {epoch: self.epochs[epoch] | other.epochs[epoch] for epoch in shared}
-        return SequenceSet(self.epochs | other.epochs | merged)
+        if len(self.epochs) < len(other.epochs):
+            return other | self
+        merged = other._combine_differing(self, operator.or_)
+        return SequenceSet(self.epochs | merged) if merged else self
 
     def __and__(self, other: "SequenceSet") -> "SequenceSet":
-        return self - (self - other)
+        return other & self if len(other.epochs) < len(self.epochs) else self - (self - other)
 
     def __sub__(self, other: "SequenceSet") -> "SequenceSet":
-        epochs = dict(self.epochs)
+        if not (self.epochs and other.epochs):
+            return self
+        if len(self.epochs) <= 2 * len(other.epochs):
+            remainders = self._combine_differing(other, operator.sub)
+            return SequenceSet({epoch: counters for epoch, counters in remainders.items() if counters})
+        epochs = self.epochs.copy()
         for epoch in self.epochs.keys() & other.epochs.keys():
             epochs[epoch] -= other.epochs[epoch]
             if not epochs[epoch].boundaries:
                 del epochs[epoch]
         return SequenceSet(epochs)
+
+    def _combine_differing(
+        self, other: "SequenceSet", combine: Callable[[RangeSet, RangeSet], RangeSet]
+    ) -> dict[int, RangeSet]:
+        """Apply `combine` to each epoch of this set in which `other` has different counters."""
+        if self.epochs == other.epochs:
+            return {}
+        get_counters = other.epochs.get
+        return {
+            epoch: combine(counters, get_counters(epoch, EMPTY_RANGES))
+            for epoch, counters in self.epochs.items()
+            if counters != get_counters(epoch)
+        }
 
 
 EMPTY_SEQUENCES = SequenceSet()
