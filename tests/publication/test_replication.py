@@ -87,3 +87,13 @@ def test_second_batch_for_a_decided_image_is_refused_and_counted():
     ledger.receive_message(Envelope(BASE, BatchTransfer(batch, None), cluster.scheduler.now))
     assert ledger.batches.find_header("image-0") == cluster.checker.published["image-0"]
     assert cluster.get_counters(MAIN)["conflicting_batches"] == 1
+
+
+def test_advertisements_list_only_unacknowledged_batches():
+    cluster = RecordingCluster()
+    for _ in range(3):
+        cluster.sent.clear()
+        cluster.publish_image()
+        cluster.settle_cluster()
+    listed = [outgoing.message.sequences for _, outgoing in cluster.list_messages(BatchAdvertisement)]
+    assert {len(sequences) for sequences in listed if sequences} == {1}

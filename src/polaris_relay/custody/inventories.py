@@ -1,14 +1,18 @@
 """The exchange of site inventories between ledgers.
 
 An inventory is soft state: the newest one replaces the last, so a site that loses a disk withdraws its
-receipts by no longer listing them. Its size follows the number of gaps, not the number of objects.
+receipts by no longer listing them. An update carries only the epochs that have changed since the version
+that its receiver acknowledged, so its size depends neither on the objects nor on past summit restarts.
 """
 
 from dataclasses import dataclass, field
 
+from msgspec.structs import asdict, replace
+
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.custody_messages import Inventory, InventoryUpdate
 from polaris_relay.model.network import Outbox
+from polaris_relay.model.sequence import SequenceSet
 
 HEARTBEAT_INTERVAL_S = 0.5
 SILENCE_FACTOR = 1.5
@@ -23,6 +27,18 @@ class _Peer:
     expiry_time: float = float("-inf")
 
 
+def _get_sets(inventory: Inventory) -> dict[str, SequenceSet]:
+    return {name: value for name, value in asdict(inventory).items() if isinstance(value, SequenceSet)}
+
+
+def _apply_changes(base: Inventory, changes: Inventory, changed_epochs: list[int]) -> Inventory:
+    sets = {
+        name: (sequences - sequences.select_epochs(changed_epochs)) | getattr(changes, name)
+        for name, sequences in _get_sets(base).items()
+    }
+    return replace(changes, **sets)
+
+
 class InventoryExchange:
     def __init__(self, config: ClusterConfig, site: str, incarnation: bytes, outbox: Outbox) -> None:
         self._ledgers = {name: config.get_ledger(name) for name in config.sites}
@@ -32,6 +48,8 @@ class InventoryExchange:
         self._outbox = outbox
         self._inventory = Inventory()
         self._version = 0
+        self._epoch_versions: dict[int, int] = {}
+        """The version in which each epoch last changed."""
         self._next_heartbeat_time = 0.0
         self._peers = {name: _Peer() for name in config.sites if name != site}
         self.reachable_sites: list[str] = []
@@ -43,25 +61,44 @@ class InventoryExchange:
 
     def handle_update(self, site: str, update: InventoryUpdate, now: float) -> None:
         peer = self._peers[site]
-        is_known = peer.received is not None and peer.received[0] == update.incarnation
-        if is_known and peer.received and update.version < peer.received[1]:
+        known_version = peer.received[1] if peer.received and peer.received[0] == update.incarnation else -1
+        if update.version < known_version:
             return
         peer.acknowledged = update.acknowledged
-        if update.inventory is not None:
-            peer.inventory, peer.received = update.inventory, (update.incarnation, update.version)
-        if is_known or update.inventory is not None:
-            peer.expiry_time = now + self._timeout_s
+        if (inventory := update.inventory) is not None and update.base_version <= max(known_version, 0):
+            if update.base_version:
+                inventory = _apply_changes(peer.inventory, inventory, update.changed_epochs)
+            peer.inventory, peer.received = inventory, (update.incarnation, update.version)
+        elif known_version < 0:
+            return
+        peer.expiry_time = now + self._timeout_s
 
     def publish_inventory(self, inventory: Inventory, now: float) -> None:
         """Send `inventory` if it has changed, else a heartbeat when one is due."""
         self.reachable_sites = [site for site, peer in self._peers.items() if now < peer.expiry_time]
         if inventory != self._inventory:
-            self._inventory = inventory
-            self._version += 1
+            self._record_version(inventory)
         elif now < self._next_heartbeat_time:
             return
         self._next_heartbeat_time = now + HEARTBEAT_INTERVAL_S
         for site, peer in self._peers.items():
-            body = None if peer.acknowledged == (self._incarnation, self._version) else inventory
-            update = InventoryUpdate(self._incarnation, self._version, body, peer.received)
-            self._outbox.send(self._ledgers[site], update)
+            self._outbox.send(self._ledgers[site], self._create_update(peer))
+
+    def _record_version(self, inventory: Inventory) -> None:
+        self._version += 1
+        for name, previous in _get_sets(self._inventory).items():
+            if (current := getattr(inventory, name)) != previous:
+                changes = (current - previous) | (previous - current)
+                self._epoch_versions |= dict.fromkeys(changes.epochs, self._version)
+        self._inventory = inventory
+
+    def _create_update(self, peer: _Peer) -> InventoryUpdate:
+        update = InventoryUpdate(self._incarnation, self._version, None, peer.received)
+        if peer.acknowledged is None or peer.acknowledged[0] != self._incarnation:
+            return replace(update, inventory=self._inventory)
+        if (base_version := peer.acknowledged[1]) == self._version:
+            return update
+        epochs = [epoch for epoch, version in self._epoch_versions.items() if version > base_version]
+        sets = {name: value.select_epochs(epochs) for name, value in _get_sets(self._inventory).items()}
+        changes = replace(self._inventory, **sets)
+        return replace(update, inventory=changes, base_version=base_version, changed_epochs=epochs)

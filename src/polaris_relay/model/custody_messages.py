@@ -192,7 +192,7 @@ class ProcessResults(Message, frozen=True):
 
 
 class Inventory(msgspec.Struct, frozen=True):
-    """Everything that one site holds. A newer inventory replaces the older one whole."""
+    """Everything that one site holds."""
 
     manifests: SequenceSet = EMPTY_SEQUENCES
     receipts: SequenceSet = EMPTY_SEQUENCES
@@ -216,6 +216,10 @@ class InventoryUpdate(Message, frozen=True):
     """Omitted when the receiver has acknowledged `version`."""
     acknowledged: tuple[bytes, int] | None
     """Incarnation and version of the receiver's inventory that the sender holds."""
+    base_version: int = 0
+    """The update applies to this version or any later one. Version 0 is the empty inventory."""
+    changed_epochs: list[int] = []
+    """With a `base_version`, the sets of `inventory` replace only these epochs."""
 
 
 class ManifestRequest(Message, frozen=True):

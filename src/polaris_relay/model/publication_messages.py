@@ -134,7 +134,7 @@ class BatchAdvertisement(Message, frozen=True):
 
     fingerprint: bytes
     sequences: SequenceSet | None
-    """Omitted when the receiver has acknowledged `fingerprint`."""
+    """The whole set, or the additions to one that the receiver has acknowledged. None if that is current."""
     acknowledged: bytes
     """Fingerprint of the receiver's set as the sender knows it."""
     is_current: bool

@@ -19,6 +19,7 @@ from typing import NamedTuple
 
 import msgspec
 from blake3 import blake3
+from cachetools import FIFOCache
 
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole
@@ -47,6 +48,9 @@ _RECENT_BATCH_COUNT = 2
 _MAX_TIMEOUT_DOUBLINGS = 3
 _MAX_READOUT_TIMES = 8192
 _FINGERPRINT_BYTES = 16
+_UNKNOWN_FINGERPRINT = b"?"
+"""Matches no set, so a peer answers its acknowledgement with the whole set."""
+_MAX_ADVERTISED_SETS = 64
 
 
 class NewBatch(NamedTuple):
@@ -73,7 +77,17 @@ class _Fetch(msgspec.Struct):
 
 
 def _compute_fingerprint(sequences: SequenceSet) -> bytes:
-    return blake3(msgspec.msgpack.encode(sequences)).digest(_FINGERPRINT_BYTES) if sequences else b""
+    encoded = msgspec.msgpack.encode(sorted(sequences.epochs.items()))
+    return blake3(encoded).digest(_FINGERPRINT_BYTES) if sequences else b""
+
+
+def _update_peer_sequences(peer: _Peer, advertised: SequenceSet, fingerprint: bytes) -> None:
+    """Apply `advertised` as a whole set or as additions, whichever yields `fingerprint`."""
+    for candidate in (advertised, peer.sequences | advertised):
+        if _compute_fingerprint(candidate) == fingerprint:
+            peer.sequences, peer.fingerprint = candidate, fingerprint
+            return
+    peer.sequences, peer.fingerprint = candidate, _UNKNOWN_FINGERPRINT
 
 
 class BatchReplicator:
@@ -99,6 +113,7 @@ class BatchReplicator:
         self._recent_fetch, self._backlog_fetch = _Fetch(), _Fetch()
         self._advertised = self._missing = self._overdue = EMPTY_SEQUENCES
         self._fingerprint = b""
+        self._advertised_sets: FIFOCache[bytes, SequenceSet] = FIFOCache(_MAX_ADVERTISED_SETS)
         self._heartbeat_time = -math.inf
         self._readout_times: dict[SequenceNumber, float] = {}
         self._new_batches: list[NewBatch] = []
@@ -218,7 +233,7 @@ class BatchReplicator:
         peer.advertisement = advertisement
         self.monitor.record_message(source, now)
         if advertisement.sequences is not None:
-            peer.sequences, peer.fingerprint = advertisement.sequences, advertisement.fingerprint
+            _update_peer_sequences(peer, advertisement.sequences, advertisement.fingerprint)
             self._fetch_missing(now)
 
     def _list_recipients(self, now: float) -> list[str]:
@@ -232,13 +247,16 @@ class BatchReplicator:
         if self._advertised is not self._batches.sequences:
             self._advertised = self._batches.sequences
             self._fingerprint = _compute_fingerprint(self._advertised)
+            self._advertised_sets[self._fingerprint] = self._advertised
         sequences, fingerprint = self._advertised, self._fingerprint
         if self._is_gateway and peer_name in self._ledgers:
             sequences, fingerprint = EMPTY_SEQUENCES, b""
         peer = self._peers.get(peer_name)
+        acknowledged = peer.advertisement.acknowledged if peer else _UNKNOWN_FINGERPRINT
+        base = self._advertised_sets.get(acknowledged, EMPTY_SEQUENCES)
         advertisement = BatchAdvertisement(
             fingerprint=fingerprint,
-            sequences=None if peer and peer.advertisement.acknowledged == fingerprint else sequences,
+            sequences=None if acknowledged == fingerprint else sequences - base,
             acknowledged=peer.fingerprint if peer else b"",
             is_current=self._has_current_ledger,
             is_following=self._is_gateway and peer_name in (self._ledgers[0], *self._sources[-1:]),
