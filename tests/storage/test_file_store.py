@@ -166,3 +166,26 @@ async def test_only_abandoned_partial_files_are_collected(open_store, tmp_path, 
     store = await open_store()
     await wait_until(lambda: not path.exists())
     assert await list_held_blocks(store, recent) == [0]
+
+
+@pytest.mark.parametrize("is_catalog_lost", [False, True])
+async def test_query_of_many_files_finds_each_state_after_a_restart(open_store, tmp_path, is_catalog_lost):
+    store, layout = await open_store(), StoreLayout(tmp_path)
+    samples = [SampleFile(f"{index}.fits", size=BLOCK_BYTES + 1) for index in range(40)]
+    complete, partial, alternate, deleted = samples[:4]
+    other_version = SampleFile(alternate.key.name, seed=1)
+    for sample in (complete, other_version, alternate, deleted):
+        await store.write_chunk(*sample.create_chunk())
+    await store.write_chunk(*partial.create_chunk(0, 1))
+    await store.delete_files([other_version.key])
+    await store.close()
+    if is_catalog_lost:
+        layout.catalog_path.unlink()
+    store = await open_store()
+    custodies = await store.get_custody(sample.key for sample in samples)
+    assert [len(custody.blocks) for custody in custodies] == [2, 1, 2, 2] + [0] * 36
+    manifest = create_manifest(samples)
+    assert (await store.confirm_share(manifest, False)).held == [0, 2, 3]
+    layout.get_file_path(deleted.key).unlink()
+    assert (await store.confirm_share(manifest, False)).held == [0, 2]
+    assert store.counters["lost_files"] == 1

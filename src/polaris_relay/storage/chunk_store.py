@@ -24,7 +24,7 @@ from polaris_relay.storage.counters import StoreCounters
 from polaris_relay.storage.digests import is_chunk_valid, read_chunk_data
 from polaris_relay.storage.disk_space import DiskSpace
 from polaris_relay.storage.file_index import FileIndex
-from polaris_relay.storage.layout import StoreLayout
+from polaris_relay.storage.layout import StoreLayout, format_partial_name, list_directory
 from polaris_relay.storage.locks import FileLocks
 from polaris_relay.storage.partial_file import PartialFile
 from polaris_relay.storage.partial_store import PartialStore
@@ -34,6 +34,8 @@ from polaris_relay.storage.transit_cache import TransitCache
 logger = logging.getLogger(__name__)
 
 _STORAGE_ERRORS = (OSError, RetryableError, CorruptDataError)
+_MIN_FILES_PER_LISTING = 32
+"""Fewer files are looked up one by one, because their directory may have thousands of entries."""
 
 
 def _report_failure(error: Exception, file: FileKey) -> Refusal:
@@ -76,9 +78,33 @@ class ChunkStore:
             self.counters.increment("refused_chunks")
         return custody
 
-    def get_custody(self, file: FileKey, accepts_transit: bool) -> FileCustody:
-        with self.locks.get_lock(file):
-            return self._get_custody(file, accepts_transit)
+    def find_absent_files(self, files: list[FileKey]) -> set[FileKey]:
+        """Return those of `files` that directory listings show to be absent, with no system call per file."""
+        if len(files) < _MIN_FILES_PER_LISTING:
+            return set()
+        try:
+            # The order follows a file's states, so a concurrent rename cannot hide it.
+            candidates = [file for file in files if not self.transit.get_partial(file)]
+            partial_names = list_directory(self.layout.partial_directory)
+            names = {
+                key: self.layout.list_file_names(key) | self.index.list_file_names(key)
+                for key in {file.object_key for file in candidates}
+            }
+        except _STORAGE_ERRORS:
+            return set()  # The look-up of each file reports the error.
+        return {
+            file
+            for file in candidates
+            if file.name not in names[file.object_key] and format_partial_name(file) not in partial_names
+        }
+
+    def get_custody(self, files: list[FileKey], accepts_transit: bool) -> list[FileCustody]:
+        custodies = {file: FileCustody(file, EMPTY_RANGES) for file in self.find_absent_files(files)}
+        for file in files:
+            if file not in custodies:
+                with self.locks.get_lock(file):
+                    custodies[file] = self._get_custody(file, accepts_transit)
+        return [custodies[file] for file in files]
 
     def read_chunk(self, chunk: Chunk) -> ChunkData | None:
         with self.locks.get_lock(chunk.file):

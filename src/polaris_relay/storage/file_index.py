@@ -92,6 +92,10 @@ class FileIndex:
         with self._lock_row(file.object_key) as row:
             return row.entries.get(_get_entry_key(file, is_alternate))
 
+    def list_file_names(self, key: ObjectKey) -> set[str]:
+        with self._lock_row(key) as row:
+            return {entry.name for entry in row.entries.values()}
+
     def get_sequences(self, key: ObjectKey) -> SequenceSet:
         """Return the object's confirmed sequences."""
         with self._lock_row(key) as row:

@@ -122,9 +122,8 @@ class FileStore:
 
     async def get_custody(self, files: Iterable[FileKey], accepts_transit: bool = True) -> list[FileCustody]:
         """Return each file's durable blocks or, with `accepts_transit`, its transit copy if that has more."""
-        queried = list(files)
         return await self._run_in_pool(
-            self._query_pool, lambda: [self._store.get_custody(file, accepts_transit) for file in queried]
+            self._query_pool, self._store.get_custody, list(files), accepts_transit
         )
 
     async def get_path(self, file: FileKey) -> Path | None:

@@ -1,5 +1,6 @@
 """Paths in a relay's data directory. User-supplied names appear only below the object directories."""
 
+import os
 from pathlib import Path
 
 import msgspec
@@ -17,6 +18,18 @@ def _format_object_path(key: ObjectKey) -> str:
     return f"{key.kind}s/{shard}/{key.object_id}"
 
 
+def format_partial_name(file: FileKey) -> str:
+    return f"{blake3(msgspec.msgpack.encode(file)).hexdigest(16)}.v1"
+
+
+def list_directory(directory: Path) -> set[str]:
+    """Return the names in `directory`, which need not exist."""
+    try:
+        return set(os.listdir(directory))
+    except FileNotFoundError:
+        return set()
+
+
 class StoreLayout:
     def __init__(self, root: Path) -> None:
         self.root = root
@@ -29,6 +42,12 @@ class StoreLayout:
     def get_object_directory(self, key: ObjectKey) -> Path:
         return self.root / _format_object_path(key)
 
+    def list_file_names(self, key: ObjectKey) -> set[str]:
+        """Return the names of the object's files on disk, at primary and alternate paths."""
+        alternates = self.root / f"alternates/{_format_object_path(key)}"
+        directories = [alternates / digest for digest in list_directory(alternates)]
+        return list_directory(self.get_object_directory(key)).union(*map(list_directory, directories))
+
     def get_file_path(self, file: FileKey, is_alternate: bool = False) -> Path:
         """Return the primary path of `file`, or the one used while other bytes occupy the primary path."""
         directory = _format_object_path(file.object_key)
@@ -37,7 +56,7 @@ class StoreLayout:
         return self.root / f"{directory}/{file.name}"
 
     def get_partial_path(self, file: FileKey) -> Path:
-        return self.partial_directory / f"{blake3(msgspec.msgpack.encode(file)).hexdigest(16)}.v1"
+        return self.partial_directory / format_partial_name(file)
 
     def get_manifest_path(self, sequence: SequenceNumber) -> Path:
         group = sequence.counter // _MANIFESTS_PER_DIRECTORY

@@ -1,7 +1,5 @@
 """Blocking operations on a relay's share of an object: the files of a manifest that this relay holds."""
 
-import contextlib
-import os
 from collections.abc import Sequence
 
 import msgspec
@@ -11,6 +9,7 @@ from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.storage.chunk_store import ChunkStore
 from polaris_relay.storage.file_index import ObjectRow
+from polaris_relay.storage.layout import list_directory
 from polaris_relay.storage.manifest_files import read_manifest, write_manifest
 
 
@@ -36,7 +35,10 @@ def confirm_share(store: ChunkStore, manifest: Manifest, verify: bool) -> Share:
     files = [entry.file for entry in manifest.entries]
     held, corrupt = [], []
     is_intact = True
+    absent_files = store.find_absent_files(files)
     for index, file in enumerate(files):
+        if file in absent_files:
+            continue
         with store.locks.get_lock(file):
             indexed_path = store.complete.get_indexed_path(file)
             was_present = verify and indexed_path is not None and indexed_path.exists()
@@ -80,9 +82,7 @@ def delete_files(store: ChunkStore, files: Sequence[FileKey]) -> None:
 
 def detect_missing_files(store: ChunkStore, row: ObjectRow) -> None:
     """Revoke the object if a file of `row` no longer exists, at the cost of one directory listing."""
-    names: set[str] = set()
-    with contextlib.suppress(FileNotFoundError):
-        names.update(os.listdir(store.layout.get_object_directory(row.key)))
+    names = list_directory(store.layout.get_object_directory(row.key))
     for entry in row.entries.values():
         if entry.is_alternate or entry.name not in names:
             file = entry.get_file(row.key)
