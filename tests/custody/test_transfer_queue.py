@@ -2,7 +2,13 @@ import itertools
 
 import pytest
 
-from polaris_relay.custody.transfer_queue import MIN_BACKOFF_S, SIGNAL_TIMEOUT_S, Transfer, TransferQueue
+from polaris_relay.custody.transfer_queue import (
+    MIN_BACKOFF_S,
+    QUERY_TIMEOUT_S,
+    SIGNAL_TIMEOUT_S,
+    Transfer,
+    TransferQueue,
+)
 from polaris_relay.model.custody_messages import FileCustody, Refusal, Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
@@ -63,3 +69,23 @@ def test_refusal_backs_off_without_blocking_other_files(queue):
     assert list(queue.take_queries(0.0)) == []
     queue.handle_tick(MIN_BACKOFF_S)
     assert [query.files for query in queue.take_queries(MIN_BACKOFF_S)] == [[refused]]
+
+
+def test_late_answer_to_a_repeated_query_starts_the_transfer(queue):
+    file = add_file(queue, "image")
+    queue.handle_chunk_lost(*take_chunks(queue))
+    (first_query,) = queue.take_queries(0.0)
+    queue.handle_tick(QUERY_TIMEOUT_S)
+    assert len(list(queue.take_queries(QUERY_TIMEOUT_S))) == 1
+    queue.handle_custody(FileCustody(file, EMPTY_RANGES), first_query.query_id, QUERY_TIMEOUT_S)
+    assert len(take_chunks(queue)) == 1
+
+
+def test_answer_to_a_query_from_before_a_lost_chunk_is_ignored(queue):
+    file = add_file(queue, "image", block_count=2)
+    first_chunk, second_chunk = take_chunks(queue)
+    queue.handle_chunk_lost(first_chunk)
+    (query,) = queue.take_queries(0.0)
+    queue.handle_chunk_lost(second_chunk)
+    queue.handle_custody(FileCustody(file, EMPTY_RANGES), query.query_id, 0.1)
+    assert take_chunks(queue) == []

@@ -23,6 +23,8 @@ from polaris_relay.model.network import Priority
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 
 QUERY_TIMEOUT_S = 2.0
+"""For each unanswered query, so that repeats slow down."""
+MAX_UNANSWERED_QUERIES = 4
 SIGNAL_TIMEOUT_S = 15.0
 """The transport reports lost chunks at once, so this timeout only covers lost custody signals."""
 MIN_BACKOFF_S = 0.25
@@ -44,7 +46,8 @@ class Transfer:
     acknowledged: RangeSet | None = None
     """Blocks that the peer holds. None until a query answers it."""
     in_flight: RangeSet = EMPTY_RANGES
-    query_id: int | None = None
+    query_ids: tuple[int, ...] = ()
+    """Unanswered queries since the last doubt. A late answer counts, so a slow peer still makes progress."""
     backoff_s: float = MIN_BACKOFF_S
     arrival_index: int = 0
 
@@ -148,6 +151,7 @@ class TransferQueue:
     def handle_chunk_lost(self, chunk: Chunk) -> None:
         if (transfer := self.get_transfer(chunk.file)) is not None:
             transfer.in_flight -= chunk.blocks
+            transfer.query_ids = ()
             self._require_query(transfer)
 
     def handle_custody(self, custody: FileCustody, query_id: int | None, now: float) -> bool:
@@ -160,8 +164,8 @@ class TransferQueue:
             return True
         if custody.refusal is not None:
             self._back_off(transfer, now)
-        elif query_id is not None and query_id == transfer.query_id:
-            transfer.query_id = None
+        elif query_id in transfer.query_ids:
+            transfer.query_ids = ()
             self._acknowledge_blocks(transfer, custody.blocks, now)
         elif transfer.acknowledged is not None:
             self._acknowledge_blocks(transfer, transfer.acknowledged | custody.blocks, now)
@@ -178,8 +182,8 @@ class TransferQueue:
             transfer: Transfer | None = first
             while transfer and transfer.urgency is first.urgency and len(query.files) < MAX_FILES_PER_QUERY:
                 query.files.append(transfer.file)
-                transfer.query_id = query.query_id
-                self._timers[transfer] = now + QUERY_TIMEOUT_S
+                transfer.query_ids = (*transfer.query_ids, query.query_id)[-MAX_UNANSWERED_QUERIES:]
+                self._timers[transfer] = now + QUERY_TIMEOUT_S * len(transfer.query_ids)
                 self._update_queues(transfer)
                 transfer = self._unqueried.get_first()
             yield query
@@ -200,15 +204,15 @@ class TransferQueue:
         self._update_queues(transfer)
 
     def _back_off(self, transfer: Transfer, now: float) -> None:
-        if transfer.acknowledged is None and transfer.query_id is None:
+        if transfer.acknowledged is None and not transfer.query_ids:
             return
-        transfer.acknowledged, transfer.query_id, transfer.in_flight = None, None, EMPTY_RANGES
+        transfer.acknowledged, transfer.query_ids, transfer.in_flight = None, (), EMPTY_RANGES
         self._timers[transfer] = now + transfer.backoff_s
         transfer.backoff_s = min(2 * transfer.backoff_s, MAX_BACKOFF_S)
         self._update_queues(transfer)
 
     def _require_query(self, transfer: Transfer) -> None:
-        transfer.acknowledged = transfer.query_id = None
+        transfer.acknowledged = None
         self._timers.pop(transfer, None)
         self._update_queues(transfer)
 
