@@ -46,17 +46,22 @@ class ScriptedGateway:
         """What happens in place of batch 1: cut, silence, corruption or revocation."""
         self.stream_count = 0
         self.probed = asyncio.Event()
+        self.transports = set()
 
     def create_heartbeat(self, position: int) -> stream.Heartbeat:
         pending_count = self.batch_count - position
-        return stream.Heartbeat(str(position), pending_count, "gateway", self.is_current, [self.other_url])
+        return stream.Heartbeat(
+            str(position), pending_count, "gateway", self.is_current, [self.other_url], [self.other_url]
+        )
 
     async def get_status(self, request):
         self.probed.set()
+        self.transports.add(request.transport)
         return create_json_response(self.create_heartbeat(self.batch_count))
 
     async def stream_batches(self, request):
         self.stream_count += 1
+        self.transports.add(request.transport)
         start = 0 if request.query["start"] == "earliest" else self.batch_count
         position = int(request.headers.get(stream.CURSOR_HEADER, start))
         response = web.StreamResponse()
@@ -129,6 +134,19 @@ async def test_subscriber_stays_until_another_gateway_is_current(access, gateway
     assert (first.stream_count, second.stream_count, collection.done()) == (1, 0, False)
     second.is_current = True
     assert await collection == ["image-0", "image-1", "image-2"]
+
+
+async def test_failover_uses_the_standby_connection(access, gateways, monkeypatch):
+    monkeypatch.setattr("polaris_relay.client.gateways._STANDBY_DELAY_RANGE_S", (0, 0))
+    first, second = gateways
+    first.batch_count = 0
+    async with AsyncSubscriber(*access, start="earliest") as subscriber:
+        delivery = asyncio.ensure_future(anext(aiter(subscriber)))
+        await second.probed.wait()
+        await asyncio.sleep(0.3)
+        first.is_current = False
+        assert (await delivery).image_id == "image-0"
+    assert (second.stream_count, len(second.transports)) == (1, 1)
 
 
 async def test_packets_are_not_repeated_after_a_cut_inside_a_batch(access, gateways):

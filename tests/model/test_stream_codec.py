@@ -36,7 +36,8 @@ RECORDS = b"".join(encode_alerts(create_batch()))
 ENVELOPE = BatchEnvelope(
     "image", "00", "t0", "t1", False, "main", 3, 3, blake3(RECORDS).hexdigest(), [], None
 )
-HEARTBEAT, FAILURE = Heartbeat("c0", 1, "gateway", True, ["https://other"]), StreamFailure(401, "revoked")
+HEARTBEAT = Heartbeat("c0", 1, "gateway", True, ["https://other"], [])
+FAILURE = StreamFailure(401, "revoked")
 EVENTS = [HEARTBEAT, BatchDelivery(ENVELOPE, RECORDS, "c1", 0), FAILURE]
 
 

@@ -87,6 +87,7 @@ class EventStream:
         """Yield the events of `response`. Returns when a better gateway has been found and promoted."""
         decoder = self._create_decoder()
         search: asyncio.Task[str] | None = None
+        standby: asyncio.Task[None] | None = None
         silence_s = 0.0
         self.is_current = True
         try:
@@ -97,6 +98,10 @@ class EventStream:
                 if silence_s > _DEAD_CONNECTION_TIMEOUT_S:
                     raise RetryableError(f"{self.gateway_url}: no data for {silence_s:.0f} s")
                 for event in decoder.decode_events(data):
+                    if standby is None and isinstance(event, Heartbeat):
+                        standby = asyncio.create_task(
+                            self._gateways.maintain_standby(self.gateway_url, event.standby_urls)
+                        )
                     yield self._record_event(event)
                 if silence_s or not self.is_current:
                     self._log_warning(
@@ -111,8 +116,8 @@ class EventStream:
             self._gateways.promote_url(search.result())
         finally:
             response.close()
-            if search is not None:
-                search.cancel()
+            for task in filter(None, (search, standby)):
+                task.cancel()
 
     async def _read_data(self, response: aiohttp.ClientResponse, timeout_s: float) -> bytes:
         """Return the next bytes of `response`, or b"" after `timeout_s`."""

@@ -18,10 +18,14 @@ from polaris_relay.model.stream import STATUS_PATH, Heartbeat
 
 _REQUEST_STAGGER_S = 1.0
 """Time that a gateway has to answer before the next one is tried in parallel (as in RFC 8305)."""
-_PROBE_STAGGER_S = 0.25
 _PROBE_TIMEOUT_S = 10.0
 """Outlasts the queue of TLS handshakes at a gateway to which thousands of subscribers move at once."""
 _PROBE_INTERVAL_S = 1.0
+_STANDBY_DELAY_RANGE_S = (2.0, 10.0)
+"""Spreads out the standby handshakes of subscribers that connected at the same moment."""
+_STANDBY_INTERVAL_S = 25.0
+_KEEPALIVE_TIMEOUT_S = 55.0
+"""Gateways close a connection that has been idle for 60 s."""
 _TIMEOUT = aiohttp.ClientTimeout(connect=10.0, sock_read=60.0)
 
 T = TypeVar("T")
@@ -101,8 +105,18 @@ class GatewayPool:
         """Poll the other gateways until one reports that it is current, and return its URL."""
         while not (urls := [url for url in self.urls if url != excluded_url]):
             await asyncio.sleep(_PROBE_INTERVAL_S)
-        current_url, _ = await _race_requests(urls, self._wait_until_current, _PROBE_STAGGER_S)
+        current_url, _ = await _race_requests(urls, self._wait_until_current)
         return current_url
+
+    async def maintain_standby(self, active_url: str, standby_urls: Sequence[str]) -> None:
+        """Keep an idle connection to one of `standby_urls`, so that failover needs no TLS handshake."""
+        await asyncio.sleep(random.uniform(*_STANDBY_DELAY_RANGE_S))
+        while urls := [url for url in self.urls if url in standby_urls]:
+            with contextlib.suppress(PolarisError):
+                standby_url, _ = await _race_requests(urls, lambda url: self._read_body(url, STATUS_PATH, {}))
+                self.promote_url(standby_url)
+                self.promote_url(active_url)
+            await asyncio.sleep(_STANDBY_INTERVAL_S)
 
     @contextlib.contextmanager
     def convert_errors(self, url: str) -> Iterator[None]:
@@ -143,7 +157,7 @@ class GatewayPool:
         timeout_s: float | None,
     ) -> aiohttp.ClientResponse:
         if self._session is None:
-            connector = aiohttp.TCPConnector(ssl=self._context)
+            connector = aiohttp.TCPConnector(ssl=self._context, keepalive_timeout=_KEEPALIVE_TIMEOUT_S)
             self._session = aiohttp.ClientSession(
                 connector=connector, headers=self._headers, timeout=_TIMEOUT
             )
@@ -163,10 +177,9 @@ class GatewayPool:
 async def _race_requests(
     urls: Sequence[str],
     send_request: Callable[[str], Coroutine[Any, Any, T]],
-    stagger_s: float = _REQUEST_STAGGER_S,
     discard_result: Callable[[T], None] = lambda result: None,
 ) -> tuple[str, T]:
-    """Return the first success. Each URL is tried when the previous one has failed or taken `stagger_s`.
+    """Return the first success. Each URL is tried when the previous one has failed or is slow to answer.
 
     Only an invalid request fails at once, because another gateway may have what one gateway lacks.
     """
@@ -178,7 +191,7 @@ async def _race_requests(
             if untried_urls:
                 url = untried_urls.pop()
                 urls_by_task[asyncio.create_task(send_request(url))] = url
-            timeout_s = stagger_s if untried_urls else None
+            timeout_s = _REQUEST_STAGGER_S if untried_urls else None
             done, _ = await asyncio.wait(urls_by_task, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
             for task in done:
                 try:

@@ -59,11 +59,11 @@ class Feed:
         self.encode_heartbeat = lru_cache(maxsize=256)(self._encode_heartbeat)
         self._node_name = node_name
         self._deadline_s = config.cluster.deadline_s
-        self._gateway_urls = [
-            node.url
-            for name, node in config.nodes.items()
-            if node.role is NodeRole.GATEWAY and name != node_name
+        others = [
+            node for name, node in config.nodes.items() if node.role is NodeRole.GATEWAY and name != node_name
         ]
+        self._gateway_urls = [node.url for node in others]
+        self._standby_urls = [node.url for node in others if node.site != config.nodes[node_name].site]
         self.public_key = read_public_key(config)
         self._verify_token = lru_cache(maxsize=16_384)(
             partial(verify_claims, public_key=self.public_key, audience=TOKEN_AUDIENCE)
@@ -119,7 +119,9 @@ class Feed:
             raise AuthenticationError(f"token {claims.token_id} expired at {format_time(claims.expiry_time)}")
 
     def create_heartbeat(self, cursor: str | None, pending_count: int, is_current: bool) -> Heartbeat:
-        return Heartbeat(cursor, pending_count, self._node_name, is_current, self._gateway_urls)
+        return Heartbeat(
+            cursor, pending_count, self._node_name, is_current, self._gateway_urls, self._standby_urls
+        )
 
     def _encode_heartbeat(
         self, stream_format: StreamFormat, cursor: str | None, pending_count: int, is_current: bool

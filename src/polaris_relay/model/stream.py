@@ -83,6 +83,8 @@ class Heartbeat(msgspec.Struct, frozen=True):
     """False while the gateway cannot learn of new batches. The client should try the others."""
     gateway_urls: list[str]
     """The other gateways of every site."""
+    standby_urls: list[str]
+    """Those of `gateway_urls` that are at other sites, and so do not fail together with this gateway."""
 
 
 class StreamFailure(msgspec.Struct, frozen=True):

@@ -58,6 +58,7 @@ _EVENT_SCHEMAS: dict[type[Checkpoint | Heartbeat | StreamFailure | Packet], dict
         gateway="string",
         is_current="boolean",
         gateway_urls=_define_array("string"),
+        standby_urls=_define_array("string"),
     ),
     StreamFailure: _define_record("StreamFailure", status="int", error="string"),
     Packet: PACKET_SCHEMA,
