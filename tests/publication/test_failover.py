@@ -22,15 +22,15 @@ def test_both_sites_have_the_batch_one_round_trip_after_the_last_result():
     assert latency_s - 1.0 == pytest.approx(2 * OCEAN_DELAY_S, abs=0.025)
 
 
-def test_base_proposes_only_after_the_threshold_when_main_has_no_result():
+def test_base_proposes_only_when_the_image_can_no_longer_reach_main_within_the_threshold():
     cluster = RecordingCluster()
     cluster.network.add_filter(ProcessResults, destination=MAIN)
     cluster.submit_object()
-    cluster.scheduler.advance_clock(2.9)
+    cluster.scheduler.advance_clock(2.9 - OCEAN_DELAY_S)
     assert {source for source, _ in cluster.list_messages(Prepare)} == {MAIN}
     cluster.scheduler.advance_clock(0.2)
     assert cluster.checker.published["image-0"].summary.processing_site == "base"
-    assert cluster.get_counters(BASE)["failovers_timeout"] == 1
+    assert cluster.get_counters(BASE)["failovers_slow_route"] == 1
 
 
 @pytest.mark.parametrize(("links", "reason"), [(OCEAN_LINKS, "unreachable"), (OCEAN_LINKS[:1], "slow_route")])

@@ -39,4 +39,5 @@ class FailoverPolicy:
         )
         if transfer_s is None or not self._monitor.is_live(self._primary_ledger, now):
             return FailoverReason.UNREACHABLE
-        return FailoverReason.SLOW_ROUTE if transfer_s > self._threshold_s else None
+        # The primary's progress is unknown here, so the whole image is assumed to be still on its way.
+        return FailoverReason.SLOW_ROUTE if now + transfer_s > deadline else None
