@@ -1,4 +1,4 @@
-"""The two headline figures, with 60 MB frames on packet-level links. Takes under three minutes.
+"""The two headline figures, with 60 MB frames on packet-level links. Takes about four minutes.
 
 Alert latency comes from the `link-faults` scenario and goodput from `catch-up`. Every result is checked.
 """
