@@ -1,7 +1,7 @@
 """The asyncio interface to a relay's files. Each operation is one hand-off to a thread.
 
-Urgent writes, urgent reads, bulk transfers, queries and verification have separate thread pools, so that
-none of them queues behind the syncs or long reads of another. A cancelled call may still take effect.
+Writes and reads (each urgent or bulk), queries and verification have separate thread pools, so that none
+of them queues behind the syncs or long reads of another. A cancelled call may still take effect.
 """
 
 import asyncio
@@ -44,7 +44,9 @@ class FileStore:
         # More than four writers only add contention for the interpreter lock (journal/group-commit.md).
         self._urgent_write_pool = ThreadPoolExecutor(4, "store-urgent-write")
         self._urgent_read_pool = ThreadPoolExecutor(4, "store-urgent-read")
-        self._bulk_pool = ThreadPoolExecutor(4, "store-bulk")
+        self._bulk_write_pool = ThreadPoolExecutor(4, "store-bulk-write")
+        # A read behind 96 MiB of queued writes would starve the next hop (journal/catalog-scale.md).
+        self._bulk_read_pool = ThreadPoolExecutor(4, "store-bulk-read")
         self._query_pool = ThreadPoolExecutor(8, "store-query")
         self._verification_pool = ThreadPoolExecutor(4, "store-verification")
 
@@ -86,7 +88,7 @@ class FileStore:
 
     async def write_chunk(self, chunk: Chunk, data: ChunkData) -> FileCustody:
         """Verify and store `chunk`, and return every block now held. A failure is a refusal, not an error."""
-        pool = self._urgent_write_pool if chunk.urgency is Urgency.FRESH else self._bulk_pool
+        pool = self._urgent_write_pool if chunk.urgency is Urgency.FRESH else self._bulk_write_pool
         return await self._run_in_pool(pool, self._store.write_chunk, chunk, data)
 
     async def write_file(self, file: FileKey, body: AsyncIterator[bytes]) -> None:
@@ -117,7 +119,7 @@ class FileStore:
 
         The receiver checks the block digests. Call `verify_file` when it reports a mismatch.
         """
-        pool = self._urgent_read_pool if chunk.urgency is Urgency.FRESH else self._bulk_pool
+        pool = self._urgent_read_pool if chunk.urgency is Urgency.FRESH else self._bulk_read_pool
         return await self._run_in_pool(pool, self._store.read_chunk, chunk)
 
     async def get_custody(self, files: Iterable[FileKey], accepts_transit: bool = True) -> list[FileCustody]:
@@ -165,7 +167,8 @@ class FileStore:
     def _close_store(self) -> None:
         self._urgent_write_pool.shutdown()
         self._urgent_read_pool.shutdown()
-        self._bulk_pool.shutdown()
+        self._bulk_write_pool.shutdown()
+        self._bulk_read_pool.shutdown()
         self._query_pool.shutdown()
         self._verification_pool.shutdown()
         self._store.close()
