@@ -40,7 +40,6 @@ def test_listing_by_readout_time_includes_unwritten_batches(store):
     store.put_batch(create_batch(3))
     assert [header.image_id for header in store.list_headers(None, None, 2)] == ["image-3", "image-2"]
     assert [header.image_id for header in store.list_headers(101, 102, 10)] == ["image-1"]
-    assert [sequence.counter for sequence in store.find_sequences_since(102)] == [2, 3]
 
 
 @pytest.mark.parametrize("content", [b"", b"not a database" * 100])

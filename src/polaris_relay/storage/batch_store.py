@@ -134,13 +134,9 @@ class FileBatchStore(BatchStore):
     def list_headers(self, since: float | None, until: float | None, limit: int) -> list[BatchHeader]:
         start, stop = since or 0, math.inf if until is None else until
         clause = "readout_time >= ? AND readout_time < ? ORDER BY readout_time DESC LIMIT ?"
-        headers = self._list_unwritten(start, stop) + self._select_headers(clause, start, stop, limit)
+        headers = [header for header, _ in self._unwritten.values() if start <= header.readout_time < stop]
+        headers += self._select_headers(clause, start, stop, limit)
         return sorted(dict.fromkeys(headers), key=lambda header: -header.readout_time)[:limit]
-
-    def find_sequences_since(self, since: float) -> SequenceSet:
-        rows = self._database.query("SELECT epoch, counter FROM batches WHERE readout_time >= ?", (since,))
-        unwritten = [header.sequence for header in self._list_unwritten(since, math.inf)]
-        return SequenceSet.from_numbers([SequenceNumber(*row) for row in rows] + unwritten)
 
     def commit(self) -> None:
         """Store the new batches durably, as far as the disk allows."""
@@ -164,9 +160,6 @@ class FileBatchStore(BatchStore):
             return [decode_record(record, BatchHeader) for (record,) in rows]
         except CorruptDataError as error:
             raise self._database.discard(str(error)) from error
-
-    def _list_unwritten(self, start: float, stop: float) -> list[BatchHeader]:
-        return [header for header, _ in self._unwritten.values() if start <= header.readout_time < stop]
 
     def _load_index(self) -> None:
         rows = self._database.query("SELECT record FROM sequence_sets")
