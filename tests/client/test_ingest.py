@@ -55,7 +55,7 @@ class ScriptedSummit:
         self.incarnation, self.contents, self.before_status = b"second", {}, lambda: None
 
     async def get_incarnation(self, request):
-        return create_json_response(api.SummitIdentity(self.incarnation))
+        return create_json_response(api.SummitIdentity(self.incarnation, 0.0))
 
     async def declare_object(self, request):
         self.declarations.append(msgspec.json.decode(await request.read(), type=api.Declaration))

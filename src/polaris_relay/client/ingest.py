@@ -21,7 +21,14 @@ from polaris_relay.client.declaration import InputPaths, create_declaration, lis
 from polaris_relay.client.journal import IngestJournal, get_journal_path
 from polaris_relay.client.progress import ProgressCallback
 from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY, FileUploader
-from polaris_relay.model.api import Declaration, Milestone, ObjectStatus, SummitIdentity, UploadPlan
+from polaris_relay.model.api import (
+    ClockComparison,
+    Declaration,
+    Milestone,
+    ObjectStatus,
+    SummitIdentity,
+    UploadPlan,
+)
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.credentials import get_key_path
 from polaris_relay.model.errors import InvalidInputError, NotFoundError, RetryableError
@@ -33,6 +40,7 @@ FAILURE_TIMEOUT_S = 30.0
 """Without an explicit `timeout_s`, a call raises RetryableError after failing continuously for this long."""
 _POLL_TIMEOUT_S = 1.0
 """Time between declarations while waiting, and so the delay in noticing that the summit lost a file."""
+_MAX_CLOCK_ERROR_S = 0.25
 _MIN_RETRY_DELAY_S = 0.02
 _MAX_RETRY_DELAY_S = 0.25
 
@@ -207,17 +215,25 @@ class AsyncIngestClient(AsyncClient):
             return await _retry_operation(attempt_submission, object_key, timeout_s)
 
     async def _attach_token(self, declaration: Declaration, resubmit: bool) -> Declaration:
-        """Return `declaration` with the image's journaled token, which is durable by then."""
+        """Return `declaration` with the image's token, which is durable by then, and a clock comparison."""
         if declaration.object_key.kind is not ObjectKind.IMAGE:
             return declaration
         image_id = declaration.object_key.object_id
+        token = None
         if resubmit:
             await asyncio.to_thread(self.journal.erase_token, image_id)
-            return msgspec.structs.replace(declaration, token=None)
-        request = Request("GET", "/v1/incarnation")
+        clocks = await self._compare_clocks()
+        if not resubmit:
+            token = await asyncio.to_thread(self.journal.record_token, image_id, clocks.summit.incarnation)
+        return msgspec.structs.replace(declaration, token=token, clocks=clocks)
+
+    async def _compare_clocks(self) -> ClockComparison:
+        """Ask a second time after a slow reply, because the error is up to the time that a request takes."""
+        request, start_time = Request("GET", "/v1/incarnation"), time.monotonic()
         summit = await self._connections.request_json(self._ledger_name, request, SummitIdentity)
-        token = await asyncio.to_thread(self.journal.record_token, image_id, summit.incarnation)
-        return msgspec.structs.replace(declaration, token=token)
+        if time.monotonic() - start_time > _MAX_CLOCK_ERROR_S:
+            summit = await self._connections.request_json(self._ledger_name, request, SummitIdentity)
+        return ClockComparison(summit, time.time())
 
     async def _request_plan(self, declaration: Declaration) -> UploadPlan:
         request = Request.with_json("POST", "/v1/declarations", declaration)

@@ -48,7 +48,7 @@ class Sealer:
         self._state = state
         self._acquirer = acquirer
         # Only manifests that yield a batch share an epoch, which keeps subscribers' cursors free of gaps.
-        self._epochs = {flag: create_epoch(state.get_wall_time(), state.rng) for flag in (False, True)}
+        self._epochs: dict[bool, int] = {}
         self._counters = {flag: itertools.count() for flag in (False, True)}
         stored = state.catalog.list_state(_SUBMISSION_PREFIX).values()
         submissions = [msgspec.msgpack.decode(value, type=Submission) for value in stored]
@@ -74,6 +74,8 @@ class Sealer:
         names = [file.name for file in declaration.files]
         if len(set(names)) != len(names):
             raise InvalidInputError(f"{key} declares the same file name more than once")
+        if (clocks := declaration.clocks) and clocks.summit.incarnation == state.incarnation:
+            state.timeline.camera_clock.set_time(clocks.camera_time, clocks.summit.monotonic_time)
         manifests = state.manifests.list_manifests(key)
         if all(manifest.is_supplement for manifest in manifests):
             manifests = []  # A lost disk can leave only the stragglers' manifest, which yields no batch.
@@ -208,12 +210,20 @@ class Sealer:
         self._save_times.pop(key, None)
         self._state.catalog.delete_state(f"{_SUBMISSION_PREFIX}{key}")
 
+    def _create_sequence(self, needs_batch: bool) -> SequenceNumber:
+        """Sequence order selects the newest reference, so an epoch follows the known ones on any clock."""
+        state = self._state
+        if needs_batch not in self._epochs:
+            newest_epoch = max(state.manifests.sequences.epochs, default=0)
+            self._epochs[needs_batch] = create_epoch(state.get_wall_time(), state.rng, newest_epoch)
+        return SequenceNumber(self._epochs[needs_batch], next(self._counters[needs_batch]))
+
     def _seal(self, submission: Submission) -> None:
         key = submission.object_key
         needs_batch = key.kind is ObjectKind.IMAGE and not submission.is_supplement
         files = sorted(submission.files.values())
         manifest = Manifest(
-            sequence=SequenceNumber(self._epochs[needs_batch], next(self._counters[needs_batch])),
+            sequence=self._create_sequence(needs_batch),
             object_key=key,
             exposure=submission.exposure,
             entries=tuple(submission.assignments[file.name].create_entry(file) for file in files),

@@ -12,6 +12,7 @@ from polaris_relay.custody.manifest_index import ManifestIndex
 from polaris_relay.custody.placement import Placement
 from polaris_relay.custody.survey import Surveyor
 from polaris_relay.custody.timeline import Timeline
+from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.custody_messages import Inventory
 from polaris_relay.model.manifest import Manifest
@@ -35,6 +36,7 @@ class SiteState:
         catalog: Catalog,
         outbox: Outbox,
         rng: random.Random,
+        camera_clock: CameraClock,
         get_wall_time: Callable[[], float],
         now: float,
     ) -> None:
@@ -49,7 +51,7 @@ class SiteState:
         self.start_time = now
         self.view = NetworkView()
         self.placement = Placement(config)
-        self.timeline = Timeline(get_wall_time)
+        self.timeline = Timeline(camera_clock, get_wall_time)
         self.sets = DurableSets(catalog)
         self.manifests = ManifestIndex(catalog, self.sets)
         self.holdings = SiteHoldings(config, site, self.sets, now)

@@ -7,6 +7,7 @@ from cachetools import FIFOCache
 
 from polaris_relay.custody.urgency import MAX_TRACKED_OBJECTS
 from polaris_relay.model.api import StageEvent
+from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import Exposure
 
@@ -14,7 +15,8 @@ logger = logging.getLogger(__name__)
 
 
 class Timeline:
-    def __init__(self, get_wall_time: Callable[[], float]) -> None:
+    def __init__(self, camera_clock: CameraClock, get_wall_time: Callable[[], float]) -> None:
+        self.camera_clock = camera_clock
         self._get_wall_time = get_wall_time
         self._readouts: FIFOCache[ObjectKey, float] = FIFOCache(MAX_TRACKED_OBJECTS)
         self._stage_times: FIFOCache[ObjectKey, dict[str, float]] = FIFOCache(MAX_TRACKED_OBJECTS)
@@ -26,9 +28,10 @@ class Timeline:
         return now - self._readouts[key] if key in self._readouts else None
 
     def estimate_age(self, key: ObjectKey, exposure: Exposure, now: float) -> float:
-        """Return the monotonic age if it is known, else the age by the wall clock."""
-        age_s = self.get_monotonic_age(key, now)
-        return max(0.0, self._get_wall_time() - exposure.readout_time) if age_s is None else age_s
+        """Return the monotonic age if it is known, else the age by the camera's clock."""
+        if (age_s := self.get_monotonic_age(key, now)) is not None:
+            return age_s
+        return self.camera_clock.estimate_age(exposure.readout_time, self._get_wall_time(), now)
 
     def record_stage(self, key: ObjectKey, stage: str, now: float) -> None:
         """Record the first time that the object reaches `stage`."""

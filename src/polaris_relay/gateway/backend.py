@@ -80,8 +80,7 @@ class GatewayBackend:
         return await self._lister.list_images(since, until, limit)
 
     async def get_batch(self, sequence: SequenceNumber) -> ServedBatch:
-        batch = await self._read_batch(sequence)
-        return ServedBatch.from_batch(batch, await self.replica.get_readout_monotonic(sequence))
+        return await self.replica.create_served_batch(await self._read_batch(sequence))
 
     async def get_tasks(self, sequence: SequenceNumber) -> dict[str, DetectorTask]:
         """Return the inputs of the batch's subtractions, by detector."""

@@ -10,11 +10,13 @@ from pathlib import Path
 from typing import TypeVar
 
 from polaris_relay.gateway.state import GatewayState, ServedBatch
+from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.network import Envelope, NetworkView, Outbox, Outgoing
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.storage.batch_store import FileBatchStore
+from polaris_relay.storage.database import open_when_writable
 
 _TICK_INTERVAL_S = 0.05
 
@@ -37,7 +39,7 @@ class BatchReplica:
 
     async def open(self) -> None:
         directory = Path(self._config.nodes[self._node_name].data_directory)
-        self._store = await self._run_on_thread(partial(FileBatchStore, directory))
+        self._store = await open_when_writable(partial(FileBatchStore, directory))
         self._replicator = BatchReplicator(self._config, self._node_name, self._store, self._outbox)
 
     async def close(self) -> None:
@@ -83,8 +85,14 @@ class BatchReplica:
                 page_size *= 2
             until = math.nextafter(headers[-1].readout_time, math.inf)  # Other batches may share that time.
 
-    async def get_readout_monotonic(self, sequence: SequenceNumber) -> float | None:
-        return await self._run_on_thread(partial(self._replicator.get_readout_monotonic, sequence))
+    async def create_served_batch(self, batch: CommittedBatch) -> ServedBatch:
+        return await self._run_on_thread(partial(self._attach_readout, batch))
+
+    def _attach_readout(self, batch: CommittedBatch) -> ServedBatch:
+        readout = self._replicator.get_readout_monotonic(batch.manifest.sequence)
+        if readout is None:
+            readout = self._replicator.camera_clock.convert_time(batch.manifest.exposure.readout_time)
+        return ServedBatch.from_batch(batch, readout)
 
     async def _run_on_thread(self, function: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function)
@@ -105,10 +113,7 @@ class BatchReplica:
         return state, fresh_batches
 
     def _take_fresh_batches(self, now: float) -> list[ServedBatch]:
-        batches = [
-            ServedBatch.from_batch(new.batch, new.readout_monotonic)
-            for new in self._replicator.take_new_batches()
-        ]
+        batches = [self._attach_readout(new.batch) for new in self._replicator.take_new_batches()]
         self._deadlines |= {
             batch.sequence: now + self._config.cluster.deadline_s - batch.age_s for batch in batches
         }

@@ -22,7 +22,7 @@ class ServedBatch(msgspec.Struct, frozen=True):
     publication_time: float
     readout_time: float
     readout_monotonic: float | None
-    """On this host's monotonic clock, which its processes share. None if the age was lost in a restart."""
+    """On this host's monotonic clock, which its processes share. None without the camera's clock."""
 
     @classmethod
     def from_batch(cls, batch: CommittedBatch, readout_monotonic: float | None) -> Self:

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 
+from polaris_relay.model.camera_clock import UnixTime
 from polaris_relay.model.config import NodeRole
 from polaris_relay.model.identifiers import FileKey, ObjectKey, validate_file_name
 from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure, Label, Manifest
@@ -17,8 +18,16 @@ class ErrorBody(msgspec.Struct):
     error: str
 
 
-class SummitIdentity(msgspec.Struct):
+class SummitIdentity(msgspec.Struct, frozen=True):
     incarnation: bytes
+    monotonic_time: float
+
+
+class ClockComparison(msgspec.Struct, frozen=True):
+    """The camera's clock at the time when it received `summit`."""
+
+    summit: SummitIdentity
+    camera_time: UnixTime
 
 
 class DeclaredFile(msgspec.Struct, frozen=True):
@@ -41,6 +50,8 @@ class Declaration(msgspec.Struct, frozen=True):
     reference_id: str | None = None
     token: bytes | None = None
     """The summit incarnation that the client journaled before it first submitted this image."""
+    clocks: ClockComparison | None = None
+    """Gives the age of the image, whatever the summit's wall clock shows and however late this arrives."""
 
 
 class Upload(msgspec.Struct):

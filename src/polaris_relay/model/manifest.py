@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from polaris_relay.model.camera_clock import UnixTime
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.sequence import SequenceNumber
 
@@ -15,7 +16,7 @@ Label = Annotated[str, msgspec.Meta(max_length=200)]
 class Exposure(msgspec.Struct, frozen=True, omit_defaults=True):
     """What the camera reports about an image or reference as a whole."""
 
-    readout_time: Annotated[float, msgspec.Meta(ge=0, le=1e11)]
+    readout_time: UnixTime
     """Unix time in seconds."""
     field: Label | None = None
     band: Label | None = None

@@ -6,6 +6,7 @@ import msgspec
 
 from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.camera_clock import ClockSample
 from polaris_relay.model.manifest import Stamp
 from polaris_relay.model.network import Message, Priority
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -141,6 +142,7 @@ class BatchAdvertisement(Message, frozen=True):
     """The sender learns of new commits from a ledger."""
     is_following: bool
     """The sender is a gateway that asks the receiver to push each new batch."""
+    clock_sample: ClockSample | None = None
 
 
 class BatchRequest(Message, frozen=True):

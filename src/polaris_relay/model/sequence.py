@@ -14,9 +14,10 @@ _EPOCH_TIME_UNIT_S = 2
 _EPOCH_RANDOM_BITS = 32
 
 
-def create_epoch(wall_time: float, rng: random.Random) -> int:
-    """Return a 63-bit epoch. The random bits make it unique; the time bits only order epochs by age."""
-    time_bits = int(max(wall_time - _EPOCH_ORIGIN_TIME, 0) / _EPOCH_TIME_UNIT_S) % 2**31
+def create_epoch(wall_time: float, rng: random.Random, previous_epoch: int = 0) -> int:
+    """Return a 63-bit epoch above `previous_epoch`. Random bits make it unique; time bits only order it."""
+    unit_count = int((wall_time - _EPOCH_ORIGIN_TIME) / _EPOCH_TIME_UNIT_S)
+    time_bits = max(unit_count, (previous_epoch >> _EPOCH_RANDOM_BITS) + 1) % 2**31
     return time_bits << _EPOCH_RANDOM_BITS | rng.getrandbits(_EPOCH_RANDOM_BITS)
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from pathlib import Path
 
 from polaris_relay.gateway.revocations import RevocationSet
 from polaris_relay.model.api import LinkStatus, SiteStatus
@@ -10,15 +11,15 @@ from polaris_relay.model.custody_messages import RelayTelemetry
 from polaris_relay.model.network import Envelope, NetworkView, Outgoing
 from polaris_relay.node.http_server import create_application, serve_application
 from polaris_relay.node.ledger_api import LedgerApi
-from polaris_relay.node.ledger_driver import LedgerDriver
+from polaris_relay.node.ledger_driver import LedgerDriver, LedgerStores, open_ledger_stores
 from polaris_relay.node.ledger_status import get_site_status
 from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.transport.mesh import Mesh
 
 
 class Ledger:
-    def __init__(self, config: ClusterConfig, node_name: str) -> None:
-        self.driver = LedgerDriver(config, node_name, self._send_messages)
+    def __init__(self, config: ClusterConfig, node_name: str, stores: LedgerStores) -> None:
+        self.driver = LedgerDriver(config, node_name, stores, self._send_messages)
         self.mesh = Mesh(config, node_name, on_message=self._handle_message, on_view=self._handle_view)
         self._revocations = RevocationSet(config, node_name, self.mesh.send)
         self._telemetry: dict[str, RelayTelemetry] = {}
@@ -63,7 +64,8 @@ def _merge_links(ends: list[LinkStatus]) -> LinkStatus:
 
 
 async def run_ledger(config: ClusterConfig, node_name: str) -> None:
-    ledger = Ledger(config, node_name)
+    stores = await open_ledger_stores(Path(config.nodes[node_name].data_directory))
+    ledger = Ledger(config, node_name, stores)
     app = create_application()
     app.add_routes(LedgerApi(ledger.driver, ledger.collect_status).list_routes())
     add_monitoring_routes(app, is_ready=lambda: ledger.driver.is_ready, collect=ledger.collect_status)

@@ -1,6 +1,7 @@
 """HTTP routes of a ledger. docs/http-api.md describes them."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 
 from aiohttp import web
@@ -64,7 +65,7 @@ class LedgerApi:
 
     async def _get_incarnation(self, request: web.Request) -> web.Response:
         incarnation = await self._driver.call_core(lambda core, now: core.state.incarnation)
-        return create_json_response(SummitIdentity(incarnation))
+        return create_json_response(SummitIdentity(incarnation, time.monotonic()))
 
     async def _declare_object(self, request: web.Request) -> web.Response:
         declaration = await read_json_body(request, Declaration)

@@ -68,10 +68,13 @@ class LedgerCore:
     ) -> None:
         incarnation = rng.randbytes(16)
         site = config.nodes[node_name].site
-        self.state = SiteState(config, site, incarnation, catalog, outbox, rng, get_wall_time, now)
         self.batches = batches
         self.publisher = Publisher(
             config, node_name, incarnation, registers, batches, outbox, rng, get_wall_time
+        )
+        camera_clock = self.publisher.camera_clock
+        self.state = SiteState(
+            config, site, incarnation, catalog, outbox, rng, camera_clock, get_wall_time, now
         )
         self.outages = OutageLog(config, site, catalog, get_wall_time())
         self.acquirer = Acquirer(self.state)
@@ -113,7 +116,7 @@ class LedgerCore:
             case FilesLost() as loss if manifest := state.manifests.get_manifest(loss.sequence):
                 state.surveyor.start_survey(manifest, partial(self._fail_lost_detectors, loss))
             case _:
-                self.publisher.handle_message(envelope, now)
+                self._handle_publication_message(envelope, now)
 
     def handle_view(self, view: NetworkView, now: float) -> None:
         self.state.view = view
@@ -137,6 +140,14 @@ class LedgerCore:
 
     def is_ready(self, now: float) -> bool:
         return bool(self.state.holdings.reports) and (self.sealer is None or self.sealer.is_ready(now))
+
+    def _handle_publication_message(self, envelope: Envelope, now: float) -> None:
+        was_clock_known = self.publisher.camera_clock.is_known
+        self.publisher.handle_message(envelope, now)
+        if self.publisher.camera_clock.is_known and not was_clock_known:
+            # The ages of the images opened so far may come from this host's wall clock.
+            for manifest in filter(None, map(self.state.manifests.get_manifest, self._open_times)):
+                self._open_image(manifest, now)
 
     def _handle_files_stored(self, stored: FilesStored, now: float) -> None:
         for key in dict.fromkeys(file.object_key for file in stored.files):

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import PolarisError, RetryableError
@@ -20,6 +20,7 @@ from polaris_relay.node.metrics import record_commit_latency
 from polaris_relay.node.watchdog import monitor_progress
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.catalog import SqliteCatalog
+from polaris_relay.storage.database import open_when_writable
 from polaris_relay.storage.register_store import FileRegisterStore
 from polaris_relay.storage.reserve import SpaceReserve
 
@@ -34,18 +35,37 @@ T = TypeVar("T")
 Event = Callable[[LedgerCore, float], object]
 
 
+class LedgerStores(NamedTuple):
+    reserve: SpaceReserve
+    catalog: SqliteCatalog
+    registers: FileRegisterStore
+    batches: FileBatchStore
+
+
+async def open_ledger_stores(directory: Path) -> LedgerStores:
+    reserve = SpaceReserve(directory, RESERVE_BYTES)
+    reserve.maintain()
+    return LedgerStores(
+        reserve,
+        await open_when_writable(partial(SqliteCatalog, directory)),
+        await open_when_writable(partial(FileRegisterStore, directory)),
+        await open_when_writable(partial(FileBatchStore, directory)),
+    )
+
+
 class LedgerDriver:
     """Only the driver's thread touches the core and the stores."""
 
-    def __init__(self, config: ClusterConfig, node_name: str, send: Callable[[list[Outgoing]], None]) -> None:
-        directory = Path(config.nodes[node_name].data_directory)
+    def __init__(
+        self,
+        config: ClusterConfig,
+        node_name: str,
+        opened: LedgerStores,
+        send: Callable[[list[Outgoing]], None],
+    ) -> None:
         self._loop = asyncio.get_running_loop()
         self._send = send
-        self._reserve = SpaceReserve(directory, RESERVE_BYTES)
-        self._reserve.maintain()
-        self._catalog = SqliteCatalog(directory)
-        self._registers = FileRegisterStore(directory)
-        self._batches = FileBatchStore(directory)
+        self._reserve, self._catalog, self._registers, self._batches = opened
         self._outbox = Outbox()
         stores = (self._catalog, self._registers, self._batches)
         self._core = LedgerCore(

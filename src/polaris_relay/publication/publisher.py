@@ -79,6 +79,7 @@ class Publisher:
         self._summit_ledger = config.get_ledger(config.get_site(SiteRole.SOURCE))
         self._stamps = StampRegistry(self._site, incarnation)
         self._replicator = BatchReplicator(config, node_name, batches, outbox)
+        self.camera_clock = self._replicator.camera_clock
         self._policy = FailoverPolicy(config, self._replicator.monitor)
         self._early_results = EarlyResults()
         self._images: dict[str, _PendingImage] = {}
@@ -179,7 +180,8 @@ class Publisher:
         self._has_resumed = True
         for register in list(self._registers.registers.values()):
             if register.value and register.image_id not in self._images:
-                age_s = max(0.0, self._get_wall_time() - register.value.manifest.exposure.readout_time)
+                readout_time = register.value.manifest.exposure.readout_time
+                age_s = self.camera_clock.estimate_age(readout_time, self._get_wall_time(), now)
                 self.add_image(register.value.manifest, now - age_s, None, now)
 
     def _handle_results(self, message: ProcessResults, now: float) -> None:

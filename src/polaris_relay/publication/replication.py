@@ -22,6 +22,7 @@ from blake3 import blake3
 from cachetools import FIFOCache
 
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
 from polaris_relay.model.publication_messages import (
@@ -93,6 +94,7 @@ def _update_peer_sequences(peer: _Peer, advertised: SequenceSet, fingerprint: by
 class BatchReplicator:
     def __init__(self, config: ClusterConfig, node_name: str, batches: BatchStore, outbox: Outbox) -> None:
         self.monitor = PeerMonitor(config, node_name)
+        self.camera_clock = CameraClock()
         self.counters: Counter[str] = Counter()
         self.is_current = False
         """Whether this node can currently learn of new commits."""
@@ -130,6 +132,8 @@ class BatchReplicator:
         if source not in self._ledgers and not self._is_gateway_node(source):
             return
         if isinstance(message, BatchAdvertisement):
+            if message.clock_sample and (self._is_gateway or source in self._ledgers):
+                self.camera_clock.merge_sample(message.clock_sample, envelope.sent_time)
             self._handle_advertisement(source, message, now)
         elif isinstance(message, BatchRequest):
             self._handle_request(source, message, now)
@@ -146,7 +150,7 @@ class BatchReplicator:
             has_changed = True
         if has_changed:
             for peer in self._list_recipients(now):
-                self._send_advertisement(peer)
+                self._send_advertisement(peer, now)
         self._fetch_missing(now)
 
     def handle_view(self, view: NetworkView, now: float) -> None:
@@ -243,7 +247,7 @@ class BatchReplicator:
         gateways = (name for name in self._peers if name not in self._ledgers)
         return self._ledgers + [name for name in gateways if self.monitor.is_live(name, now)]
 
-    def _send_advertisement(self, peer_name: str) -> None:
+    def _send_advertisement(self, peer_name: str, now: float) -> None:
         if self._advertised is not self._batches.sequences:
             self._advertised = self._batches.sequences
             self._fingerprint = _compute_fingerprint(self._advertised)
@@ -260,6 +264,7 @@ class BatchReplicator:
             acknowledged=peer.fingerprint if peer else b"",
             is_current=self._has_current_ledger,
             is_following=self._is_gateway and peer_name in (self._ledgers[0], *self._sources[-1:]),
+            clock_sample=self.camera_clock.create_sample(now),
         )
         self._outbox.send(peer_name, advertisement)
 

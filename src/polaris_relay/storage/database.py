@@ -1,16 +1,20 @@
 """SQLite databases whose content can be rebuilt: a corrupt file is moved aside and an empty one opened."""
 
+import asyncio
 import logging
 import sqlite3
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from polaris_relay.model.durable import create_directory, sync_directory
 from polaris_relay.model.errors import ConfigError, InvariantError, RetryableError, StorageFullError
 
 logger = logging.getLogger(__name__)
 
+T = TypeVar("T")
+
+_OPEN_RETRY_INTERVAL_S = 0.5
 _TRANSIENT_CODES = (
     sqlite3.SQLITE_BUSY,
     sqlite3.SQLITE_CANTOPEN,
@@ -66,6 +70,21 @@ def open_database(path: Path, schema: str, version: int) -> sqlite3.Connection:
         logger.error("moving corrupt database aside: path=%s: %s", path, error)
     _move_aside(path)
     return _connect(path, schema, version, "NORMAL")
+
+
+async def open_when_writable(open_store: Callable[[], T]) -> T:
+    """Call `open_store` on a thread until it succeeds. Creating or recovering a database needs a write."""
+    has_failed = False
+    while True:
+        try:
+            return await asyncio.to_thread(open_store)
+        except (sqlite3.OperationalError, OSError, RetryableError) as error:
+            if isinstance(error, PermissionError):
+                raise
+            if not has_failed:
+                logger.error("the node starts when its disk accepts writes again: %s", error)
+            has_failed = True
+        await asyncio.sleep(_OPEN_RETRY_INTERVAL_S)
 
 
 class Database:

@@ -1,0 +1,26 @@
+import random
+
+from polaris_relay.model.camera_clock import CameraClock, ClockSample
+from polaris_relay.model.sequence import create_epoch
+
+
+def test_wall_clock_gives_the_age_only_until_a_sample_arrives():
+    sender, receiver = CameraClock(), CameraClock()
+    assert receiver.estimate_age(990, wall_time=5000, now=70) == 4010
+    sender.set_time(1000, monotonic_time=5)
+    receiver.merge_sample(sender.create_sample(now=8), sent_time=68)
+    assert receiver.estimate_age(990, wall_time=5000, now=70) == 15
+
+
+def test_only_a_newer_sample_replaces_the_offset():
+    clock = CameraClock()
+    clock.set_time(1000, monotonic_time=50)
+    clock.merge_sample(ClockSample(1000, age_s=9.9), sent_time=60)
+    assert clock.convert_time(1000) == 50
+    clock.merge_sample(ClockSample(2000, age_s=0), sent_time=60)
+    assert clock.convert_time(2000) == 60
+
+
+def test_epoch_follows_the_previous_one_after_the_clock_steps_back():
+    previous_epoch = create_epoch(1.8e9, random.Random(0))
+    assert create_epoch(1.8e9 - 86_400, random.Random(1), previous_epoch) > previous_epoch
