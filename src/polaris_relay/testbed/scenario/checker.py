@@ -52,10 +52,18 @@ def check_batches(record: RunRecord) -> Iterator[str]:
 
 def check_timeliness(record: RunRecord) -> Iterator[str]:
     """P4: 99% of batches meet the deadline while a path is up, and exactly the others are flagged late."""
+    yield from check_deadline(record)
+    yield from check_late_flags(record)
+
+
+def check_deadline(record: RunRecord) -> Iterator[str]:
     latencies = compute_alert_latencies(record)
     late_ids = [image_id for image_id, latency_s in latencies.items() if latency_s > record.deadline_s]
     if len(latencies) - len(late_ids) < MIN_ON_TIME_SHARE * len(latencies):
         yield f"{len(late_ids)} of {len(latencies)} batches were late with a path up, first {late_ids[0]}"
+
+
+def check_late_flags(record: RunRecord) -> Iterator[str]:
     for subscriber in record.subscribers:
         for delivery in subscriber.deliveries:
             if image := record.images.get(delivery.image_id):
@@ -91,6 +99,8 @@ def compute_alert_latencies(record: RunRecord) -> dict[str, float]:
 
 
 def _is_reachable(record: RunRecord, subscriber: SubscriberRecord, start_s: float, stop_s: float) -> bool:
+    if subscriber.start_s > start_s:
+        return False
     for change in reversed(record.path_changes):
         has_path = subscriber.fixed_site in change.sites if subscriber.fixed_site else bool(change.sites)
         if change.time_s < stop_s and not has_path:

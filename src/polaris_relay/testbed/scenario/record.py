@@ -63,6 +63,8 @@ class SubscriberRecord(msgspec.Struct):
     fixed_site: str | None
     """None if the subscriber can move between sites."""
     deliveries: list[Delivery] = []
+    start_s: float = 0.0
+    """When the subscriber first connected. The deadline does not apply to earlier readouts."""
 
 
 class PathChange(msgspec.Struct, frozen=True):

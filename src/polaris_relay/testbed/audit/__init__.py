@@ -1,0 +1,1 @@
+"""The promise audit: real processes under random, overlapping faults. See docs/guarantees.md."""

@@ -1,0 +1,111 @@
+"""Compares the files on the nodes' disks with the camera's, without asking any node."""
+
+import itertools
+import math
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.errors import CorruptDataError
+from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.model.records import decode_record
+from polaris_relay.storage.layout import StoreLayout
+
+BATCH_PATTERN = "batches/*/*.batch"
+
+
+def read_file(path: Path) -> bytes | None:
+    try:
+        return path.read_bytes()
+    except FileNotFoundError:
+        return None
+
+
+def read_batch(path: Path) -> CommittedBatch | None:
+    """Return None if the file is absent or corrupt."""
+    try:
+        return decode_record(read_file(path) or b"", CommittedBatch)
+    except CorruptDataError:
+        return None
+
+
+class CopyInspector:
+    """Every method blocks on disk reads. `originals` holds the camera's files of each object."""
+
+    def __init__(self, config: ClusterConfig, originals: dict[ObjectKey, list[Path]]) -> None:
+        self.originals = originals
+        self._config = config
+        self._loss_times: dict[tuple[str, Path], float] = {}
+        """By site and original, when a disk loss last destroyed a copy."""
+        self._corrupted_copies: set[tuple[str, ObjectKey, Path]] = set()
+
+    def get_copy_path(self, relay: str, key: ObjectKey, original: Path) -> Path:
+        layout = StoreLayout(Path(self._config.nodes[relay].data_directory))
+        return layout.get_object_directory(key) / original.name
+
+    def has_copy(self, site: str, key: ObjectKey, original: Path) -> bool:
+        # A file that moves between two relays can be absent from both in one pass.
+        return any(original.read_bytes() in self._read_copies(site, key, original) for _ in range(2))
+
+    def has_object(self, site: str, key: ObjectKey, since: float = -math.inf) -> bool:
+        """Whether `site` may report the object as held.
+
+        Each file must be intact, or have been there until a disk loss after the monotonic time `since`, or
+        until bit rot, which a site cannot notice before it reads the file.
+        """
+        return all(
+            self.has_copy(site, key, original)
+            or self._loss_times.get((site, original), -math.inf) > since
+            or (site, key, original) in self._corrupted_copies
+            for original in self.originals[key]
+        )
+
+    def is_at_two_sites(self, key: ObjectKey) -> bool:
+        holders = (
+            site
+            for site in self._config.sites
+            if all(self.has_copy(site, key, original) for original in self.originals[key])
+        )
+        return len(list(itertools.islice(holders, 2))) == 2
+
+    def has_last_copy_after_bit_rot(self, site: str) -> bool:
+        other_sites = self._config.sites.keys() - {site}
+        return not all(
+            any(self.has_copy(other, key, original) for other in other_sites)
+            for _, key, original in self._corrupted_copies.copy()
+        )
+
+    def record_bit_rot(self, relay: str, key: ObjectKey, original: Path) -> None:
+        self._corrupted_copies.add((self._config.nodes[relay].site, key, original))
+
+    def record_disk_loss(self, node_name: str) -> set[ObjectKey]:
+        """Record the copies that the killed node `node_name` is about to lose, and return their objects."""
+        node, keys = self._config.nodes[node_name], set()
+        for key, originals in self.originals.items() if node.role is NodeRole.RELAY else ():
+            for original in originals:
+                if self.get_copy_path(node_name, key, original).exists():
+                    self._loss_times[node.site, original] = time.monotonic()
+                    keys.add(key)
+        return keys
+
+    def list_identical_sites(self, key: ObjectKey) -> list[str]:
+        """Return the sites that have every file of the object, and no copy that differs."""
+        return [
+            site
+            for site in self._config.sites
+            if all(
+                set(self._read_copies(site, key, original)) - {None} == {original.read_bytes()}
+                for original in self.originals[key]
+            )
+        ]
+
+    def read_batches(self, site: str) -> list[CommittedBatch]:
+        """Return the intact batches of the site's ledger."""
+        directory = Path(self._config.nodes[self._config.get_ledger(site)].data_directory)
+        return list(filter(None, map(read_batch, directory.glob(BATCH_PATTERN))))
+
+    def _read_copies(self, site: str, key: ObjectKey, original: Path) -> Iterator[bytes | None]:
+        for relay in self._config.list_nodes(site, NodeRole.RELAY):
+            yield read_file(self.get_copy_path(relay, key, original))

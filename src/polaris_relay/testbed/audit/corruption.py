@@ -1,0 +1,74 @@
+"""Damages stored files. Bit rot never takes the last intact copy, which no system could repair."""
+
+import contextlib
+import os
+import random
+from pathlib import Path
+
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.durable import open_descriptor
+from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.testbed.audit.copies import BATCH_PATTERN, CopyInspector, read_batch
+
+_SECTOR_BYTES = 512
+_CORRUPT_SECTOR_COUNT = 8
+
+
+def flip_bit(path: Path, rng: random.Random) -> bool:
+    """Invert one bit and keep the modification time. Returns False if `path` does not exist."""
+    with contextlib.suppress(FileNotFoundError), open_descriptor(path, os.O_RDWR) as descriptor:
+        status = os.fstat(descriptor)
+        offset = rng.randrange(status.st_size)
+        os.pwrite(descriptor, bytes([os.pread(descriptor, 1, offset)[0] ^ 1 << rng.randrange(8)]), offset)
+        os.utime(descriptor, ns=(status.st_atime_ns, status.st_mtime_ns))
+        return True
+    return False
+
+
+def corrupt_database(path: Path, rng: random.Random) -> None:
+    """Overwrite random sectors of an SQLite file and of its write-ahead log."""
+    for file_path in (path, Path(f"{path}-wal")):
+        with contextlib.suppress(FileNotFoundError), open_descriptor(file_path, os.O_RDWR) as descriptor:
+            offsets = range(0, os.fstat(descriptor).st_size - _SECTOR_BYTES + 1, _SECTOR_BYTES)
+            for offset in rng.sample(offsets, min(_CORRUPT_SECTOR_COUNT, len(offsets))):
+                os.pwrite(descriptor, rng.randbytes(_SECTOR_BYTES), offset)
+
+
+def delete_database(path: Path) -> None:
+    for suffix in ("", "-wal", "-shm"):
+        Path(f"{path}{suffix}").unlink(missing_ok=True)
+
+
+def corrupt_object_file(
+    inspector: CopyInspector, relay: str, kind: ObjectKind, other_sites: list[str], rng: random.Random
+) -> Path | None:
+    """Damage a file of `relay` that one of `other_sites` has intact, and return its path.
+
+    Half of the calls take the newest such file, which the next hop may not have yet.
+    """
+    keys = [key for key in reversed(inspector.originals) if key.kind is kind]
+    if rng.random() < 0.5:
+        rng.shuffle(keys)
+    for key in keys:
+        original = rng.choice(inspector.originals[key])
+        path = inspector.get_copy_path(relay, key, original)
+        if path.exists() and any(inspector.has_copy(other, key, original) for other in other_sites):
+            inspector.record_bit_rot(relay, key, original)
+            if flip_bit(path, rng):
+                return path
+    return None
+
+
+def corrupt_batch_file(
+    config: ClusterConfig, node_name: str, other_sites: list[str], rng: random.Random
+) -> Path | None:
+    """Damage a batch of `node_name` that the ledger of one of `other_sites` has intact."""
+    directory = Path(config.nodes[node_name].data_directory)
+    other_directories = [Path(config.nodes[config.get_ledger(site)].data_directory) for site in other_sites]
+    paths = sorted(directory.glob(BATCH_PATTERN))
+    rng.shuffle(paths)
+    for path in paths:
+        has_copy = any(read_batch(other / path.relative_to(directory)) for other in other_directories)
+        if has_copy and flip_bit(path, rng):
+            return path
+    return None

@@ -1,0 +1,210 @@
+"""Applies overlapping faults to a cluster.
+
+Invariants:
+- The state of a node or link follows from the set of active faults, so the end of one never undoes another.
+- A disk loss starts only when the site of the previous one has recovered, as the fault model requires.
+"""
+
+import asyncio
+import contextlib
+import random
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.model.config import NodeRole
+from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.testbed.audit import corruption
+from polaris_relay.testbed.audit.copies import CopyInspector
+from polaris_relay.testbed.audit.hosts import NodeHost
+from polaris_relay.testbed.audit.record import AuditRecord, InjectedFault
+from polaris_relay.testbed.audit.schedule import Fault, FaultKind
+from polaris_relay.testbed.cluster import LocalCluster
+from polaris_relay.testbed.network.conditions import Direction, LinkChange, LinkState
+from polaris_relay.testbed.scenario.record import RunClock
+
+_POLL_INTERVAL_S = 0.25
+_PAUSE_DELAY_S = 0.5
+"""Time for the system calls of a node to return after SIGSTOP."""
+_BIT_ROT_ATTEMPT_COUNT = 120
+
+
+class FaultInjector:
+    def __init__(
+        self,
+        cluster: LocalCluster,
+        hosts: dict[str, NodeHost],
+        operator: AsyncOperatorClient,
+        inspector: CopyInspector,
+        record: AuditRecord,
+        clock: RunClock,
+        on_progress: Callable[[str], None],
+    ) -> None:
+        self._cluster = cluster
+        self._config = cluster.config
+        self._hosts = hosts
+        self._operator = operator
+        self._inspector = inspector
+        self._record = record
+        self._clock = clock
+        self._on_progress = on_progress
+        self._active_faults: list[Fault] = []
+        self._locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        """By node or link name."""
+        self._fill_tasks: dict[str, asyncio.Task[None]] = {}
+        self._disk_loss_lock = asyncio.Lock()
+        self._disk_loss_site: str | None = None
+        self._bit_rot_lock = asyncio.Lock()
+
+    async def inject_fault(self, fault: Fault) -> None:
+        """Wait for the start of `fault`, and return when it has ended."""
+        await asyncio.sleep(fault.start_s - self._clock.elapsed_s)
+        rng = random.Random(fault.seed)
+        match fault.kind:
+            case FaultKind.EMPTY_DISK | FaultKind.ROLLED_BACK_DISK | FaultKind.CORRUPT_VOTES:
+                async with self._disk_loss_lock:
+                    await self._inject_disk_loss(fault, rng)
+            case FaultKind.CORRUPT_CATALOG | FaultKind.DELETED_CATALOG:
+                async with self._record_fault(fault):
+                    for name in fault.nodes:
+                        await self._damage_catalog(name, fault.kind, rng)
+            case FaultKind.IMAGE_BIT_ROT | FaultKind.REFERENCE_BIT_ROT | FaultKind.BATCH_BIT_ROT:
+                await self._inject_bit_rot(fault, rng)
+            case _:
+                async with self._record_fault(fault), self._activate_fault(fault):
+                    await asyncio.sleep(fault.duration_s)
+
+    def has_fault(self, node_name: str, *kinds: FaultKind) -> bool:
+        return any(fault.kind in kinds and node_name in fault.nodes for fault in self._active_faults)
+
+    @contextlib.asynccontextmanager
+    async def _record_fault(self, fault: Fault) -> AsyncIterator[None]:
+        start_s = self._clock.elapsed_s
+        self._on_progress(f"START {fault}")
+        yield
+        self._record.faults.append(InjectedFault(fault, start_s, self._clock.elapsed_s))
+        self._on_progress(f"END   {fault}")
+
+    @contextlib.asynccontextmanager
+    async def _activate_fault(self, fault: Fault) -> AsyncIterator[None]:
+        self._active_faults.append(fault)
+        await self._update_targets(fault)
+        yield
+        self._active_faults.remove(fault)
+        await self._update_targets(fault)
+
+    async def _update_targets(self, fault: Fault) -> None:
+        await asyncio.gather(
+            *map(self._update_node, fault.nodes), *(self._update_link(*link) for link in fault.links)
+        )
+
+    async def _update_link(self, name: str, direction: Direction) -> None:
+        async with self._locks[name]:
+            kinds = {fault.kind for fault in self._active_faults if (name, direction) in fault.links}
+            state: LinkState = "down" if FaultKind.LINK_DOWN in kinds else "blackhole" if kinds else "up"
+            await self._cluster.change_link(name, LinkChange(state=state, direction=direction))
+
+    async def _update_node(self, name: str) -> None:
+        async with self._locks[name]:
+            faults = [fault for fault in self._active_faults if name in fault.nodes]
+            self._hosts[name].set_process_faults(
+                sum(fault.clock_offset_s for fault in faults),
+                sum(fault.sync_failure_percent for fault in faults),
+            )
+            self._set_disk_full(name, self.has_fault(name, FaultKind.FULL_DISK))
+            if self.has_fault(name, FaultKind.KILL, FaultKind.CLUSTER_RESTART):
+                await self._cluster.kill_nodes(name)
+            elif self.has_fault(name, FaultKind.PAUSE, FaultKind.LONG_PAUSE):
+                await self._cluster.pause_nodes(name)
+            else:
+                await self._cluster.start_nodes(name)
+
+    def _set_disk_full(self, name: str, is_full: bool) -> None:
+        if is_full and name not in self._fill_tasks:
+            self._fill_tasks[name] = asyncio.create_task(self._hosts[name].keep_disk_full())
+        elif not is_full and name in self._fill_tasks:
+            self._fill_tasks.pop(name).cancel()
+            self._hosts[name].release_space()
+
+    async def _damage_catalog(self, name: str, kind: FaultKind, rng: random.Random) -> None:
+        is_gateway = self._config.nodes[name].role is NodeRole.GATEWAY
+        path = self._hosts[name].data_directory / ("batches.sqlite" if is_gateway else "catalog.sqlite")
+        async with self._locks[name]:
+            if kind is FaultKind.DELETED_CATALOG:
+                corruption.delete_database(path)
+            else:
+                corruption.corrupt_database(path, rng)
+
+    async def _inject_bit_rot(self, fault: Fault, rng: random.Random) -> None:
+        """Wait for a file that has a copy elsewhere. A fault that finds none is not recorded."""
+        for _ in range(_BIT_ROT_ATTEMPT_COUNT):
+            paths = []
+            for name in fault.nodes:
+                async with self._bit_rot_lock, self._locks[name]:
+                    paths.append(await asyncio.to_thread(self._corrupt_file, name, fault.kind, rng))
+            if any(paths):
+                async with self._record_fault(fault):
+                    self._on_progress(f"      {' '.join(str(path) for path in paths if path)}")
+                return
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    def _corrupt_file(self, name: str, kind: FaultKind, rng: random.Random) -> Path | None:
+        site = self._config.nodes[name].site
+        other_sites = [other for other in self._config.sites if other not in (site, self._disk_loss_site)]
+        if kind is FaultKind.BATCH_BIT_ROT:
+            return corruption.corrupt_batch_file(self._config, name, other_sites, rng)
+        object_kind = ObjectKind.IMAGE if kind is FaultKind.IMAGE_BIT_ROT else ObjectKind.REFERENCE
+        return corruption.corrupt_object_file(self._inspector, name, object_kind, other_sites, rng)
+
+    async def _inject_disk_loss(self, fault: Fault, rng: random.Random) -> None:
+        async with self._bit_rot_lock:
+            site = self._disk_loss_site = self._config.nodes[fault.nodes[0]].site
+        while await asyncio.to_thread(self._inspector.has_last_copy_after_bit_rot, site):
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        if fault.kind is FaultKind.ROLLED_BACK_DISK:
+            await self._take_snapshots(fault)
+            await asyncio.sleep(fault.duration_s)
+        async with self._record_fault(fault), self._activate_fault(replace(fault, kind=FaultKind.KILL)):
+            lost_keys = await asyncio.gather(
+                *(self._damage_disk(name, fault.kind, rng) for name in fault.nodes)
+            )
+        await self._wait_for_recovery(site, set().union(*lost_keys))
+        self._disk_loss_site = None
+
+    async def _take_snapshots(self, fault: Fault) -> None:
+        async with self._activate_fault(replace(fault, kind=FaultKind.PAUSE)):
+            await asyncio.sleep(_PAUSE_DELAY_S)
+            for name in fault.nodes:
+                async with self._locks[name]:
+                    await self._hosts[name].take_snapshot()
+
+    async def _damage_disk(self, name: str, kind: FaultKind, rng: random.Random) -> set[ObjectKey]:
+        """Return the objects of which the node may have lost a file."""
+        host = self._hosts[name]
+        async with self._locks[name]:
+            self._set_disk_full(name, False)
+            keys = await asyncio.to_thread(self._inspector.record_disk_loss, name)
+            if kind is FaultKind.CORRUPT_VOTES:
+                for file_name in ("registers.sqlite", "batches.sqlite"):
+                    corruption.corrupt_database(host.data_directory / file_name, rng)
+            else:
+                await (host.erase_disk() if kind is FaultKind.EMPTY_DISK else host.restore_snapshot())
+        return keys
+
+    async def _wait_for_recovery(self, site: str, lost_keys: set[ObjectKey]) -> None:
+        """Wait until the site's voter has recovered, and each of `lost_keys` is at two sites again."""
+        while not await self._is_voter_recovered(site):
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        for key in lost_keys:
+            while not await asyncio.to_thread(self._inspector.is_at_two_sites, key):
+                await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def _is_voter_recovered(self, site: str) -> bool:
+        try:
+            return (await self._operator.get_site_status(site)).is_recovered
+        except RetryableError:
+            return False
