@@ -8,14 +8,19 @@ from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.storage.catalog import Catalog
 
-MAX_CACHED_MANIFESTS = 256
+MAX_CACHED_ENTRIES = 65_536
+_MIN_ENTRIES_PER_MANIFEST = 256
+
+
+def _count_cache_entries(manifest: Manifest) -> int:
+    return max(len(manifest.entries), _MIN_ENTRIES_PER_MANIFEST)
 
 
 class ManifestIndex:
     def __init__(self, catalog: Catalog, sets: DurableSets) -> None:
         self._catalog = catalog
         self._sets = sets
-        self._cache: FIFOCache[SequenceNumber, Manifest] = FIFOCache(MAX_CACHED_MANIFESTS)
+        self._cache: FIFOCache[SequenceNumber, Manifest] = FIFOCache(MAX_CACHED_ENTRIES, _count_cache_entries)
         self._new_manifests: list[Manifest] = []
 
     @property

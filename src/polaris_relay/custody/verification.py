@@ -17,6 +17,8 @@ CONCURRENT_OBJECTS = 4
 MAX_REPORTED_PROBLEMS = 10_000
 SCRUB_PASS_INTERVAL_S = 10.0
 MIN_SCRUB_INTERVAL_S = 0.1
+MAX_SCRUBBED_FILES_PER_S = 100
+"""A small or absent file costs CPU time that its verified bytes do not reflect."""
 
 BatchCheck = Callable[[Manifest, VerifyReport], None]
 """Verifies the batch of an image, and adds the outcome to the report."""
@@ -29,6 +31,7 @@ class Verification:
     report: VerifyReport
     verified: SequenceSet = field(default_factory=SequenceSet)
     running_count: int = 0
+    file_count: int = 0
 
 
 class Verifier:
@@ -61,6 +64,7 @@ class Verifier:
             {entry.file.name for entry in result.missing_entries}.difference(corrupt_names)
         )
         report.object_count += 1
+        verification.file_count += len(manifest.entries)
         if corrupt_names:
             report.problems.append(VerifyProblem(str(manifest.object_key), "corrupt", corrupt_names))
         if not result.missing_entries:
@@ -100,5 +104,8 @@ class Scrubber:
 
     def _schedule_next(self, sequence: SequenceNumber, verification: Verification, now: float) -> None:
         self._state.sets.set_membership("unscrubbed", sequence, False)
-        interval_s = verification.report.verified_bytes / self._rate_bytes_per_s
-        self._next_scrub_time = now + max(interval_s, MIN_SCRUB_INTERVAL_S)
+        self._next_scrub_time = now + max(
+            verification.report.verified_bytes / self._rate_bytes_per_s,
+            verification.file_count / MAX_SCRUBBED_FILES_PER_S,
+            MIN_SCRUB_INTERVAL_S,
+        )

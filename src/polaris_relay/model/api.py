@@ -163,6 +163,7 @@ class SiteStatus(msgspec.Struct):
     backlog_count: int
     """Images and references that this site knows of and lacks."""
     backlog_bytes: int
+    """An estimate above 5,000 objects."""
     batch_count: int
     unprocessed_count: int
     publishing_site: str | None

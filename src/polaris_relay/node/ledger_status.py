@@ -1,5 +1,6 @@
 """Answers operators' questions from the state of a LedgerCore."""
 
+import itertools
 from collections.abc import Callable
 
 from polaris_relay.custody.pinning import get_active_pipeline
@@ -21,6 +22,8 @@ from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.node.ledger_core import LedgerCore
 from polaris_relay.storage.catalog import CatalogRow
 from polaris_relay.transport.routing import list_neighbors
+
+_MAX_SUMMED_OBJECTS = 5000
 
 
 def list_milestones(state: SiteState, sequences: list[SequenceNumber]) -> list[Milestone]:
@@ -101,7 +104,7 @@ def get_site_status(core: LedgerCore) -> SiteStatus:
         evicted_count=len(inventory.evicted),
         misplaced_count=len(state.holdings.misplaced),
         backlog_count=len(backlog) + len(state.find_unknown_manifests()),
-        backlog_bytes=state.catalog.sum_bytes(backlog),
+        backlog_bytes=_estimate_bytes(state, backlog),
         batch_count=len(core.batches.sequences),
         unprocessed_count=len(state.unresolved),
         publishing_site=newest_headers[0].summary.processing_site if newest_headers else None,
@@ -121,6 +124,14 @@ def select_for_verification(core: LedgerCore, request: VerifyRequest) -> Sequenc
         return state.manifests.sequences | state.find_unknown_manifests()
     rows = (row for kind in ObjectKind for row in state.catalog.list_objects(kind, request.since, None, None))
     return SequenceSet.from_numbers(row.sequence for row in rows) | state.find_unknown_manifests()
+
+
+def _estimate_bytes(state: SiteState, sequences: SequenceSet) -> int:
+    """Extrapolate from the newest objects above _MAX_SUMMED_OBJECTS, because the query delays commits."""
+    if len(sequences) <= _MAX_SUMMED_OBJECTS:
+        return state.catalog.sum_bytes(sequences)
+    newest = SequenceSet.from_numbers(itertools.islice(reversed(sequences), _MAX_SUMMED_OBJECTS))
+    return state.catalog.sum_bytes(newest) * len(sequences) // _MAX_SUMMED_OBJECTS
 
 
 def _is_distributed(state: SiteState, sequence: SequenceNumber) -> bool:

@@ -36,6 +36,8 @@ CREATE TABLE objects (key TEXT PRIMARY KEY, record BLOB NOT NULL);
 CREATE TABLE summary (id INTEGER PRIMARY KEY, record BLOB NOT NULL)
 """
 _MAX_CACHED_ROWS = 256
+_MAX_CACHED_ENTRIES = 200_000
+"""About 60 MB, and ten objects of the largest size."""
 
 
 class IndexEntry(msgspec.Struct, frozen=True, array_like=True):
@@ -212,9 +214,13 @@ class FileIndex:
             with self._mutex:
                 row = self._dirty_rows.get(key) or (stored[0][1] if stored else ObjectRow(key))
                 row = self._cached_rows.setdefault(key, row)
-                if len(self._cached_rows) > _MAX_CACHED_ROWS:
-                    self._cached_rows.popitem(last=False)
+                self._trim_cache()
                 yield row
+
+    def _trim_cache(self) -> None:
+        entry_count = sum(len(row.entries) for row in self._cached_rows.values())
+        while len(self._cached_rows) > _MAX_CACHED_ROWS or entry_count > _MAX_CACHED_ENTRIES:
+            entry_count -= len(self._cached_rows.popitem(last=False)[1].entries)
 
     def _query_records(self, record_type: type[T], source: str, *parameters: object) -> list[tuple[int, T]]:
         if self._database is None:

@@ -1,5 +1,6 @@
 """Periodic work of a file store: catalog commits, detection of deleted files, and garbage collection."""
 
+import contextlib
 import logging
 import math
 import time
@@ -17,7 +18,9 @@ PARTIAL_RETENTION_S = 5 * 86_400.0
 COLLECTION_INTERVAL_S = 60.0
 _LOW_SPACE_PARTIAL_RETENTION_S = 3600.0
 _STARTUP_AUDIT_ROWS = 1000
-_PERIODIC_AUDIT_ROWS = 8
+_STARTUP_AUDIT_FILES = 200_000
+_ROWS_PER_AUDIT = 8
+_AUDIT_FILES_PER_CYCLE = 2000
 
 
 class Maintenance:
@@ -26,24 +29,40 @@ class Maintenance:
         self._store = store
         self._reserve = reserve
         self._audit_row_id = math.inf
+        self._skipped_audit_count = 0
+        """Cycles without an audit that follow one of rows with many files."""
         self._collection_time = time.monotonic()
-        self.run_cycle(_STARTUP_AUDIT_ROWS)
+        self._store.index.commit()
+        with contextlib.suppress(OSError, RetryableError):  # The next cycle reports a persistent error.
+            self._audit_newest_rows()
 
-    def run_cycle(self, audit_row_count: int = _PERIODIC_AUDIT_ROWS) -> None:
+    def run_cycle(self) -> None:
         try:
             self._reserve.maintain()
             self._store.index.commit()
-            self._audit_rows(audit_row_count)
+            if self._skipped_audit_count:
+                self._skipped_audit_count -= 1
+            else:
+                self._skipped_audit_count = self._audit_rows() // _AUDIT_FILES_PER_CYCLE
             if time.monotonic() - self._collection_time >= COLLECTION_INTERVAL_S:
                 self._collect_garbage()
         except (OSError, RetryableError) as error:
             logger.error("file store maintenance failed: %s", error)
 
-    def _audit_rows(self, row_count: int) -> None:
-        rows = self._store.index.list_rows(self._audit_row_id, row_count)
-        self._audit_row_id = rows[-1][0] if len(rows) == row_count else math.inf
+    def _audit_newest_rows(self) -> None:
+        file_count = 0
+        for _ in range(0, _STARTUP_AUDIT_ROWS, _ROWS_PER_AUDIT):
+            file_count += self._audit_rows()
+            if self._audit_row_id == math.inf or file_count >= _STARTUP_AUDIT_FILES:
+                return
+
+    def _audit_rows(self) -> int:
+        """Check the next rows, and return the number of files that they list."""
+        rows = self._store.index.list_rows(self._audit_row_id, _ROWS_PER_AUDIT)
+        self._audit_row_id = rows[-1][0] if len(rows) == _ROWS_PER_AUDIT else math.inf
         for _, row in rows:
             detect_missing_files(self._store, row)
+        return sum(len(row.entries) for _, row in rows)
 
     def _collect_garbage(self) -> None:
         self._collection_time = time.monotonic()
