@@ -59,7 +59,8 @@ class ObjectKey(msgspec.Struct, frozen=True, order=True, array_like=True, cache_
     object_id: str
 
     def __post_init__(self) -> None:
-        validate_identifier(self.object_id, f"{self.kind} ID")
+        if not _IDENTIFIER_PATTERN.fullmatch(self.object_id):  # Runs for each file of each message.
+            validate_identifier(self.object_id, f"{self.kind} ID")
 
     def __str__(self) -> str:
         return f"{self.kind}/{self.object_id}"

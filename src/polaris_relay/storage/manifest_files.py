@@ -1,6 +1,7 @@
 """Manifests as checksummed files, from which relays and ledgers rebuild their catalogs."""
 
 import re
+from pathlib import Path
 
 from polaris_relay.model.durable import drop_cached_pages, quarantine_file, write_atomically
 from polaris_relay.model.errors import CorruptDataError
@@ -16,13 +17,23 @@ def write_manifest(layout: StoreLayout, manifest: Manifest) -> None:
     write_atomically(layout.get_manifest_path(manifest.sequence), encode_record(manifest))
 
 
+def _read_from_device(path: Path) -> bytes:
+    with path.open("rb") as stream:
+        drop_cached_pages(stream.fileno())
+        return stream.read()
+
+
+def has_identical_manifest(layout: StoreLayout, manifest: Manifest) -> bool:
+    """Compare the stored bytes with those of `manifest`. Encoding is much cheaper than decoding."""
+    path = layout.get_manifest_path(manifest.sequence)
+    return path.exists() and _read_from_device(path) == encode_record(manifest)
+
+
 def read_manifest(layout: StoreLayout, sequence: SequenceNumber) -> Manifest | None:
     """Read a manifest from the device. Returns None if it is absent, or corrupt and now quarantined."""
     path = layout.get_manifest_path(sequence)
     try:
-        with path.open("rb") as stream:
-            drop_cached_pages(stream.fileno())
-            return decode_record(stream.read(), Manifest)
+        return decode_record(_read_from_device(path), Manifest)
     except FileNotFoundError:
         return None
     except CorruptDataError:

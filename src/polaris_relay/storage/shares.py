@@ -10,7 +10,7 @@ from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.storage.chunk_store import ChunkStore
 from polaris_relay.storage.file_index import ObjectRow
 from polaris_relay.storage.layout import list_directory
-from polaris_relay.storage.manifest_files import read_manifest, write_manifest
+from polaris_relay.storage.manifest_files import has_identical_manifest, read_manifest, write_manifest
 
 
 class Share(msgspec.Struct, frozen=True):
@@ -30,7 +30,10 @@ def get_manifest(store: ChunkStore, sequence: SequenceNumber) -> Manifest | None
 
 def confirm_share(store: ChunkStore, manifest: Manifest, verify: bool) -> Share:
     sequence = manifest.sequence
-    if sequence not in store.index.summary.manifests or get_manifest(store, sequence) is None:
+    is_stored = sequence in store.index.summary.manifests and (
+        has_identical_manifest(store.layout, manifest) or get_manifest(store, sequence) is not None
+    )
+    if not is_stored:
         write_manifest(store.layout, manifest)
     files = [entry.file for entry in manifest.entries]
     held, corrupt = [], []
