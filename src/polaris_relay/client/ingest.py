@@ -33,6 +33,7 @@ from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.credentials import get_key_path
 from polaris_relay.model.errors import InvalidInputError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import scale_retry_interval
 
 logger = logging.getLogger(__name__)
 
@@ -204,7 +205,7 @@ class AsyncIngestClient(AsyncClient):
         async def attempt_submission() -> ObjectStatus:
             plan = await self._request_plan(await self._attach_token(declaration, resubmit))
             await uploader.upload_files(plan.uploads)
-            status = await self._poll_milestone(object_key, milestone)
+            status = await self._poll_milestone(object_key, milestone, len(declaration.files))
             sealed_files = [entry.file for manifest in status.manifests for entry in manifest.entries]
             await uploader.check_digests(sealed_files)
             if unsealed := uploader.paths_by_name.keys() - {file.name for file in sealed_files}:
@@ -239,10 +240,12 @@ class AsyncIngestClient(AsyncClient):
         request = Request.with_json("POST", "/v1/declarations", declaration)
         return await self._connections.request_json(self._ledger_name, request, UploadPlan)
 
-    async def _poll_milestone(self, object_key: ObjectKey, milestone: Milestone) -> ObjectStatus:
+    async def _poll_milestone(
+        self, object_key: ObjectKey, milestone: Milestone, file_count: int = 0
+    ) -> ObjectStatus:
         try:
             status = await self._connections.get_object_status(
-                self._ledger_name, object_key, milestone, _POLL_TIMEOUT_S
+                self._ledger_name, object_key, milestone, scale_retry_interval(_POLL_TIMEOUT_S, file_count)
             )
         except NotFoundError as error:
             # The ledger has restarted and lost the declaration.

@@ -15,7 +15,7 @@ from polaris_relay.custody.survey import SurveyResult
 from polaris_relay.model.config import NodeRole, SiteRole
 from polaris_relay.model.custody_messages import FileRequest, FilesLost, Urgency
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.model.manifest import FileEntry, Manifest
+from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 
 WINDOW_OBJECTS = 128
@@ -23,6 +23,7 @@ WINDOW_FILES = 6000
 PUSH_GRACE_S = 1.0
 """A fresh image's files are pushed. Requests for them start this long after its manifest arrives."""
 FRESH_RETRY_S = 1.0
+MIN_RETRY_S = 2.0
 MAX_RETRY_S = 16.0
 DEFERRAL_FAILURE_COUNT = 4
 DEFERRAL_S = 30.0
@@ -40,6 +41,8 @@ class Acquisition:
     missing: dict[FileKey, FileEntry] = field(default_factory=dict)
     arrived: set[FileKey] = field(default_factory=set)
     """Files stored since the last survey started."""
+    queued_file_count: int = 0
+    """Files of this object and of those before it in its window."""
     failure_count: int = 0
     source: str | None = None
     holders: list[str] = field(default_factory=list)
@@ -59,12 +62,7 @@ class Acquirer:
         object_keys = {file.object_key for file in files}
         for acquisition in self.acquisitions.values():
             if acquisition.manifest.object_key in object_keys:
-                acquisition.arrived.update(files)
-                acquisition.failure_count = 0
-                for file in files:
-                    acquisition.missing.pop(file, None)
-                if not acquisition.missing and acquisition.survey_time is not None:
-                    self._start_cycle(acquisition)
+                self._record_arrivals(acquisition, files, now)
 
     def handle_tick(self, now: float) -> None:
         state = self._state
@@ -77,6 +75,20 @@ class Acquirer:
         for acquisition in self.acquisitions.values():
             if acquisition.survey_time is not None and acquisition.survey_time <= now:
                 self._start_cycle(acquisition)
+
+    def _record_arrivals(self, acquisition: Acquisition, files: list[FileKey], now: float) -> None:
+        acquisition.arrived.update(files)
+        acquisition.failure_count = 0
+        for file in files:
+            acquisition.missing.pop(file, None)
+        if acquisition.survey_time is None:
+            return
+        if not acquisition.missing:
+            self._start_cycle(acquisition)
+        elif (
+            acquisition.urgency is not Urgency.FRESH and acquisition.source and now < acquisition.survey_time
+        ):
+            acquisition.survey_time = max(acquisition.survey_time, now + MIN_RETRY_S)
 
     def _follow_topology(self, now: float) -> None:
         reports = self._state.holdings.reports
@@ -100,7 +112,8 @@ class Acquirer:
         can_refill = state.holdings.has_free_space(REFILL_SPACE_MULTIPLE)
         inputs = (
             (inventories, state.inventories.reachable_sites, self._topology, can_refill),
-            (state.unresolved, list(state.fresh_manifests), self._deferred, len(self.acquisitions)),
+            (state.unresolved, state.unprocessed, list(state.fresh_manifests)),
+            (self._deferred, len(self.acquisitions)),
         )
         if inputs == self._window_inputs:
             return
@@ -125,7 +138,7 @@ class Acquirer:
         needed -= self._deferred - reduce(or_, obtainable, EMPTY_SEQUENCES)
         members = {
             Urgency.FRESH: SequenceSet.from_numbers(state.fresh_manifests),
-            Urgency.UNPROCESSED: state.unresolved,
+            Urgency.UNPROCESSED: state.unprocessed,
             Urgency.REFERENCE: state.manifests.references,
             Urgency.BACKLOG: needed - held_elsewhere,
             Urgency.REFILL: needed,
@@ -158,6 +171,7 @@ class Acquirer:
             acquisition.urgency, acquisition.holders = urgency, holders
             self.acquisitions[sequence] = acquisition
             file_count += len(acquisition.manifest.entries)
+            acquisition.queued_file_count = file_count
 
     def _start_cycle(self, acquisition: Acquisition) -> None:
         acquisition.survey_time = None
@@ -181,8 +195,9 @@ class Acquirer:
     def _schedule_retry(self, acquisition: Acquisition, now: float) -> None:
         acquisition.failure_count += 1
         is_fresh = acquisition.urgency is Urgency.FRESH
-        backoff_s = min(2.0 ** min(acquisition.failure_count, 10), MAX_RETRY_S)
-        acquisition.survey_time = now + (FRESH_RETRY_S if is_fresh or not acquisition.holders else backoff_s)
+        backoff_s = min(MIN_RETRY_S * 2 ** min(acquisition.failure_count - 1, 10), MAX_RETRY_S)
+        interval_s = FRESH_RETRY_S if is_fresh or not acquisition.holders else backoff_s
+        acquisition.survey_time = now + scale_retry_interval(interval_s, acquisition.queued_file_count)
         if not acquisition.holders and acquisition.failure_count >= DEFERRAL_FAILURE_COUNT:
             self._announce_loss(acquisition, now)
             if not is_fresh:
@@ -198,11 +213,25 @@ class Acquirer:
             and manifest.sequence in state.unresolved
             and is_overdue
             and has_searched
+            and not self._may_have_unreachable_copy(manifest.sequence)
         ):
             for site in state.config.processing_sites:
                 state.outbox.send(
                     state.config.get_ledger(site), FilesLost(manifest.sequence, list(acquisition.missing))
                 )
+
+    def _may_have_unreachable_copy(self, sequence: SequenceNumber) -> bool:
+        """Whether a site last listed a copy, or a neighbor, through which files leave, cannot be searched."""
+        state = self._state
+        links = [link.sites for link in state.config.links.values() if state.site in link.sites]
+        for site in state.config.sites.keys() - {state.site}:
+            inventory = state.inventories.get_inventory(site)
+            if sequence in inventory.receipts or sequence in inventory.unavailable:
+                return True
+            is_searchable = site in state.inventories.reachable_sites and inventory.has_all_relays
+            if not is_searchable and any(site in sites for sites in links):
+                return True
+        return False
 
     def _request_missing(self, acquisition: Acquisition, now: float) -> None:
         state, sequence = self._state, acquisition.manifest.sequence
@@ -222,4 +251,4 @@ class Acquirer:
             files_by_target, acquisition.urgency, state.estimate_age(acquisition.manifest, now)
         )
         for relay in state.config.list_nodes(acquisition.source, NodeRole.RELAY):
-            state.outbox.send(relay, request)
+            state.outbox.send(relay, request, acquisition.urgency.request_priority)

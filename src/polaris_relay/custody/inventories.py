@@ -31,7 +31,7 @@ def _get_sets(inventory: Inventory) -> dict[str, SequenceSet]:
     return {name: value for name, value in asdict(inventory).items() if isinstance(value, SequenceSet)}
 
 
-def _apply_changes(base: Inventory, changes: Inventory, changed_epochs: list[int]) -> Inventory:
+def _apply_changes(base: Inventory, changes: Inventory, changed_epochs: tuple[int, ...]) -> Inventory:
     sets = {
         name: (sequences - sequences.select_epochs(changed_epochs)) | getattr(changes, name)
         for name, sequences in _get_sets(base).items()
@@ -98,7 +98,7 @@ class InventoryExchange:
             return replace(update, inventory=self._inventory)
         if (base_version := peer.acknowledged[1]) == self._version:
             return update
-        epochs = [epoch for epoch, version in self._epoch_versions.items() if version > base_version]
+        epochs = tuple(epoch for epoch, version in self._epoch_versions.items() if version > base_version)
         sets = {name: value.select_epochs(epochs) for name, value in _get_sets(self._inventory).items()}
         changes = replace(self._inventory, **sets)
         return replace(update, inventory=changes, base_version=base_version, changed_epochs=epochs)

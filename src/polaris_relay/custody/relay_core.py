@@ -166,7 +166,7 @@ class RelayCore:
 
     def _answer_query(self, peer: str, query: CustodyQuery) -> None:
         def send_signal(held: list[FileCustody], now: float) -> None:
-            self._outbox.send(peer, CustodySignal(held, query.query_id))
+            self._outbox.send(peer, CustodySignal(held, query.query_id), query.priority)
 
         for file in query.files:
             self._querying_peers.setdefault(file, {})[peer] = None

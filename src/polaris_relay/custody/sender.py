@@ -140,7 +140,7 @@ class FileSender:
     def send_queries(self, now: float) -> None:
         for peer, queue in self.queues.items():
             for query in queue.take_queries(now):
-                self._outbox.send(peer, query)
+                self._outbox.send(peer, query, query.priority)
 
     def _list_downstream_sites(self, view: NetworkView) -> list[str]:
         source_site = self._config.get_site(SiteRole.SOURCE)

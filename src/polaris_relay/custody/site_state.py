@@ -58,7 +58,9 @@ class SiteState:
         self.surveyor = Surveyor(self.holdings, outbox, rng)
         self.inventories = InventoryExchange(config, site, incarnation, outbox)
         self.unresolved = EMPTY_SEQUENCES
-        """Manifests of images for which this ledger knows no committed batch."""
+        """Manifests of images for which this ledger holds no committed batch."""
+        self.unprocessed = EMPTY_SEQUENCES
+        """The unresolved images for which no peer has advertised a batch either."""
         self.fresh_manifests: dict[SequenceNumber, Manifest] = {}
         """The unresolved images that can still meet their deadline."""
 
@@ -96,6 +98,7 @@ class SiteState:
             evicted=self.holdings.evicted,
             distributed=self._update_distributed(),
             pipeline_ids=tuple(sorted(pipeline_ids)),
+            has_all_relays=self.holdings.has_all_relays,
             is_full=not self.holdings.has_free_space(BULK_SPACE_MULTIPLE),
         )
         self.inventories.publish_inventory(inventory, now)

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 from polaris_relay.custody.holdings import Shares, SiteHoldings, list_missing_indexes
 from polaris_relay.model.custody_messages import RelayReport, ShareQuery, ShareReply
-from polaris_relay.model.manifest import FileEntry, Manifest
+from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
 from polaris_relay.model.network import Outbox
 
 QUERY_INTERVAL_S = 1.0
@@ -92,7 +92,8 @@ class Surveyor:
         for query_id, survey in self._surveys.items():
             for relay, report in reports.items():
                 if relay not in survey.shares and survey.next_query_times.get(relay, now) <= now:
-                    survey.next_query_times[relay] = now + QUERY_INTERVAL_S
+                    interval_s = scale_retry_interval(QUERY_INTERVAL_S, len(survey.manifest.entries))
+                    survey.next_query_times[relay] = now + interval_s
                     acknowledged = (report.incarnation, report.version)
                     self._outbox.send(
                         relay, ShareQuery(query_id, survey.manifest, acknowledged, survey.verify)

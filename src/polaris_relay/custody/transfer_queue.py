@@ -178,7 +178,12 @@ class TransferQueue:
 
     def take_queries(self, now: float) -> Iterator[CustodyQuery]:
         while (first := self._unqueried.get_first()) is not None and self._is_query_due(first):
-            query = CustodyQuery(self._create_query_id(), [], first.urgency <= Urgency.UNPROCESSED)
+            query = CustodyQuery(
+                self._create_query_id(),
+                [],
+                first.urgency <= Urgency.UNPROCESSED,
+                first.urgency.request_priority,
+            )
             transfer: Transfer | None = first
             while transfer and transfer.urgency is first.urgency and len(query.files) < MAX_FILES_PER_QUERY:
                 query.files.append(transfer.file)

@@ -31,6 +31,11 @@ class Urgency(enum.IntEnum):
     def priority(self) -> Priority:
         return Priority.FRESH if self is Urgency.FRESH else Priority.BULK
 
+    @property
+    def request_priority(self) -> Priority:
+        """Class of the messages that list such files. CONTROL ones are sent four times, ahead of alerts."""
+        return Priority.CONTROL if self <= Urgency.REFERENCE else Priority.BULK
+
 
 class Forwarding(msgspec.Struct, frozen=True, array_like=True):
     """Tells the receiver of a newly ingested file to pass it on and to process it, without a ledger."""
@@ -101,6 +106,8 @@ class CustodyQuery(Message, frozen=True):
     files: list[FileKey]
     accepts_transit: bool
     """Whether a copy in the transit cache satisfies the sender."""
+    priority: Priority = Priority.CONTROL
+    """Class of this message and of its answer."""
 
 
 class CustodySignal(Message, frozen=True):
@@ -203,6 +210,7 @@ class Inventory(msgspec.Struct, frozen=True):
     distributed: SequenceSet = EMPTY_SEQUENCES
     """References that both processing sites have reported at some time."""
     pipeline_ids: tuple[str, ...] = ()
+    has_all_relays: bool = False
     is_full: bool = False
     """The site has no space for bulk files, so it cannot pass them on."""
 
@@ -218,7 +226,7 @@ class InventoryUpdate(Message, frozen=True):
     """Incarnation and version of the receiver's inventory that the sender holds."""
     base_version: int = 0
     """The update applies to this version or any later one. Version 0 is the empty inventory."""
-    changed_epochs: list[int] = []
+    changed_epochs: tuple[int, ...] = ()
     """With a `base_version`, the sets of `inventory` replace only these epochs."""
 
 

@@ -9,6 +9,7 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.sequence import SequenceNumber
 
 MAX_FILES_PER_OBJECT = 20_000
+_RETRY_S_PER_FILE = 0.001
 
 Label = Annotated[str, msgspec.Meta(max_length=200)]
 
@@ -47,6 +48,11 @@ def create_task(entry: FileEntry, pipeline_id: str | None, exposure: Exposure) -
     if entry.detector is None or entry.reference is None or pipeline_id is None:
         return None
     return DetectorTask(entry.file, entry.reference, entry.detector, pipeline_id, exposure)
+
+
+def scale_retry_interval(min_interval_s: float, file_count: int) -> float:
+    """Return the interval of a request whose cost follows `file_count`, so that repeats cost a fixed share."""
+    return max(min_interval_s, file_count * _RETRY_S_PER_FILE)
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):

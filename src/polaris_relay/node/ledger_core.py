@@ -125,6 +125,8 @@ class LedgerCore:
 
     def handle_tick(self, now: float) -> None:
         self._update_state(now)
+        unresolved = self.state.unresolved
+        self.state.unprocessed = unresolved - self.publisher.known_sequences if unresolved else unresolved
         self._open_late_images(now)
         for machine in (self.sealer, self._manifest_sync, self.acquirer, self._evictor, self._rebalancer):
             if machine is not None:

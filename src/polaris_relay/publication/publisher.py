@@ -17,9 +17,10 @@ from typing import Literal, NamedTuple
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.custody_messages import ProcessRequest, ProcessResults
-from polaris_relay.model.manifest import Manifest, Stamp
+from polaris_relay.model.manifest import Manifest, Stamp, scale_retry_interval
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
 from polaris_relay.model.records import encode_record
+from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.publication.assembly import EarlyResults, ImageResults, assemble_batch
 from polaris_relay.publication.failover import FailoverPolicy
 from polaris_relay.publication.peers import select_priority
@@ -105,6 +106,11 @@ class Publisher:
     @property
     def is_recovered(self) -> bool:
         return self._voter is None or self._voter.acceptor.is_recovered
+
+    @property
+    def known_sequences(self) -> SequenceSet:
+        """The committed batches that this ledger holds or that a peer has advertised."""
+        return self._replicator.known_sequences
 
     def handle_message(self, envelope: Envelope, now: float) -> None:
         if isinstance(envelope.message, ProcessResults):
@@ -234,7 +240,8 @@ class Publisher:
             return
         age_s = now - image.readout_monotonic
         is_fresh = age_s < self._config.cluster.deadline_s
-        image.request_time = now + (_FRESH_REQUEST_INTERVAL_S if is_fresh else _LATE_REQUEST_INTERVAL_S)
+        interval_s = _FRESH_REQUEST_INTERVAL_S if is_fresh else _LATE_REQUEST_INTERVAL_S
+        image.request_time = now + scale_retry_interval(interval_s, len(image.results.missing_tasks))
         request = ProcessRequest(list(image.results.missing_tasks), age_s)
         for relay in self._live_relays:
             self._outbox.send(relay, request)
