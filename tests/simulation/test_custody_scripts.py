@@ -2,10 +2,13 @@
 
 import pytest
 
-from polaris_relay.model.custody_messages import ManifestDelivery
+from polaris_relay.model.batch import DetectorStatus
+from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
+from polaris_relay.testbed.simulation import camera
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
-from polaris_relay.testbed.simulation.cluster import Scope
+from polaris_relay.testbed.simulation.cluster import BASE, SUMMIT, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
 from polaris_relay.testbed.simulation.seeded_bugs import SeededBug, inject_bug
 from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
 
@@ -36,6 +39,20 @@ def test_eviction_with_one_other_copy_is_detected():
         fill_summit_during_ocean_outage()
 
 
+def test_uploads_that_outlast_the_seal_timeout_count_at_the_next_declaration(monkeypatch):
+    cluster = RecordingCluster(Scope.SYSTEM, seal_timeout_s=2.0)
+    monkeypatch.setattr(camera, "_MAX_UPLOAD_S", 100.0)
+    submission = cluster.camera.create_submission()
+    manifests = cluster.ledgers[SUMMIT].machine.state.manifests
+    cluster.camera.submit_once(submission)
+    cluster.scheduler.advance_clock(101.0)
+    assert not manifests.list_manifests(submission.key)
+    cluster.camera.submit_once(submission)
+    cluster.scheduler.advance_clock(1.0)
+    (manifest,) = manifests.list_manifests(submission.key)
+    assert [entry.file for entry in manifest.entries] == list(submission.files.values())
+
+
 def test_image_gets_a_batch_when_only_the_manifest_of_its_stragglers_survives():
     cluster = RecordingCluster(Scope.SYSTEM, seal_timeout_s=2.0)
     relay, manifests = cluster.relays["summit-relay-0"], cluster.network.add_filter(ManifestDelivery)
@@ -52,3 +69,30 @@ def test_image_gets_a_batch_when_only_the_manifest_of_its_stragglers_survives():
     cluster.network.release_filter(manifests)
     cluster.wait_for_convergence()
     assert submission.key.object_id in cluster.checker.published
+
+
+@pytest.mark.parametrize("is_base_ledger_down", [False, True])
+def test_saved_image_is_not_given_up_while_its_surviving_copy_is_on_a_dead_relay(is_base_ledger_down):
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, relays_per_site=2))
+    results = cluster.network.add_filter(ProcessResults)
+    remote_relays = [relay for relay in cluster.relays.values() if relay.site in ("main", "archive")]
+    for relay in remote_relays:
+        relay.crash_process()
+    submission = cluster.submit_object()
+    cluster.wait_until(lambda: submission.is_finished, "the saved state")
+    cluster.relays["base-relay-0"].crash_process()
+    if is_base_ledger_down:
+        cluster.ledgers[BASE].crash_process()
+        cluster.restart_ledger(SUMMIT)
+    for name in ("summit-relay-0", "summit-relay-1"):
+        cluster.relays[name].replace_disk(None)
+        cluster.relays[name].start_process()
+    for relay in remote_relays:
+        relay.start_process()
+    cluster.network.filters.remove(results)
+    cluster.scheduler.advance_clock(3 * cluster.config.cluster.seal_timeout_s)
+    for process in cluster.list_site_processes("base"):
+        process.start_process()
+    cluster.wait_for_convergence()
+    (batch,) = cluster.ledgers[BASE].disk.batches.values()
+    assert {result.status for result in batch.decode_batch().results} == {DetectorStatus.OK}

@@ -10,6 +10,7 @@ import itertools
 import logging
 
 import msgspec
+from cachetools import FIFOCache
 
 from polaris_relay.custody.acquisition import Acquirer
 from polaris_relay.custody.pairing import Assignment, assign_files
@@ -25,6 +26,7 @@ from polaris_relay.model.sequence import SequenceNumber, create_epoch
 logger = logging.getLogger(__name__)
 
 MAX_OPEN_SUBMISSIONS = 1024
+_MAX_RECENT_FILES = 4096
 _SUBMISSION_PREFIX = "submission/"
 _SYNCHRONIZED_KEY = "has-synchronized"
 _SAVE_INTERVAL_S = 1.0
@@ -55,6 +57,8 @@ class Sealer:
         self.submissions = {submission.object_key: submission for submission in submissions}
         self._progress_times = dict.fromkeys(self.submissions, state.start_time)
         self._save_times: dict[ObjectKey, float] = {}
+        self._recent_files: FIFOCache[tuple[ObjectKey, str], FileKey] = FIFOCache(_MAX_RECENT_FILES)
+        """An upload that outlasts the seal timeout counts when its object is declared again."""
         self._has_synchronized = bool(state.catalog.list_state(_SYNCHRONIZED_KEY))
         self._sealed: list[tuple[Manifest, bytes | None]] = []
 
@@ -81,6 +85,10 @@ class Sealer:
             manifests = []  # A lost disk can leave only the stragglers' manifest, which yields no batch.
         if key not in self.submissions and not manifests:
             self._open_submission(self._create_submission(declaration, now), now)
+            uploaded = (self._recent_files.get((key, name)) for name in names)
+            self.handle_files_stored(list(filter(None, uploaded)), now)
+            if key not in self.submissions:
+                manifests = state.manifests.list_manifests(key)
         plans = self._list_plans(key, manifests)
         self._check_repetition(declaration, plans, manifests)
         planned_names = {name for plan in plans for name in plan.assignments}
@@ -97,6 +105,7 @@ class Sealer:
 
     def handle_files_stored(self, files: list[FileKey], now: float) -> None:
         for file in files:
+            self._recent_files[file.object_key, file.name] = file
             submission = self.submissions.get(file.object_key)
             if submission and file.name in submission.assignments and file.name not in submission.files:
                 submission.files[file.name] = file
