@@ -229,7 +229,7 @@ async def measure_catalog(directory: Path, arguments: argparse.Namespace) -> Non
     cluster, _ = create_cluster(directory, camera, arguments)
     async with cluster:
         await camera.add_reference(cluster)
-        if not arguments.backlog:
+        if arguments.healthy:
             await camera.report_latency(cluster, "healthy", arguments)
         await cluster.change_link(PRIMARY_LINK, LinkChange(state="down"))
         await asyncio.sleep(SETTLING_S)
@@ -311,6 +311,7 @@ def main() -> None:
     parser.add_argument("--epochs", type=int, default=1000, help="summit restarts during the history")
     parser.add_argument("--backlog", type=int, default=0, help="60 MB images that main and archive lack")
     parser.add_argument("--images", type=int, default=8, help="new images of each latency measurement")
+    parser.add_argument("--healthy", action="store_true", help="also time alerts before the primary is cut")
     parser.add_argument("--cadence-s", type=float, default=5)
     parser.add_argument("--idle-s", type=float, default=16)
     parser.add_argument("--workers", type=int, default=2, help="worker processes of each relay and gateway")

@@ -51,7 +51,7 @@ def create_task(entry: FileEntry, pipeline_id: str | None, exposure: Exposure) -
 
 
 def scale_retry_interval(min_interval_s: float, file_count: int) -> float:
-    """Return the interval of a request whose cost follows `file_count`, so that repeats cost a fixed share."""
+    """Lengthen the interval of a request with `file_count`, so that repeats cost a fixed share of a core."""
     return max(min_interval_s, file_count * _RETRY_S_PER_FILE)
 
 
