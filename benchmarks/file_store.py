@@ -9,13 +9,16 @@ import os
 import resource
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import uvloop
 from blake3 import blake3
+from cpu_time import read_cpu_time
 
 from polaris_relay.model.custody_messages import Chunk, ChunkData, Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
+from polaris_relay.node.store_process import run_store_process
 from polaris_relay.storage.digests import compute_block_digests
 from polaris_relay.storage.file_store import FileStore
 
@@ -41,22 +44,21 @@ def create_chunks(file_count: int, file_bytes: int, chunk_bytes: int) -> list[tu
     ]
 
 
+async def write_chunks(store: FileStore, pending: Iterator[tuple[Chunk, ChunkData]]) -> None:
+    for chunk, data in pending:
+        custody = await store.write_chunk(chunk, data)
+        assert custody.is_durable and custody.refusal is None, custody
+
+
 async def measure_burst(directory: Path, chunks: list[tuple[Chunk, ChunkData]]) -> tuple[float, float]:
-    """Return the elapsed time and the CPU time until every file is durable."""
-    store = await FileStore.open(directory)
-    pending = iter(chunks)
-
-    async def write_chunks() -> None:
-        for chunk, data in pending:
-            custody = await store.write_chunk(chunk, data)
-            assert custody.is_durable and custody.refusal is None, custody
-
-    start_time, start_cpu_s = time.perf_counter(), time.process_time()
-    await asyncio.gather(*(write_chunks() for _ in range(CONCURRENT_CHUNKS)))
-    result = time.perf_counter() - start_time, time.process_time() - start_cpu_s
-    assert all(await asyncio.gather(*map(store.verify_file, {chunk.file for chunk, _ in chunks})))
-    assert store.counters["stored_files"] == len({chunk.file for chunk, _ in chunks})
-    await store.close()
+    """Return the elapsed time, and the CPU time of both processes, until every file is durable."""
+    async with run_store_process("benchmark", directory, None) as store:
+        pending = iter(chunks)
+        start_time, start_cpu_s = time.perf_counter(), read_cpu_time(os.getpid())
+        await asyncio.gather(*(write_chunks(store, pending) for _ in range(CONCURRENT_CHUNKS)))
+        result = time.perf_counter() - start_time, read_cpu_time(os.getpid()) - start_cpu_s
+        assert all(await asyncio.gather(*map(store.verify_file, {chunk.file for chunk, _ in chunks})))
+        assert store.counters["stored_files"] == len({chunk.file for chunk, _ in chunks})
     return result
 
 
@@ -77,8 +79,8 @@ def main() -> None:
             with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
                 elapsed_s, cpu_s = uvloop.run(measure_burst(Path(directory), chunks))
             print(f"{chunk_kb=} {elapsed_s=:.3f} {cpu_s=:.2f} mb_per_s={total_mb / elapsed_s:.0f}")
-    peak_rss_mib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024
-    print(f"{peak_rss_mib=} load_average={os.getloadavg()[0]:.1f}")
+    store_peak_rss_mib = resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss // 1024
+    print(f"{store_peak_rss_mib=} load_average={os.getloadavg()[0]:.1f}")
 
 
 if __name__ == "__main__":

@@ -31,12 +31,14 @@ def write_frame(directory: Path, file_count: int, file_kb: int) -> list[Path]:
     return paths
 
 
-def check_stored_files(cluster: LocalCluster, image_id: str, paths: list[Path]) -> None:
-    directories = cluster.list_data_directories("summit")
+def check_stored_files(cluster: LocalCluster, site: str, image_id: str, paths: list[Path]) -> list[Path]:
+    """Compare the copies at `site` with `paths`, and return the paths of the copies."""
+    directories = cluster.list_data_directories(site)
     stored = {path.name: path for directory in directories for path in directory.rglob(f"{image_id}/*")}
     for path in paths:
         if not filecmp.cmp(path, stored[path.name], shallow=False):
             raise AssertionError(f"stored file differs: image_id={image_id} name={path.name}")
+    return list(stored.values())
 
 
 async def measure_ingest(directory: Path, arguments: argparse.Namespace) -> None:
@@ -53,7 +55,7 @@ async def measure_ingest(directory: Path, arguments: argparse.Namespace) -> None
             start_time, start_cpu_time = time.perf_counter(), time.process_time()
             status = await client.ingest_image(paths, image_id)
             elapsed_s, cpu_s = time.perf_counter() - start_time, time.process_time() - start_cpu_time
-            await asyncio.to_thread(check_stored_files, cluster, image_id, paths)
+            await asyncio.to_thread(check_stored_files, cluster, "summit", image_id, paths)
             print(
                 f"held={elapsed_s:.3f}s rate={total_bytes * 8 / elapsed_s / 1e9:.2f}Gb/s",
                 f"client_cpu={cpu_s:.2f}s",

@@ -1,19 +1,28 @@
+import socket
+import threading
+
 import pytest
 
 from polaris_relay.storage import file_store
 from polaris_relay.storage.file_store import FileStore
+from polaris_relay.storage.store_server import serve_store
 
 
 @pytest.fixture
 async def open_store(tmp_path, monkeypatch):
-    """Returns a function that opens a FileStore, after closing the previous one."""
+    """Returns a function that opens a FileStore, after closing the previous one.
+
+    The server runs in this process, so that a test can patch its system calls and constants.
+    """
     monkeypatch.setattr(file_store, "MAINTENANCE_INTERVAL_S", 0.02)
     stores = []
 
     async def reopen_store(directory=tmp_path, capacity_bytes=None):
         if stores:
             await stores.pop().close()
-        stores.append(await FileStore.open(directory, capacity_bytes))
+        control, server_end = socket.socketpair()
+        threading.Thread(target=serve_store, args=(server_end,), daemon=True).start()
+        stores.append(await FileStore.open(control, directory, capacity_bytes))
         return stores[0]
 
     yield reopen_store

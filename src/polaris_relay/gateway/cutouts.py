@@ -10,12 +10,13 @@ from collections.abc import Callable
 from functools import partial
 
 from polaris_relay.gateway.cache import LoadingCache
-from polaris_relay.gateway.shared_ring import RingSpan, SharedRing, create_ring_file
+from polaris_relay.gateway.shared_ring import RingSpan, SharedRing
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.gateway_messages import AlertPosition, CutoutFiles, CutoutReply, CutoutRequest
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.model.network import Envelope, Message, Priority
+from polaris_relay.model.shared_memory import create_memory_file
 
 _INDEX_BYTES = 16 * 1024**2
 _INDEX_BYTES_PER_ALERT = 1024
@@ -35,7 +36,7 @@ class CutoutFetcher:
         """This gateway's site first."""
         self._send = send
         self._replies: dict[int, asyncio.Queue[tuple[str, CutoutReply]]] = {}
-        self.ring = SharedRing(create_ring_file())
+        self.ring = SharedRing(create_memory_file())
         self._index = LoadingCache[tuple[DetectorTask, tuple[AlertPosition, ...]], list[CutoutSpans]](
             _INDEX_BYTES, lambda alerts: len(alerts) * _INDEX_BYTES_PER_ALERT
         )

@@ -5,7 +5,6 @@ before it writes the value, so a reader that checks that offset after reading de
 """
 
 import os
-import tempfile
 
 from polaris_relay.model.errors import RetryableError
 
@@ -15,14 +14,6 @@ _HEADER_BYTES = 8
 
 RingSpan = tuple[int, int]
 """Offset and size."""
-
-
-def create_ring_file() -> int:
-    """Return the descriptor of a file that takes memory only when written, and ends with its last holder."""
-    if hasattr(os, "memfd_create"):
-        return os.memfd_create("polaris-cutouts")
-    with tempfile.TemporaryFile() as file:
-        return os.dup(file.fileno())
 
 
 class SharedRing:

@@ -2,7 +2,9 @@
 
 import json
 import logging
+import os
 from datetime import UTC, datetime
+from typing import NoReturn
 
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime"}
 
@@ -32,3 +34,9 @@ def configure_logging(node_name: str, level: str = "info") -> None:
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
     logging.getLogger("polaris_relay").setLevel(level.upper())
     logging.captureWarnings(True)
+
+
+def exit_after_crash(error: BaseException | None) -> NoReturn:
+    """Exit without joining threads, which may wait for the failed one. Recovery is as after kill -9."""
+    logging.getLogger(__name__).critical("node crashed", exc_info=error)
+    os._exit(1)

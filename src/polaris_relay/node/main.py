@@ -14,7 +14,6 @@ import threading
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
-from typing import NoReturn
 
 import uvloop
 
@@ -22,7 +21,7 @@ from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.config_file import get_node
 from polaris_relay.model.credentials import create_server_context
 from polaris_relay.model.errors import ConfigError, ConflictError
-from polaris_relay.node.logs import configure_logging
+from polaris_relay.node.logs import configure_logging, exit_after_crash
 from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.watchdog import monitor_event_loop, monitor_progress, start_watchdog
 
@@ -52,7 +51,7 @@ def run_node(config: ClusterConfig, node_name: str, log_level: str = "info") -> 
 
 def run_until_signal(run_role: Callable[[], Awaitable[None]], watchdog_timeout_s: float) -> None:
     """Run `run_role` under the watchdog, and cancel it on SIGINT or SIGTERM."""
-    threading.excepthook = lambda arguments: _exit_after_crash(arguments.exc_value)
+    threading.excepthook = lambda arguments: exit_after_crash(arguments.exc_value)
     start_watchdog(watchdog_timeout_s)
     with contextlib.ExitStack() as shutdown_monitor:
 
@@ -83,15 +82,9 @@ async def _wait_for_role(role_task: Awaitable[None]) -> None:
     except OSError as error:
         if error.errno in (errno.EADDRINUSE, errno.EADDRNOTAVAIL, errno.EACCES):
             raise ConfigError(f"cannot start the node: {error}; `polaris doctor` checks this host") from error
-        _exit_after_crash(error)
+        exit_after_crash(error)
     except Exception as error:
-        _exit_after_crash(error)
-
-
-def _exit_after_crash(error: BaseException | None) -> NoReturn:
-    """Exit without joining threads, which may wait for the failed one. Recovery is as after kill -9."""
-    _logger.critical("node crashed", exc_info=error)
-    os._exit(1)
+        exit_after_crash(error)
 
 
 @contextlib.contextmanager

@@ -10,16 +10,17 @@ from polaris_relay.node.http_server import create_application, serve_application
 from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.node.relay_api import RelayApi
 from polaris_relay.node.relay_driver import RelayDriver
+from polaris_relay.node.store_process import run_store_process
 from polaris_relay.pipeline.pool import WorkerPool
-from polaris_relay.storage.file_store import FileStore
 
 
 async def run_relay(config: ClusterConfig, node_name: str) -> None:
     node = config.nodes[node_name]
     capacity_bytes = None if node.capacity_gb is None else int(node.capacity_gb * 1e9)
     async with contextlib.AsyncExitStack() as stack:
-        store = await FileStore.open(Path(node.data_directory), capacity_bytes)
-        stack.push_async_callback(store.close)
+        store = await stack.enter_async_context(
+            run_store_process(node_name, Path(node.data_directory), capacity_bytes)
+        )
         pool = None
         if node.site in config.processing_sites:
             pool = WorkerPool(node.worker_count or os.cpu_count() or 1, config.pipelines)
@@ -36,4 +37,5 @@ async def run_relay(config: ClusterConfig, node_name: str) -> None:
         app.add_routes(RelayApi(driver, store).list_routes(accepts_uploads=is_source))
         add_monitoring_routes(app, is_ready=driver.is_ready, collect=driver.collect_status)
         await stack.enter_async_context(serve_application(app, config, node_name))
-        await asyncio.Event().wait()
+        await store.wait_until_stopped()
+        raise RuntimeError("the store process exited")

@@ -30,6 +30,10 @@ class DiskSpace:
         self._admitted_bytes = 0
         self._mutex = threading.Lock()
 
+    @property
+    def used_bytes(self) -> int:
+        return self._get_used_bytes() + self._admitted_bytes
+
     def measure_usage(self) -> SpaceUsage:
         return self._compute_usage(self._measure_available_bytes())
 
@@ -61,7 +65,7 @@ class DiskSpace:
         return max(status.f_bavail * status.f_frsize - metadata_bytes, 0)
 
     def _compute_usage(self, available_bytes: int) -> SpaceUsage:
-        used_bytes = self._get_used_bytes() + self._admitted_bytes
+        used_bytes = self.used_bytes
         capacity_bytes = used_bytes + available_bytes
         if self._limit_bytes is not None:
             capacity_bytes = min(capacity_bytes, self._limit_bytes)

@@ -1,30 +1,31 @@
-"""The asyncio interface to a relay's files. Each operation is one hand-off to a thread.
+"""The asyncio interface to a relay's files. Each operation is one call to a thread of the store process.
 
-Writes and reads (each urgent or bulk), queries and verification have separate thread pools, so that none
-of them queues behind the syncs or long reads of another. A cancelled call may still take effect.
+A cancelled call may still take effect.
 """
 
 import asyncio
 import contextlib
+import itertools
+import socket
 from collections.abc import AsyncIterator, Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
+from msgspec.structs import replace
+
 from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, Urgency
-from polaris_relay.model.durable import convert_os_error
-from polaris_relay.model.errors import CorruptDataError
+from polaris_relay.model.errors import CorruptDataError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
-from polaris_relay.storage import shares
-from polaris_relay.storage.chunk_store import ChunkStore
-from polaris_relay.storage.maintenance import Maintenance
-from polaris_relay.storage.reserve import SpaceReserve
-from polaris_relay.storage.upload import Upload
+from polaris_relay.storage.disk_space import DiskSpace
+from polaris_relay.storage.shares import Share
+from polaris_relay.storage.store_channel import PoolName
+from polaris_relay.storage.store_client import StoreClient
+from polaris_relay.storage.store_server import StoreOperations, share_payload
 
 MAINTENANCE_INTERVAL_S = 1.0
-_RESERVE_BYTES = 4 * 1024**2
+_CLOSE_POLL_INTERVAL_S = 0.005
 _UPLOAD_PART_BYTES = 32 * BLOCK_BYTES
 
 T = TypeVar("T")
@@ -34,70 +35,81 @@ Arguments = TypeVarTuple("Arguments")
 class FileStore:
     """Unless stated otherwise, a method raises RetryableError (or StorageFullError) on an I/O error."""
 
-    def __init__(self, directory: Path, capacity_bytes: int | None) -> None:
-        """Blocks. Use `open`."""
-        reserve = SpaceReserve(directory, _RESERVE_BYTES)
-        reserve.maintain()
-        self._store = ChunkStore(directory, capacity_bytes)
-        self._maintenance = Maintenance(self._store, reserve)
-        self._maintenance_task: asyncio.Task[None] | None = None
-        # More than four writers only add contention for the interpreter lock (journal/group-commit.md).
-        self._urgent_write_pool = ThreadPoolExecutor(4, "store-urgent-write")
-        self._urgent_read_pool = ThreadPoolExecutor(4, "store-urgent-read")
-        self._bulk_write_pool = ThreadPoolExecutor(4, "store-bulk-write")
-        # A read behind 96 MiB of queued writes would starve the next hop (journal/catalog-scale.md).
-        self._bulk_read_pool = ThreadPoolExecutor(4, "store-bulk-read")
-        self._query_pool = ThreadPoolExecutor(8, "store-query")
-        self._verification_pool = ThreadPoolExecutor(4, "store-verification")
+    def __init__(self, client: StoreClient, directory: Path, capacity_bytes: int | None) -> None:
+        """Use `open`."""
+        self._client = client
+        self._space = DiskSpace(directory, capacity_bytes, lambda: client.used_bytes)
+        self._upload_ids = itertools.count()
+        self._maintenance_task = asyncio.create_task(self._run_maintenance())
 
     @classmethod
-    async def open(cls, directory: Path, capacity_bytes: int | None = None) -> "FileStore":
-        """Open or create the store. `capacity_bytes` limits its files; None means the file system's space."""
-        store = await asyncio.to_thread(cls, directory, capacity_bytes)
-        store._maintenance_task = asyncio.create_task(store._run_maintenance())
-        return store
+    async def open(cls, control: socket.socket, directory: Path, capacity_bytes: int | None) -> "FileStore":
+        """Open or create the store, with `serve_store` at the other end of `control`.
+
+        `capacity_bytes` limits its files; None means the file system's space.
+        """
+        client = StoreClient(control)
+        try:
+            await client.open_channels()
+            await client.submit_call(
+                PoolName.QUERY, StoreOperations.open_store, directory, capacity_bytes
+            ).result
+        except BaseException:
+            client.disconnect()
+            raise
+        return cls(client, directory, capacity_bytes)
 
     async def close(self) -> None:
-        if self._maintenance_task:
-            self._maintenance_task.cancel()
-            with contextlib.suppress(asyncio.CancelledError):
-                await self._maintenance_task
-            self._maintenance_task = None
-            await asyncio.to_thread(self._close_store)
+        self._maintenance_task.cancel()
+        while self._client.has_running_calls:
+            await asyncio.sleep(_CLOSE_POLL_INTERVAL_S)
+        if not self._client.is_stopped.is_set():
+            await self._run_in_pool(PoolName.QUERY, StoreOperations.close_store)
+            self._client.disconnect()
+
+    async def wait_until_stopped(self) -> None:
+        """Return when the store is closed or its process has exited."""
+        await self._client.is_stopped.wait()
 
     @property
     def manifests(self) -> SequenceSet:
-        return self._store.index.summary.manifests
+        return self._client.manifests
 
     @property
     def intact(self) -> SequenceSet:
         """Manifests whose share was confirmed, and of whose object no file has been lost since."""
-        return self._store.index.summary.intact
+        return self._client.intact
 
     @property
     def free_bytes(self) -> int:
-        return self._store.space.measure_usage().free_bytes
+        return self._space.measure_usage().free_bytes
 
     @property
     def capacity_bytes(self) -> int:
-        return self._store.space.measure_usage().capacity_bytes
+        return self._space.measure_usage().capacity_bytes
 
     @property
     def counters(self) -> dict[str, int]:
-        return self._store.counters.values.copy()
+        return self._client.counters
 
     async def write_chunk(self, chunk: Chunk, data: ChunkData) -> FileCustody:
         """Verify and store `chunk`, and return every block now held. A failure is a refusal, not an error."""
-        pool = self._urgent_write_pool if chunk.urgency is Urgency.FRESH else self._bulk_write_pool
-        return await self._run_in_pool(pool, self._store.write_chunk, chunk, data)
+        pool = PoolName.URGENT_WRITE if chunk.urgency is Urgency.FRESH else PoolName.BULK_WRITE
+        return await self._run_in_pool(
+            pool,
+            StoreOperations.write_chunk,
+            replace(chunk, forwarding=None),
+            replace(data, payload=share_payload(data.payload)),
+        )
 
     async def write_file(self, file: FileKey, body: AsyncIterator[bytes]) -> None:
         """Store `body` durably as `file`.
 
         Raises CorruptDataError if its size or digest differs, and ConflictError if the name has other bytes.
         """
-        upload = Upload(self._store, file)
-        pool = self._urgent_write_pool
+        upload_id = next(self._upload_ids)
+        last_write = None
+        pool = PoolName.URGENT_WRITE
         buffer, received_bytes = bytearray(), 0
         try:
             async for part in body:
@@ -107,11 +119,18 @@ class FileStore:
                 buffer += part
                 if len(buffer) >= _UPLOAD_PART_BYTES and received_bytes < file.size:
                     size = len(buffer) - len(buffer) % BLOCK_BYTES
-                    await self._run_in_pool(pool, upload.write_part, memoryview(buffer)[:size])
+                    blocks = share_payload(memoryview(buffer)[:size])
+                    last_write = self._run_in_pool(
+                        pool, StoreOperations.write_upload_part, upload_id, file, blocks
+                    )
+                    await asyncio.shield(last_write)
                     buffer = buffer[size:]
-            await self._run_in_pool(pool, upload.finish_file, buffer)
+            await self._run_in_pool(
+                pool, StoreOperations.finish_upload, upload_id, file, share_payload(buffer)
+            )
         except BaseException:
-            await asyncio.shield(self._run_in_pool(pool, upload.close))
+            if last_write is not None:
+                await asyncio.shield(self._abort_upload(upload_id, last_write))
             raise
 
     async def read_chunk(self, chunk: Chunk) -> ChunkData | None:
@@ -119,56 +138,50 @@ class FileStore:
 
         The receiver checks the block digests. Call `verify_file` when it reports a mismatch.
         """
-        pool = self._urgent_read_pool if chunk.urgency is Urgency.FRESH else self._bulk_read_pool
-        return await self._run_in_pool(pool, self._store.read_chunk, chunk)
+        pool = PoolName.URGENT_READ if chunk.urgency is Urgency.FRESH else PoolName.BULK_READ
+        return await self._run_in_pool(pool, StoreOperations.read_chunk, replace(chunk, forwarding=None))
 
     async def get_custody(self, files: Iterable[FileKey], accepts_transit: bool = True) -> list[FileCustody]:
         """Return each file's durable blocks or, with `accepts_transit`, its transit copy if that has more."""
         return await self._run_in_pool(
-            self._query_pool, self._store.get_custody, list(files), accepts_transit
+            PoolName.QUERY, StoreOperations.get_custody, list(files), accepts_transit
         )
 
     async def get_path(self, file: FileKey) -> Path | None:
         """Return a path that worker processes can open, if `file` is complete on disk or in transit."""
-        return await self._run_in_pool(self._urgent_read_pool, self._store.get_path, file)
+        return await self._run_in_pool(PoolName.URGENT_READ, StoreOperations.get_path, file)
 
     async def verify_file(self, file: FileKey) -> bool:
         """Read `file` from the device. Returns False if it is absent, quarantined, or lost corrupt blocks."""
-        return await self._run_in_pool(self._verification_pool, self._store.verify_file, file)
+        return await self._run_in_pool(PoolName.VERIFICATION, StoreOperations.verify_file, file)
 
-    async def confirm_share(self, manifest: Manifest, verify: bool) -> shares.Share:
+    async def confirm_share(self, manifest: Manifest, verify: bool) -> Share:
         """Store `manifest` durably, list its complete, durable files, and add its sequence to `intact`.
 
         A call that discovers a loss leaves the sequence out, so the ledger asks again if the reply is lost.
         """
-        pool = self._verification_pool if verify else self._query_pool
-        return await self._run_in_pool(pool, shares.confirm_share, self._store, manifest, verify)
+        pool = PoolName.VERIFICATION if verify else PoolName.QUERY
+        return await self._run_in_pool(pool, StoreOperations.confirm_share, manifest, verify)
 
     async def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
-        return await self._run_in_pool(self._query_pool, shares.get_manifest, self._store, sequence)
+        return await self._run_in_pool(PoolName.QUERY, StoreOperations.get_manifest, sequence)
 
     async def delete_files(self, files: Iterable[FileKey]) -> None:
         """Delete every copy of exactly these bytes. Works on a full disk. Manifests are kept."""
-        await self._run_in_pool(self._query_pool, shares.delete_files, self._store, list(files))
+        await self._run_in_pool(PoolName.QUERY, StoreOperations.delete_files, list(files))
 
-    async def _run_in_pool(
-        self, pool: ThreadPoolExecutor, function: Callable[[*Arguments], T], *arguments: *Arguments
-    ) -> T:
-        try:
-            return await asyncio.get_running_loop().run_in_executor(pool, function, *arguments)
-        except OSError as error:
-            raise convert_os_error(error, f"files in {self._store.layout.root}") from error
+    def _run_in_pool(
+        self, pool: PoolName, method: Callable[[StoreOperations, *Arguments], T], *arguments: *Arguments
+    ) -> "asyncio.Future[T]":
+        return self._client.submit_call(pool, method, *arguments).result
+
+    async def _abort_upload(self, upload_id: int, last_write: "asyncio.Future[None]") -> None:
+        with contextlib.suppress(PolarisError):
+            await last_write
+        await self._run_in_pool(PoolName.URGENT_WRITE, StoreOperations.abort_upload, upload_id)
 
     async def _run_maintenance(self) -> None:
-        while True:
+        while not self._client.is_stopped.is_set():
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
-            await self._run_in_pool(self._query_pool, self._maintenance.run_cycle)
-
-    def _close_store(self) -> None:
-        self._urgent_write_pool.shutdown()
-        self._urgent_read_pool.shutdown()
-        self._bulk_write_pool.shutdown()
-        self._bulk_read_pool.shutdown()
-        self._query_pool.shutdown()
-        self._verification_pool.shutdown()
-        self._store.close()
+            with contextlib.suppress(RetryableError):
+                await self._run_in_pool(PoolName.QUERY, StoreOperations.run_maintenance)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import threading
 import time
 
 from polaris_relay.model.durable import TEMPORARY_SUFFIX, create_directory, sync_directory
@@ -18,16 +19,14 @@ class PartialStore:
     """A method that takes a file requires that file's lock."""
 
     def __init__(self, layout: StoreLayout, locks: FileLocks) -> None:
+        self.total_bytes = 0
+        """The final size of the files in progress."""
+        self._total_mutex = threading.Lock()
         self._layout = layout
         self._locks = locks
         self._partials: dict[FileKey, PartialFile] = {}
         for path in layout.partial_directory.glob(f"*{TEMPORARY_SUFFIX}"):
             path.unlink()
-
-    @property
-    def total_bytes(self) -> int:
-        """The final size of the files in progress."""
-        return sum(file.size for file in self._partials.copy())
 
     def get_loaded(self, file: FileKey) -> PartialFile | None:
         return self._partials.get(file)
@@ -42,7 +41,7 @@ class PartialStore:
             partial = PartialFile(file, path, self._locks.get_lock(file), is_durable=True)
             partial.recover_blocks()
             sync_directory(path.parent)
-            self._partials[file] = partial
+            self._add_partial(partial)
         return partial
 
     def create_partial(self, file: FileKey, *, is_single_chunk: bool) -> PartialFile:
@@ -52,12 +51,19 @@ class PartialStore:
         os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666))
         if not is_single_chunk:
             sync_directory(self._layout.partial_directory)
-        self._partials[file] = PartialFile(file, path, self._locks.get_lock(file), is_durable=True)
-        return self._partials[file]
+        return self._add_partial(PartialFile(file, path, self._locks.get_lock(file), is_durable=True))
+
+    def _add_partial(self, partial: PartialFile) -> PartialFile:
+        self._partials[partial.file] = partial
+        with self._total_mutex:
+            self.total_bytes += partial.file.size
+        return partial
 
     def unload_partial(self, file: FileKey) -> None:
         if partial := self._partials.pop(file, None):
             partial.is_closed = True
+            with self._total_mutex:
+                self.total_bytes -= file.size
 
     def delete_partial(self, file: FileKey) -> None:
         self.unload_partial(file)

@@ -1,0 +1,169 @@
+"""Calls from the event loop to the threads of the store process.
+
+A channel starts its next call inside the callback that receives a reply. A coroutine would resume one
+iteration of the event loop later, and a busy iteration takes longer than a call.
+
+Invariants:
+- The calls of a pool start in the order in which they were made.
+- The state of a StoreClient includes the effects of every call that has returned.
+"""
+
+import asyncio
+import functools
+import os
+import pickle
+import socket
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any, Generic, TypeVar, TypeVarTuple, cast
+
+from polaris_relay.model.errors import PolarisError, RetryableError
+from polaris_relay.model.sequence import EMPTY_SEQUENCES
+from polaris_relay.model.shared_memory import create_memory_file
+from polaris_relay.storage.store_channel import (
+    CHANNEL_POOLS,
+    LENGTH_PREFIX,
+    SHARED_MEMORY_BYTES,
+    PoolName,
+    Reply,
+    encode_message,
+    iterate_payloads,
+    map_channel_memory,
+)
+from polaris_relay.storage.store_server import StoreOperations
+
+_STOPPED_MESSAGE = "the file store has stopped"
+
+T = TypeVar("T")
+Arguments = TypeVarTuple("Arguments")
+
+
+@dataclass(slots=True)
+class Call(Generic[T]):
+    method_name: str
+    arguments: tuple[object, ...]
+    """Encoded when the call starts. Until then the caller may add to a list among them."""
+    result: "asyncio.Future[T]"
+    is_started: bool = False
+
+    def set_result(self, result: T | PolarisError) -> None:
+        if self.result.cancelled():
+            return
+        if isinstance(result, PolarisError):
+            self.result.set_exception(result)
+        else:
+            self.result.set_result(result)
+
+
+@dataclass
+class _Pool:
+    queued_calls: deque[Call[Any]] = field(default_factory=deque)
+    idle_channels: list["_Channel"] = field(default_factory=list)
+
+    def start_calls(self) -> None:
+        while self.queued_calls and self.idle_channels:
+            call = self.queued_calls.popleft()
+            call.is_started = True
+            if not call.result.cancelled():
+                self.idle_channels.pop().send_call(call)
+
+
+class _Channel(asyncio.Protocol):
+    def __init__(self, client: "StoreClient", pool: _Pool, memory: memoryview) -> None:
+        self.call: Call[Any] | None = None
+        self._client = client
+        self._pool = pool
+        self._memory = memory
+        self._received = bytearray()
+        self._sequence_sets = (EMPTY_SEQUENCES, EMPTY_SEQUENCES)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self._pool.idle_channels.append(self)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._client.disconnect()
+
+    def send_call(self, call: Call[Any]) -> None:
+        self.call = call
+        self.transport.write(encode_message((call.method_name, call.arguments), self._memory))
+
+    def data_received(self, data: bytes) -> None:
+        self._received += data
+        body_bytes = len(self._received) - LENGTH_PREFIX.size
+        if self.call is None or body_bytes < 0 or body_bytes < LENGTH_PREFIX.unpack_from(self._received)[0]:
+            return
+        payloads = map(bytes, iterate_payloads(self._memory))
+        reply = Reply(*pickle.loads(self._received[LENGTH_PREFIX.size :], buffers=payloads))
+        self._received.clear()
+        self._update_state(reply)
+        self.call.set_result(reply.result)
+        self.call = None
+        self._pool.idle_channels.append(self)
+        self._pool.start_calls()
+
+    def _update_state(self, reply: Reply) -> None:
+        client = self._client
+        self._sequence_sets = reply.sequence_sets or self._sequence_sets
+        if reply.state_version > client.state_version:
+            client.state_version = reply.state_version
+            client.manifests, client.intact = self._sequence_sets
+            client.used_bytes, client.counters = reply.used_bytes, reply.counters
+
+
+class StoreClient:
+    def __init__(self, control: socket.socket) -> None:
+        """`serve_store` runs at the other end of `control`."""
+        self.state_version = 0
+        self.manifests = self.intact = EMPTY_SEQUENCES
+        self.used_bytes = 0
+        self.counters: dict[str, int] = {}
+        self.is_stopped = asyncio.Event()
+        self._control = control
+        self._pools = {name: _Pool() for name in PoolName}
+        self._channels: list[_Channel] = []
+        self._loop = asyncio.get_running_loop()
+
+    @property
+    def has_running_calls(self) -> bool:
+        return any(channel.call for channel in self._channels)
+
+    async def open_channels(self) -> None:
+        client_ends, server_ends = zip(*(socket.socketpair() for _ in CHANNEL_POOLS), strict=True)
+        with os.fdopen(create_memory_file(), "r+b") as memory_file:
+            memory_file.truncate(SHARED_MEMORY_BYTES)
+            memories = map_channel_memory(memory_file.fileno())
+            socket.send_fds(self._control, [b"\0"], [file.fileno() for file in (memory_file, *server_ends)])
+        for server_end in server_ends:
+            server_end.close()
+        for name, client_end, memory in zip(CHANNEL_POOLS, client_ends, memories, strict=True):
+            create_channel = functools.partial(_Channel, self, self._pools[name], memory)
+            _, channel = await self._loop.create_unix_connection(create_channel, sock=client_end)
+            self._channels.append(channel)
+
+    def submit_call(
+        self, pool_name: PoolName, method: Callable[[StoreOperations, *Arguments], T], *arguments: *Arguments
+    ) -> Call[T]:
+        """Queue a call of the unbound `method`. Cancelling its result prevents it only until it starts."""
+        if self.is_stopped.is_set():
+            raise RetryableError(_STOPPED_MESSAGE)
+        call: Call[T] = Call(method.__name__, arguments, self._loop.create_future())
+        pool = self._pools[pool_name]
+        pool.queued_calls.append(call)
+        pool.start_calls()
+        return call
+
+    def disconnect(self) -> None:
+        """Fail every unfinished call, and make `serve_store` return."""
+        self.is_stopped.set()
+        self._control.close()
+        calls = [channel.call for channel in self._channels if channel.call]
+        for channel in self._channels:
+            channel.call = None
+            channel.transport.abort()
+        for pool in self._pools.values():
+            calls += pool.queued_calls
+            pool.queued_calls.clear()
+        for call in calls:
+            call.set_result(RetryableError(_STOPPED_MESSAGE))

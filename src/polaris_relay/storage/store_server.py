@@ -1,0 +1,161 @@
+"""The blocking side of FileStore: one thread for each channel, in a process of its own.
+
+Invariants:
+- One server at a time uses a directory. A new one waits for the server of a killed relay to exit.
+- A reply is sent only after its operation has returned, and reports a state that includes its effects.
+"""
+
+import contextlib
+import fcntl
+import itertools
+import os
+import pickle
+import socket
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+from typing import cast
+
+from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody
+from polaris_relay.model.durable import convert_os_error, create_directory, open_descriptor
+from polaris_relay.model.errors import PolarisError
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.storage import shares
+from polaris_relay.storage.chunk_store import ChunkStore
+from polaris_relay.storage.digests import Buffer
+from polaris_relay.storage.maintenance import Maintenance
+from polaris_relay.storage.reserve import SpaceReserve
+from polaris_relay.storage.store_channel import (
+    CHANNEL_POOLS,
+    LENGTH_PREFIX,
+    Reply,
+    encode_message,
+    iterate_payloads,
+    map_channel_memory,
+)
+from polaris_relay.storage.upload import Upload
+
+_RESERVE_BYTES = 4 * 1024**2
+
+
+def share_payload(payload: Buffer) -> Buffer:
+    """Mark `payload` for transfer through shared memory. The result is usable only in a message."""
+    return cast(Buffer, pickle.PickleBuffer(payload))
+
+
+class StoreOperations:
+    """The methods that a FileStore calls. FileStore documents them."""
+
+    def __init__(self) -> None:
+        self._uploads: dict[int, Upload] = {}
+        self._resources = contextlib.ExitStack()
+        self._is_initialized = False
+        self._state_versions = itertools.count(1)
+        self._state_mutex = threading.Lock()
+
+    def open_store(self, directory: Path, capacity_bytes: int | None) -> None:
+        create_directory(directory)
+        fcntl.flock(self._resources.enter_context(open_descriptor(directory)), fcntl.LOCK_EX)
+        reserve = SpaceReserve(directory, _RESERVE_BYTES)
+        reserve.maintain()
+        self._store = self._resources.enter_context(contextlib.closing(ChunkStore(directory, capacity_bytes)))
+        self._maintenance = Maintenance(self._store, reserve)
+        self._is_initialized = True
+
+    def close_store(self) -> None:
+        self._resources.close()
+
+    def run_maintenance(self) -> None:
+        self._maintenance.run_cycle()
+
+    def write_chunk(self, chunk: Chunk, data: ChunkData) -> FileCustody:
+        return self._store.write_chunk(chunk, data)
+
+    def write_upload_part(self, upload_id: int, file: FileKey, part: Buffer) -> None:
+        if upload_id not in self._uploads:
+            self._uploads[upload_id] = Upload(self._store, file)
+        self._uploads[upload_id].write_part(part)
+
+    def finish_upload(self, upload_id: int, file: FileKey, last_part: Buffer) -> None:
+        (self._uploads.pop(upload_id, None) or Upload(self._store, file)).finish_file(last_part)
+
+    def abort_upload(self, upload_id: int) -> None:
+        if upload := self._uploads.pop(upload_id, None):
+            upload.close()
+
+    def read_chunk(self, chunk: Chunk) -> ChunkData | None:
+        data = self._store.read_chunk(chunk)
+        return None if data is None else ChunkData(data.block_digests, share_payload(data.payload))
+
+    def get_custody(self, files: list[FileKey], accepts_transit: bool) -> list[FileCustody]:
+        return self._store.get_custody(files, accepts_transit)
+
+    def get_path(self, file: FileKey) -> Path | None:
+        return self._store.get_path(file)
+
+    def verify_file(self, file: FileKey) -> bool:
+        return self._store.verify_file(file)
+
+    def confirm_share(self, manifest: Manifest, verify: bool) -> shares.Share:
+        return shares.confirm_share(self._store, manifest, verify)
+
+    def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
+        return shares.get_manifest(self._store, sequence)
+
+    def delete_files(self, files: list[FileKey]) -> None:
+        shares.delete_files(self._store, files)
+
+    def create_reply(self, result: object) -> Reply:
+        if not self._is_initialized:
+            return Reply(result, 0, 0, {}, None)
+        store = self._store
+        with self._state_mutex:
+            summary, counters = store.index.summary, store.counters.values.copy()
+            sequence_sets = (summary.manifests, summary.intact)
+            return Reply(result, next(self._state_versions), store.space.used_bytes, counters, sequence_sets)
+
+
+def serve_store(control: socket.socket) -> None:
+    """Serve the FileStore at the other end of `control`, and return when that end is closed.
+
+    The threads may still be running then. The caller exits the process, which the store treats as a crash.
+    """
+    with control:
+        _, descriptors, _, _ = socket.recv_fds(control, 1, len(CHANNEL_POOLS) + 1)
+        if not descriptors:
+            return
+        operations, memories = StoreOperations(), map_channel_memory(descriptors[0])
+        os.close(descriptors[0])
+        for pool, descriptor, memory in zip(CHANNEL_POOLS, descriptors[1:], memories, strict=True):
+            arguments = (operations, socket.socket(fileno=descriptor), memory)
+            threading.Thread(target=_serve_channel, args=arguments, name=pool.name, daemon=True).start()
+        control.recv(1)
+
+
+def _serve_channel(operations: StoreOperations, connection: socket.socket, memory: memoryview) -> None:
+    sent_sequence_sets = None
+    with connection, contextlib.suppress(ConnectionError):
+        for request in _read_requests(connection):
+            method_name, arguments = pickle.loads(request, buffers=iterate_payloads(memory))
+            try:
+                result = getattr(operations, method_name)(*arguments)
+            except OSError as error:
+                result = convert_os_error(error, f"files ({method_name})")
+            except PolarisError as error:
+                result = error
+            reply = operations.create_reply(result)
+            if reply.sequence_sets == sent_sequence_sets:
+                reply = reply._replace(sequence_sets=None)
+            else:
+                sent_sequence_sets = reply.sequence_sets
+            connection.sendall(encode_message(tuple(reply), memory))
+
+
+def _read_requests(connection: socket.socket) -> Iterator[bytes]:
+    with connection.makefile("rb") as stream:
+        while len(prefix := stream.read(LENGTH_PREFIX.size)) == LENGTH_PREFIX.size:
+            (size,) = LENGTH_PREFIX.unpack(prefix)
+            if len(request := stream.read(size)) == size:
+                yield request
