@@ -2,6 +2,7 @@ import asyncio
 import os
 import random
 import time
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -189,3 +190,26 @@ async def test_query_of_many_files_finds_each_state_after_a_restart(open_store, 
     layout.get_file_path(deleted.key).unlink()
     assert (await store.confirm_share(manifest, False)).held == [0, 2]
     assert store.counters["lost_files"] == 1
+
+
+async def test_queued_chunks_share_a_sync_and_only_the_corrupt_one_is_refused(open_store, monkeypatch):
+    store, sample = await open_store(), SampleFile(size=60 * BLOCK_BYTES)
+    writes = [sample.create_chunk(index, index + 1) for index in range(60)]
+    writes[40] = (writes[40][0], replace(writes[40][1], payload=bytes(BLOCK_BYTES)))
+    sync_file = Mock(wraps=os.fsync)
+    monkeypatch.setattr(os, "fdatasync", sync_file, raising=False)
+    custodies = await asyncio.gather(*(store.write_chunk(*write) for write in writes))
+    assert 0 < sync_file.call_count < 20
+    assert [index for index, custody in enumerate(custodies) if custody.refusal] == [40]
+    assert [index for index, custody in enumerate(custodies) if index not in custody.blocks] == [40]
+    assert (await store.write_chunk(*sample.create_chunk(40, 41))).is_complete
+    assert await read_content(store, sample) == sample.content
+
+
+async def test_overlapping_chunk_does_not_hide_a_held_block_of_other_content(open_store):
+    store, sample = await open_store(), SampleFile()
+    await store.write_chunk(sample.create_chunk(1, 2)[0], SampleFile(seed=1).create_chunk(1, 2)[1])
+    custody = await store.write_chunk(*sample.create_chunk())
+    assert custody.refusal is Refusal.CHECKSUM_MISMATCH and not custody.blocks
+    assert (await store.write_chunk(*sample.create_chunk())).is_complete
+    assert await read_content(store, sample) == sample.content

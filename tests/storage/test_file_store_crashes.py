@@ -13,7 +13,12 @@ from polaris_relay.storage.shares import confirm_share
 from polaris_relay.storage.upload import Upload
 from tests.storage.samples import SampleFile, create_manifest, read_content
 
-SAMPLES = [SampleFile("chunked", 140_000), SampleFile("whole", 1000), SampleFile("ingested", 1000)]
+SAMPLES = [
+    SampleFile("chunked", 140_000),
+    SampleFile("whole", 1000),
+    SampleFile("ingested", 1000),
+    SampleFile("grouped"),
+]
 MANIFEST = create_manifest(SAMPLES)
 
 
@@ -74,10 +79,13 @@ class CrashRecorder:
 
 def run_workload(recorder):
     store = ChunkStore(recorder.root, None)
-    chunked, whole, ingested = SAMPLES
+    chunked, whole, ingested, grouped = SAMPLES
     chunks = [*(chunked.create_chunk(index, index + 1) for index in (2, 0, 1)), whole.create_chunk()]
     for chunk, data in chunks:
-        recorder.acknowledged[chunk.file] = store.write_chunk(chunk, data).blocks
+        recorder.acknowledged[chunk.file] = store.write_chunks([(chunk, data)])[0].blocks
+    for indexes in ((3, 0), (1, 2)):
+        writes = [grouped.create_chunk(index, index + 1) for index in indexes]
+        recorder.acknowledged[grouped.key] = store.write_chunks(writes)[0].blocks
     Upload(store, ingested.key).finish_file(ingested.content)
     recorder.acknowledged[ingested.key] = ingested.key.all_blocks
     recorder.acknowledged[MANIFEST.sequence] = confirm_share(store, MANIFEST, False)

@@ -8,8 +8,10 @@ Invariants:
 - Every state change of a file happens under its FileLock.
 """
 
+import itertools
 import logging
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -26,7 +28,7 @@ from polaris_relay.storage.disk_space import DiskSpace
 from polaris_relay.storage.file_index import FileIndex
 from polaris_relay.storage.layout import StoreLayout, format_partial_name, list_directory
 from polaris_relay.storage.locks import FileLocks
-from polaris_relay.storage.partial_file import PartialFile
+from polaris_relay.storage.partial_file import ChunkWrite, PartialFile
 from polaris_relay.storage.partial_store import PartialStore
 from polaris_relay.storage.space import is_needed_for_alerts
 from polaris_relay.storage.transit_cache import TransitCache
@@ -63,20 +65,23 @@ class ChunkStore:
             directory, capacity_bytes, lambda: self.index.summary.used_bytes + self.partials.total_bytes
         )
 
-    def write_chunk(self, chunk: Chunk, data: ChunkData) -> FileCustody:
-        is_valid = is_chunk_valid(chunk, data)
-        accepts_transit = is_needed_for_alerts(chunk.urgency)
-        with self.locks.get_lock(chunk.file):
-            if is_valid:
-                custody = self._write_durably(chunk, data)
+    def write_chunks(self, writes: Sequence[ChunkWrite]) -> list[FileCustody]:
+        """Store chunks of one file and one urgency with one sync, and return the answer to each."""
+        file, accepts_transit = writes[0][0].file, is_needed_for_alerts(writes[0][0].urgency)
+        validities = [is_chunk_valid(chunk, data) for chunk, data in writes]
+        custody_by_validity = {}
+        with self.locks.get_lock(file):
+            if valid_writes := list(itertools.compress(writes, validities)):
+                custody = self._write_durably(file, valid_writes)
                 if accepts_transit and not custody.is_complete:
-                    custody = self._write_to_transit(chunk, data, custody)
-            else:
-                held = self._get_custody(chunk.file, accepts_transit)
-                custody = replace(held, refusal=Refusal.CHECKSUM_MISMATCH)
-        if custody.refusal:
-            self.counters.increment("refused_chunks")
-        return custody
+                    custody = self._write_to_transit(file, valid_writes, custody)
+                custody_by_validity[True] = custody
+            if not all(validities):
+                held = self._get_custody(file, accepts_transit)
+                custody_by_validity[False] = replace(held, refusal=Refusal.CHECKSUM_MISMATCH)
+        custodies = [custody_by_validity[is_valid] for is_valid in validities]
+        self.counters.increment("refused_chunks", sum(custody.refusal is not None for custody in custodies))
+        return custodies
 
     def find_absent_files(self, files: list[FileKey]) -> set[FileKey]:
         """Return those of `files` that directory listings show to be absent, with no system call per file."""
@@ -170,16 +175,16 @@ class ChunkStore:
             )
         return True
 
-    def _write_durably(self, chunk: Chunk, data: ChunkData) -> FileCustody:
-        file = chunk.file
+    def _write_durably(self, file: FileKey, writes: list[ChunkWrite]) -> FileCustody:
+        total_bytes = sum(chunk.size for chunk, _ in writes)
         try:
             if not self.partials.get_loaded(file) and self.complete.find_path(file):
-                self.counters.increment("duplicate_bytes", chunk.size)
+                self.counters.increment("duplicate_bytes", total_bytes)
                 return FileCustody(file, file.all_blocks)
-            partial = self.partials.find_partial(file) or self._create_partial(chunk)
-            written_bytes = partial.write_chunk(chunk, data)
+            partial = self.partials.find_partial(file) or self._create_partial(writes[0][0])
+            written_bytes = partial.write_chunks(writes)
             self.counters.increment("stored_bytes", written_bytes)
-            self.counters.increment("duplicate_bytes", chunk.size - written_bytes)
+            self.counters.increment("duplicate_bytes", total_bytes - written_bytes)
             return self._finalize_partial(partial) or self._get_durable_custody(file)
         except _STORAGE_ERRORS as error:
             return replace(self._get_durable_custody(file), refusal=_report_failure(error, file))
@@ -228,9 +233,8 @@ class ChunkStore:
             self.transit.delete_partial(file)
         return transit if transit and not transit.is_closed else None
 
-    def _write_to_transit(self, chunk: Chunk, data: ChunkData, durable: FileCustody) -> FileCustody:
-        """Cache `chunk` if the disk refused it or an earlier chunk of its file. Else return `durable`."""
-        file = chunk.file
+    def _write_to_transit(self, file: FileKey, writes: list[ChunkWrite], durable: FileCustody) -> FileCustody:
+        """Cache `writes` if the disk refused them or an earlier chunk of `file`. Else return `durable`."""
         transit = self.transit.get_partial(file)
         is_in_progress = transit is not None and not transit.has_all_blocks
         if durable.refusal is Refusal.CHECKSUM_MISMATCH or not (durable.refusal or is_in_progress):
@@ -239,8 +243,8 @@ class ChunkStore:
             transit = transit or self.transit.create_partial(file)
             if transit is None:
                 return durable
-            self.counters.increment("transit_bytes", transit.write_chunk(chunk, data))
-            self._copy_durable_blocks(transit, chunk)
+            self.counters.increment("transit_bytes", transit.write_chunks(writes))
+            self._copy_durable_blocks(transit, writes[0][0])
             return transit.get_custody() if self._get_checked_transit(file) is transit else durable
         except OSError as error:
             _report_failure(error, file)
@@ -255,7 +259,7 @@ class ChunkStore:
             chunk = replace(template, start_block=start_block, stop_block=stop_block)
             data = partial.read_chunk(chunk)
             if data and is_chunk_valid(chunk, data):
-                transit.write_chunk(chunk, data)
+                transit.write_chunks([(chunk, data)])
 
     def _read_from_disk(self, chunk: Chunk) -> ChunkData | None:
         file = chunk.file

@@ -19,6 +19,7 @@ from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.storage.disk_space import DiskSpace
+from polaris_relay.storage.group_writer import GroupWriter
 from polaris_relay.storage.shares import Share
 from polaris_relay.storage.store_channel import PoolName
 from polaris_relay.storage.store_client import StoreClient
@@ -39,6 +40,7 @@ class FileStore:
         """Use `open`."""
         self._client = client
         self._space = DiskSpace(directory, capacity_bytes, lambda: client.used_bytes)
+        self._writer = GroupWriter(client)
         self._upload_ids = itertools.count()
         self._maintenance_task = asyncio.create_task(self._run_maintenance())
 
@@ -94,13 +96,7 @@ class FileStore:
 
     async def write_chunk(self, chunk: Chunk, data: ChunkData) -> FileCustody:
         """Verify and store `chunk`, and return every block now held. A failure is a refusal, not an error."""
-        pool = PoolName.URGENT_WRITE if chunk.urgency is Urgency.FRESH else PoolName.BULK_WRITE
-        return await self._run_in_pool(
-            pool,
-            StoreOperations.write_chunk,
-            replace(chunk, forwarding=None),
-            replace(data, payload=share_payload(data.payload)),
-        )
+        return await self._writer.write_chunk(chunk, data)
 
     async def write_file(self, file: FileKey, body: AsyncIterator[bytes]) -> None:
         """Store `body` durably as `file`.

@@ -10,8 +10,11 @@ Invariants:
 Every method requires `lock`, and may release it during I/O.
 """
 
+import functools
+import operator
 import os
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from blake3 import blake3
@@ -22,6 +25,8 @@ from polaris_relay.model.identifiers import BLOCK_BYTES, BLOCK_DIGEST_BYTES, Fil
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.storage import digests
 from polaris_relay.storage.locks import FileLock
+
+ChunkWrite = tuple[Chunk, ChunkData]
 
 
 class PartialFile:
@@ -49,17 +54,18 @@ class PartialFile:
     def get_custody(self) -> FileCustody:
         return FileCustody(self.file, self.blocks, self._is_durable)
 
-    def write_chunk(self, chunk: Chunk, data: ChunkData) -> int:
-        """Store the blocks of a verified `chunk` that are missing, and return their size in bytes."""
+    def write_chunks(self, writes: Sequence[ChunkWrite]) -> int:
+        """Store the missing blocks of verified chunks with one sync, and return their size in bytes."""
         self.last_use_time = time.monotonic()
-        self.lock.wait_for(lambda: not self._blocks_in_flight & chunk.blocks)
-        missing = chunk.blocks - self.blocks
+        blocks = functools.reduce(operator.or_, (chunk.blocks for chunk, _ in writes))
+        self.lock.wait_for(lambda: not self._blocks_in_flight & blocks)
+        missing = blocks - self.blocks
         if self.is_closed or not missing:
             return 0
         self._blocks_in_flight |= missing
         try:
             with open_descriptor(self.path, os.O_WRONLY) as descriptor, self.lock.release_temporarily():
-                written_bytes = self._write_blocks(descriptor, missing, chunk, data)
+                written_sizes = self._write_and_sync(descriptor, missing, writes)
             self.blocks |= missing
         except OSError:
             self._has_failed_write = True
@@ -67,8 +73,12 @@ class PartialFile:
         finally:
             self._blocks_in_flight -= missing
             self.lock.notify_all()
-        self._hash_prefix(chunk.offset, data.payload)
-        return written_bytes
+        # A payload that overlaps held blocks may differ from them, so the digest must come from the file.
+        sized_writes = zip(writes, written_sizes, strict=True)
+        self._hash_prefix(
+            {chunk.offset: data.payload for (chunk, data), size in sized_writes if size == chunk.size}
+        )
+        return sum(written_sizes)
 
     def read_chunk(self, chunk: Chunk) -> ChunkData | None:
         if self.is_closed or chunk.blocks - self.blocks:
@@ -87,7 +97,7 @@ class PartialFile:
                 self.verify_blocks()
                 self._has_failed_write = False
             elif self._hashed_bytes < self.file.size:
-                self._hash_prefix()
+                self._hash_prefix({})
             else:
                 return self._hasher.digest() == self.file.digest
         return None
@@ -119,9 +129,21 @@ class PartialFile:
             self._hasher, self._hashed_bytes = blake3(), 0
         return self.blocks == expected
 
-    def _write_blocks(self, descriptor: int, blocks: RangeSet, chunk: Chunk, data: ChunkData) -> int:
-        # A file that arrives in one chunk is signalled only after `remove_table`, so it needs no record.
+    def _write_and_sync(self, descriptor: int, blocks: RangeSet, writes: Sequence[ChunkWrite]) -> list[int]:
+        """Write `blocks`, and return the bytes that each of `writes` supplied."""
+        # A file that arrives in one group is signalled only after `remove_table`, so it needs no record.
         needs_record = self._is_durable and len(blocks) < self.file.block_count
+        sizes = []
+        for chunk, data in writes:
+            sizes.append(self._write_blocks(descriptor, blocks & chunk.blocks, chunk, data, needs_record))
+            blocks -= chunk.blocks
+        if needs_record:
+            sync_file(descriptor)
+        return sizes
+
+    def _write_blocks(
+        self, descriptor: int, blocks: RangeSet, chunk: Chunk, data: ChunkData, needs_record: bool
+    ) -> int:
         written_bytes = 0
         for start_block, stop_block in blocks.ranges:
             start, stop = start_block - chunk.start_block, stop_block - chunk.start_block
@@ -133,21 +155,20 @@ class PartialFile:
             if needs_record:
                 write_at_offset(descriptor, entries, self._table_offset + table_slice.start)
             written_bytes += len(payload)
-        if needs_record:
-            sync_file(descriptor)
         return written_bytes
 
     def _get_prefix_bytes(self) -> int:
         return min(self.blocks.boundaries[1] * BLOCK_BYTES, self.file.size) if 0 in self.blocks else 0
 
-    def _hash_prefix(self, payload_offset: int = -1, payload: digests.Buffer = b"") -> None:
+    def _hash_prefix(self, payloads_by_offset: dict[int, digests.Buffer]) -> None:
         """Extend the file digest over the contiguous blocks, so that little is left after the last chunk."""
         if self._is_hashing:
             return
         self._is_hashing = True
         try:
             while not self.is_closed and (remaining_bytes := self._get_prefix_bytes() - self._hashed_bytes):
-                if self._hashed_bytes == payload_offset and len(payload) <= remaining_bytes:
+                payload = payloads_by_offset.get(self._hashed_bytes)
+                if payload and len(payload) <= remaining_bytes:
                     size = len(payload)
                     with self.lock.release_temporarily():
                         self._hasher.update(payload)

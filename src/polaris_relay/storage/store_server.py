@@ -26,6 +26,7 @@ from polaris_relay.storage import shares
 from polaris_relay.storage.chunk_store import ChunkStore
 from polaris_relay.storage.digests import Buffer
 from polaris_relay.storage.maintenance import Maintenance
+from polaris_relay.storage.partial_file import ChunkWrite
 from polaris_relay.storage.reserve import SpaceReserve
 from polaris_relay.storage.store_channel import (
     CHANNEL_POOLS,
@@ -70,8 +71,8 @@ class StoreOperations:
     def run_maintenance(self) -> None:
         self._maintenance.run_cycle()
 
-    def write_chunk(self, chunk: Chunk, data: ChunkData) -> FileCustody:
-        return self._store.write_chunk(chunk, data)
+    def write_chunks(self, writes: list[ChunkWrite]) -> list[FileCustody]:
+        return self._store.write_chunks(writes)
 
     def write_upload_part(self, upload_id: int, file: FileKey, part: Buffer) -> None:
         if upload_id not in self._uploads:
