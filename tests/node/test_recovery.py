@@ -12,10 +12,10 @@ from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.model.api import CopyState
-from polaris_relay.model.batch import DetectorStatus
+from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.storage.batch_store import BatchReader
+from polaris_relay.model.records import decode_record
 from polaris_relay.testbed.network.conditions import LinkChange
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 
@@ -71,8 +71,9 @@ class Observatory:
             return (await self.get_summary(site, image_id)).batch
 
         await wait_until(has_batch)
-        reader = BatchReader(self.cluster.list_data_directories(f"{site}-ledger")[0])
-        return reader.read_batch(reader.find_sequence(image_id))
+        paths = self.cluster.list_data_directories(f"{site}-ledger")[0].glob("batches/*/*.batch")
+        batches = (decode_record(path.read_bytes(), CommittedBatch) for path in paths)
+        return next(batch for batch in batches if batch.manifest.object_id == image_id)
 
     async def set_links(self, names, state):
         for name in names:
