@@ -14,6 +14,7 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
+from blake3 import blake3
 from msgspec.structs import replace
 
 from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, Refusal
@@ -181,7 +182,10 @@ class ChunkStore:
             if not self.partials.get_loaded(file) and self.complete.find_path(file):
                 self.counters.increment("duplicate_bytes", total_bytes)
                 return FileCustody(file, file.all_blocks)
-            partial = self.partials.find_partial(file) or self._create_partial(writes[0][0])
+            partial = self.partials.find_partial(file)
+            if partial is None and len(writes) == 1 and total_bytes == file.size:
+                return self._write_whole_file(*writes[0])
+            partial = partial or self._create_partial(writes[0][0])
             written_bytes = partial.write_chunks(writes)
             self.counters.increment("stored_bytes", written_bytes)
             self.counters.increment("duplicate_bytes", total_bytes - written_bytes)
@@ -189,9 +193,23 @@ class ChunkStore:
         except _STORAGE_ERRORS as error:
             return replace(self._get_durable_custody(file), refusal=_report_failure(error, file))
 
+    def _write_whole_file(self, chunk: Chunk, data: ChunkData) -> FileCustody:
+        file = chunk.file
+        if blake3(data.payload).digest() != file.digest:
+            raise CorruptDataError(f"the received chunk does not have the digest of file {file}")
+        with self.space.admit_file(file, chunk.urgency):
+            try:
+                path = self.partials.write_whole_file(file, data.payload)
+                self.complete.install_file(file, path, data.block_digests)
+            except _STORAGE_ERRORS:
+                self.partials.delete_partial(file)
+                raise
+        self.counters.increment("stored_bytes", file.size)
+        return FileCustody(file, file.all_blocks)
+
     def _create_partial(self, chunk: Chunk) -> PartialFile:
         with self.space.admit_file(chunk.file, chunk.urgency):
-            return self.partials.create_partial(chunk.file, is_single_chunk=chunk.size == chunk.file.size)
+            return self.partials.create_partial(chunk.file)
 
     def _finalize_partial(self, partial: PartialFile) -> FileCustody | None:
         """Install `partial` if it has every block. Returns None if another thread has closed it."""

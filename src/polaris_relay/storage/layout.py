@@ -1,5 +1,6 @@
 """Paths in a relay's data directory. User-supplied names appear only below the object directories."""
 
+import functools
 import os
 from pathlib import Path
 
@@ -10,12 +11,22 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.sequence import SequenceNumber
 
 _MANIFESTS_PER_DIRECTORY = 1000
+_MAX_CACHED_PATHS = 4096
+"""Creating a Path costs more than the system call that uses it."""
 
 
 def _format_object_path(key: ObjectKey) -> str:
     # 4,096 shards keep ten years of images under 1,000 entries per directory.
     shard = blake3(key.object_id.encode()).hexdigest(2)[:3]
     return f"{key.kind}s/{shard}/{key.object_id}"
+
+
+@functools.lru_cache(_MAX_CACHED_PATHS)
+def _create_file_path(root: Path, file: FileKey, is_alternate: bool) -> Path:
+    directory = _format_object_path(file.object_key)
+    if is_alternate:
+        directory = f"alternates/{directory}/{file.digest.hex()}"
+    return root / f"{directory}/{file.name}"
 
 
 def format_partial_name(file: FileKey) -> str:
@@ -50,10 +61,7 @@ class StoreLayout:
 
     def get_file_path(self, file: FileKey, is_alternate: bool = False) -> Path:
         """Return the primary path of `file`, or the one used while other bytes occupy the primary path."""
-        directory = _format_object_path(file.object_key)
-        if is_alternate:
-            directory = f"alternates/{directory}/{file.digest.hex()}"
-        return self.root / f"{directory}/{file.name}"
+        return _create_file_path(self.root, file, is_alternate)
 
     def get_partial_path(self, file: FileKey) -> Path:
         return self.partial_directory / format_partial_name(file)

@@ -4,9 +4,18 @@ import contextlib
 import os
 import threading
 import time
+from pathlib import Path
 
-from polaris_relay.model.durable import TEMPORARY_SUFFIX, create_directory, sync_directory
+from polaris_relay.model.durable import (
+    TEMPORARY_SUFFIX,
+    create_directory,
+    open_descriptor,
+    sync_directory,
+    sync_file,
+    write_at_offset,
+)
 from polaris_relay.model.identifiers import FileKey
+from polaris_relay.storage.digests import Buffer
 from polaris_relay.storage.layout import StoreLayout
 from polaris_relay.storage.locks import FileLocks
 from polaris_relay.storage.partial_file import PartialFile
@@ -44,13 +53,20 @@ class PartialStore:
             self._add_partial(partial)
         return partial
 
-    def create_partial(self, file: FileKey, *, is_single_chunk: bool) -> PartialFile:
-        """Create an empty file. With `is_single_chunk` its name is not synced, as it is renamed at once."""
+    def write_whole_file(self, file: FileKey, content: Buffer) -> Path:
+        """Write and sync `content`. It gets no table and its name is not synced, as it is renamed at once."""
+        path = self._layout.get_partial_path(file)
+        create_directory(self._layout.partial_directory)
+        with open_descriptor(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL) as descriptor:
+            write_at_offset(descriptor, content, 0)
+            sync_file(descriptor)
+        return path
+
+    def create_partial(self, file: FileKey) -> PartialFile:
         path = self._layout.get_partial_path(file)
         create_directory(self._layout.partial_directory)
         os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666))
-        if not is_single_chunk:
-            sync_directory(self._layout.partial_directory)
+        sync_directory(self._layout.partial_directory)
         return self._add_partial(PartialFile(file, path, self._locks.get_lock(file), is_durable=True))
 
     def _add_partial(self, partial: PartialFile) -> PartialFile:
