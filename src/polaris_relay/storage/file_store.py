@@ -13,12 +13,13 @@ from typing import TypeVar, TypeVarTuple
 
 from msgspec.structs import replace
 
-from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, Urgency
+from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, Refusal, Urgency
 from polaris_relay.model.errors import CorruptDataError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.storage.disk_space import DiskSpace
+from polaris_relay.storage.forwarding_cache import ForwardingCache
 from polaris_relay.storage.group_writer import GroupWriter
 from polaris_relay.storage.shares import Share
 from polaris_relay.storage.store_channel import PoolName
@@ -41,6 +42,7 @@ class FileStore:
         self._client = client
         self._space = DiskSpace(directory, capacity_bytes, lambda: client.used_bytes)
         self._writer = GroupWriter(client)
+        self._cache = ForwardingCache()
         self._upload_ids = itertools.count()
         self._maintenance_task = asyncio.create_task(self._run_maintenance())
 
@@ -96,7 +98,12 @@ class FileStore:
 
     async def write_chunk(self, chunk: Chunk, data: ChunkData) -> FileCustody:
         """Verify and store `chunk`, and return every block now held. A failure is a refusal, not an error."""
-        return await self._writer.write_chunk(chunk, data)
+        custody = await self._writer.write_chunk(chunk, data)
+        if custody.refusal is Refusal.CHECKSUM_MISMATCH:
+            self._cache.remove_files({chunk.file})
+        elif chunk.forwarding is not None and custody.is_durable and custody.refusal is None:
+            self._cache.add_chunk(chunk, data)
+        return custody
 
     async def write_file(self, file: FileKey, body: AsyncIterator[bytes]) -> None:
         """Store `body` durably as `file`.
@@ -121,19 +128,24 @@ class FileStore:
                     )
                     await asyncio.shield(last_write)
                     buffer = buffer[size:]
-            await self._run_in_pool(
+            block_digests = await self._run_in_pool(
                 pool, StoreOperations.finish_upload, upload_id, file, share_payload(buffer)
             )
         except BaseException:
             if last_write is not None:
                 await asyncio.shield(self._abort_upload(upload_id, last_write))
             raise
+        if last_write is None:
+            chunk = Chunk(file, 0, file.block_count, Urgency.FRESH, 0.0)
+            self._cache.add_chunk(chunk, ChunkData(block_digests, buffer))
 
     async def read_chunk(self, chunk: Chunk) -> ChunkData | None:
         """Read from a complete, partial or transit file. Returns None if a block is absent or unreadable.
 
         The receiver checks the block digests. Call `verify_file` when it reports a mismatch.
         """
+        if data := self._cache.read_chunk(chunk):
+            return data
         pool = PoolName.URGENT_READ if chunk.urgency is Urgency.FRESH else PoolName.BULK_READ
         return await self._run_in_pool(pool, StoreOperations.read_chunk, replace(chunk, forwarding=None))
 
@@ -149,6 +161,7 @@ class FileStore:
 
     async def verify_file(self, file: FileKey) -> bool:
         """Read `file` from the device. Returns False if it is absent, quarantined, or lost corrupt blocks."""
+        self._cache.remove_files({file})
         return await self._run_in_pool(PoolName.VERIFICATION, StoreOperations.verify_file, file)
 
     async def confirm_share(self, manifest: Manifest, verify: bool) -> Share:
@@ -164,7 +177,9 @@ class FileStore:
 
     async def delete_files(self, files: Iterable[FileKey]) -> None:
         """Delete every copy of exactly these bytes. Works on a full disk. Manifests are kept."""
-        await self._run_in_pool(PoolName.QUERY, StoreOperations.delete_files, list(files))
+        files = list(files)
+        self._cache.remove_files(set(files))
+        await self._run_in_pool(PoolName.QUERY, StoreOperations.delete_files, files)
 
     def _run_in_pool(
         self, pool: PoolName, method: Callable[[StoreOperations, *Arguments], T], *arguments: *Arguments

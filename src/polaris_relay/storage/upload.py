@@ -3,7 +3,6 @@
 import contextlib
 import os
 import secrets
-import threading
 
 from polaris_relay.model import durable
 from polaris_relay.model.custody_messages import Urgency
@@ -14,7 +13,7 @@ from polaris_relay.storage.digests import Buffer, FileHasher
 
 
 class Upload:
-    """Methods block. `close` waits for a call that a cancelled task left running in another thread."""
+    """Methods block, and only one may run at a time."""
 
     def __init__(self, store: ChunkStore, file: FileKey) -> None:
         self._store = store
@@ -25,17 +24,11 @@ class Upload:
         self._descriptor: int | None = None
         """Stays None if the store already holds the file: the body is then only checked."""
         self._resources = contextlib.ExitStack()
-        self._mutex = threading.Lock()
 
-    def write_part(self, part: Buffer) -> None:
-        """Append whole blocks."""
-        with self._mutex:
-            self._append_part(part)
-
-    def finish_file(self, last_part: Buffer) -> None:
-        """Append `last_part`, check the digest and make the file durable under its final name."""
-        with self._mutex, self._resources:
-            self._append_part(last_part)
+    def finish_file(self, last_part: Buffer) -> bytes:
+        """Append `last_part`, check the digest, install the file durably, and return its block digests."""
+        with self._resources:
+            self.write_part(last_part)
             actual = self._hasher.get_digests()
             if not actual.matches_file(self._file):
                 raise CorruptDataError(
@@ -45,12 +38,13 @@ class Upload:
             if self._descriptor is not None:
                 durable.sync_file(self._descriptor)
                 self._store.install_upload(self._file, self._path, actual.block_digests)
+            return actual.block_digests
 
     def close(self) -> None:
-        with self._mutex:
-            self._resources.close()
+        self._resources.close()
 
-    def _append_part(self, part: Buffer) -> None:
+    def write_part(self, part: Buffer) -> None:
+        """Append `part`, which is whole blocks unless it is the last."""
         if self._offset == 0 and self._store.is_upload_needed(self._file):
             self._descriptor = self._create_file()
         self._hasher.add_part(part)
