@@ -23,17 +23,21 @@ _MIN_UPLOADS_PER_RELAY = 4
 MAX_UPLOADS_PER_RELAY = 16
 """For small files, whose time is mostly the wait for a sync (journal/ingest-client.md)."""
 _TARGET_BYTES_PER_RELAY = 16 * 1024**2
-_HASH_THREAD_COUNT = min(8, os.cpu_count() or 1)
+_MAX_HASH_THREADS = min(8, os.cpu_count() or 1)
+_FILE_BYTES_PER_HASH_THREAD = 1024**2
+"""On small files, several threads contend for the interpreter lock and delay the declaration by 0.1 s."""
 _HEALTH_CHECK_INTERVAL_S = 0.5
 _STALL_TIMEOUT_S = 10.0
 """Limit on the wait for a relay that passes its health checks, plus the time to sync the file."""
 _MIN_SYNC_BYTES_PER_S = 20e6
 
 
-def _choose_uploads_per_relay(paths: list[Path]) -> int:
-    total_bytes = sum(path.stat().st_size for path in paths)
-    upload_count = _TARGET_BYTES_PER_RELAY * len(paths) // max(total_bytes, 1)
-    return min(max(upload_count, _MIN_UPLOADS_PER_RELAY), MAX_UPLOADS_PER_RELAY)
+def _choose_concurrency(paths: list[Path]) -> tuple[int, int]:
+    """Return the number of hashing threads and of concurrent uploads per relay."""
+    mean_bytes = max(sum(path.stat().st_size for path in paths) // max(len(paths), 1), 1)
+    thread_count = min(max(mean_bytes // _FILE_BYTES_PER_HASH_THREAD, 1), _MAX_HASH_THREADS)
+    upload_count = _TARGET_BYTES_PER_RELAY // mean_bytes
+    return thread_count, min(max(upload_count, _MIN_UPLOADS_PER_RELAY), MAX_UPLOADS_PER_RELAY)
 
 
 class FileUploader:
@@ -49,12 +53,12 @@ class FileUploader:
         self.paths_by_name = {path.name: path for path in paths}
         self._connections = connections
         self._on_progress = on_progress
-        self._hash_executor = ThreadPoolExecutor(_HASH_THREAD_COUNT, thread_name_prefix="polaris-hash")
+        thread_count, upload_count = _choose_concurrency(list(self.paths_by_name.values()))
+        self._hash_executor = ThreadPoolExecutor(thread_count, thread_name_prefix="polaris-hash")
         self._file_keys: dict[str, Future[FileKey]] = {
             name: self._hash_executor.submit(compute_file_key, object_key, path)
             for name, path in self.paths_by_name.items()
         }
-        upload_count = _choose_uploads_per_relay(list(self.paths_by_name.values()))
         self._semaphores: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(upload_count))
         self._relay_errors: dict[str, RetryableError] = {}
         """Relays that the current call of `upload_files` skips."""
