@@ -20,7 +20,7 @@ logger = logging.getLogger(__name__)
 
 _MIN_UPLOADS_PER_RELAY = 4
 """Enough to overlap one file's fsync with the next transfers, and few enough that files finish in turn."""
-MAX_UPLOADS_PER_RELAY = 16
+MAX_UPLOADS_PER_RELAY = 8
 """For small files, whose time is mostly the wait for a sync (journal/ingest-client.md)."""
 _TARGET_BYTES_PER_RELAY = 16 * 1024**2
 _MAX_HASH_THREADS = min(8, os.cpu_count() or 1)
