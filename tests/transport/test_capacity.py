@@ -54,3 +54,8 @@ def test_slow_link_gets_few_streams_and_single_block_chunks() -> None:
 
 def test_pool_grows_where_stock_send_buffers_would_limit_the_rate() -> None:
     assert compute_limits(500e6, 0.15, 8, is_measured=True).stream_count * 11e6 > 500e6
+
+
+@pytest.mark.parametrize("partner_count", [1, 16, 32])
+def test_fast_short_link_has_eight_streams_on_each_channel(partner_count: int) -> None:
+    assert compute_limits(60e6, 0.002, partner_count, is_measured=True).stream_count == 8

@@ -17,6 +17,9 @@ MAX_STREAM_COUNT = 128
 LINK_STREAM_COUNT = 32
 """Streams on a whole long link, unless their send buffers limit them. More overflow a 1 Gb/s queue."""
 _MIN_LINK_STREAM_COUNT = 4
+_SHORT_CHANNEL_STREAM_COUNT = 8
+"""On a fast short link the hosts' per-flow processing is the limit, which channels do not share."""
+_MIN_SHORT_STREAM_BYTES_PER_S = 5e6
 _MIN_STREAM_WINDOW_BYTES = 64 * 1024
 _MAX_STREAM_WINDOW_BYTES = 1024**2
 """Loss recovery lets a stream use about 1.7 MB of the stock 4 MiB send buffer in each round trip."""
@@ -57,8 +60,10 @@ def compute_limits(
         rate = max(rate, _INITIAL_LINK_WINDOW_BYTES / max(rtt_s, LONG_RTT_S) / partner_count)
     is_starting = not is_measured and rtt_s > LONG_RTT_S
     useful_count = math.inf if is_starting else rate * rtt_s / _MIN_STREAM_WINDOW_BYTES
+    short_link_count = rate / _MIN_SHORT_STREAM_BYTES_PER_S if rtt_s <= LONG_RTT_S else 0
     stream_count = math.ceil(
         max(
+            min(short_link_count, _SHORT_CHANNEL_STREAM_COUNT),
             _MIN_LINK_STREAM_COUNT / partner_count,
             min(useful_count, LINK_STREAM_COUNT / partner_count),
             min(rate * rtt_s / _MAX_STREAM_WINDOW_BYTES, MAX_STREAM_COUNT),
