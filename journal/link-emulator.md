@@ -27,6 +27,10 @@ CUBIC is the most telling row, because its rate follows from the loss probabilit
 applied to whole 64 KB reads, it would be higher. The 13 was a single outlier, and is unexplained. With 32 BBR
 streams, queue overflow was 11% to 19% of the transmitted packets, so most of the loss that BBR sees there is its own.
 
+At 10 Gb/s and MTU 9000, 128 rsync processes sustained 9.7 to 9.8 Gb/s through the emulator (goodput-peers.md). One flow
+uses one thread, though. On a busy machine, a single 1 Gb/s UDP flow at MTU 1500 lost up to 8% in the device queue, where
+the link's counters do not see it, so reads now take precedence over writes.
+
 ## Tried and dropped
 
 | Attempt | Result |

@@ -1,0 +1,86 @@
+# Goodput against other movers, and TCP against paced UDP
+
+The questions: how much of a lossy long link does the whole product fill, and would another mover or another protocol
+fill more? Figures are from `benchmarks/goodput.py` at commit 609936f, with 32 MB files, 150 ms, 1% loss and a RAM disk
+unless stated. The 32-core virtual machine was shared, so load averages are given.
+
+*Overall* includes connection set-up and the last straggler. *Sustained* covers 25% to 85% of the bytes. On runs this
+short it can exceed the link's ceiling by up to 6%, probably because bytes that waited behind a loss are counted late.
+Only Polaris Relay encrypts, verifies each block and syncs.
+
+## Comparison
+
+Mb/s in three runs. The 1 Gb/s movers ran at the same time on separate links; the 10 Gb/s movers alternated.
+
+| 1 Gb/s, MTU 1500, 2 GB, load 23 to 46 | Overall | Sustained |
+| --- | --- | --- |
+| Polaris Relay, 2 relays, on ext4 | 778, 776, 762 | 831, 930, 934 |
+| HDTN 2.0.0 with LTP, 2 process pairs, rate set by hand | 831, 830, 836 | 960, 965, 958 |
+| rsync, 32 processes | 666, 560, 487 | 925, 915, 953 |
+| GridFTP, 32 processes with 1 stream | 535, 473, 475 | 955, 960, 924 |
+| rsync, 1 process (128 MB, one run) | 58 | 70 |
+
+| 10 Gb/s, MTU 9000, 4.1 GB, load 12 to 36 | Overall | Sustained |
+| --- | --- | --- |
+| Polaris Relay, 4 relays | 3,702, 3,764, 3,896 | 6,273, 5,798, 6,168 |
+| HDTN, 8 process pairs, rate set to 98% | 4,720, 4,272, 5,405 | 7,574, 6,674, 10,301 |
+| GridFTP, 128 processes with 2 streams | 3,356, 3,540, 3,595 | 10,337, 8,591, 10,411 |
+| rsync, 128 processes | 3,009, 2,573, 3,017 | 9,785, 9,804, 9,808 |
+
+The target of twice the best peer at 10 Gb/s is missed. It assumed about 1.8 Gb/s for the best peer, the figure for
+one process. Run as many processes, every peer fills the link. Polaris Relay was still accelerating when its 4.1 GB
+ended, because it adds streams only as the measured rate grows. It beats the TCP peers overall because chunks go to
+whichever stream is free, whereas a peer's slowest stream keeps its files.
+
+## Tuning the peers
+
+The first settings were unfair to both of the strong peers.
+
+- **HDTN** sustained 218 to 731 Mb/s whatever the bundle size, batch size or process count. Kernel counters showed that
+  a third of its datagrams overflowed the receiver's default socket buffer, and up to 8% the emulator's device queue.
+  With a 4 MiB buffer, and an emulator that prefers reads to writes, it sustained 853 to 940 Mb/s.
+- **GridFTP** with one process and 32 streams sustained 169 Mb/s (load 110), because it stalls at the end of each file.
+  The same setting sustained 945 Mb/s on one 6 GB file. Many files need many processes.
+
+## Other conditions
+
+Polaris Relay with default settings, 1 Gb/s, 1.3 GB, one run each, load 46 to 53.
+
+| Condition | Overall | Sustained |
+| --- | --- | --- |
+| 0%, 0.1%, 3%, 5% loss | 761, 772, 709, 668 | 970, 980, 932, 861 |
+| 20 ms, 300 ms | 826, 584 | 952, 880 |
+| Queue of 5 ms, 500 ms | 729, 748 | 961, 955 |
+| 5% reordering | 734 | 903 |
+
+Overall Mb/s with the peers, one run each, load 50 to 100 (26 for Polaris Relay's 6 GB file):
+
+| Condition | Polaris Relay | HDTN | rsync | GridFTP |
+| --- | --- | --- | --- | --- |
+| 5% loss, 2 GB | 595 | 744 | 519 | 516 |
+| 10 s up and 10 s cut, per second of uptime | 700 | 800 | 568 | 516 |
+| One 6 GB file | 763 | 701 | not run | 853 |
+| 20,000 files of 10 kB | 30 | 185 | 218 | 6 |
+
+- Each flap costs about 2.7 s of handshakes and slow start. A second run gave 724 Mb/s, so the result is 70% to 72% of
+  the link's rate, or 73% to 76% of TCP's ceiling of 955 Mb/s.
+- The 6 GB file sustained 906 Mb/s, but stalled for 5 s after its first 11 MB. The cause was not found.
+- Tiny files are the weak case. On the receiving relay, 56% of the profile's samples were in share surveys, which check
+  every file of the acquisition window again while most of them are still queued.
+
+## Paced UDP
+
+Commit 0d7e82a holds `benchmarks/udp_prototype.py`: AES-GCM for each datagram, segmentation offload and bitmap
+acknowledgements, from memory to memory, with the rate given by hand. Three runs, load 42 to 48. The TCP column is
+the transport alone (`benchmarks/transport.py`), measured separately at load 33 to 58.
+
+| Measure | Paced UDP | TCP streams |
+| --- | --- | --- |
+| 60 MB at 1 Gb/s, seconds | 1.05, 1.17, 1.01 | 0.87 to 1.10 |
+| Bulk at 1 Gb/s, Mb/s | 819, 763, 884 (1 GB with its tail) | 923 (steady state) |
+| One process at 10 Gb/s, MTU 9000, Mb/s | 2,331, 1,337, 2,437 | 2,800 to 3,800 |
+
+At MTU 1500 the prototype cost 4.3 to 5.7 core-seconds per GB at each end, which limits a Python process to under
+2 Gb/s. At 10 Gb/s, paced to 5 Gb/s, it sent each packet 1.5 to 3.4 times, which is what a wrong rate costs without
+congestion control. It won nowhere, so the transport stays on TCP. HDTN shows that UDP in C++ with a known rate does win
+on start-up, flaps and heavy loss.
