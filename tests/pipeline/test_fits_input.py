@@ -11,8 +11,9 @@ from hypothesis import strategies as st
 
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.pipeline import detection, fits_file
-from polaris_relay.pipeline.fits_file import FitsFile
+from polaris_relay.pipeline import detection
+from polaris_relay.pipeline.fits import reader
+from polaris_relay.pipeline.fits.reader import FitsFile
 from polaris_relay.pipeline.jobs import FailureKind
 from tests.pipeline.frames import assert_detections_match, get_detections, process_files, render_gaussians
 
@@ -162,7 +163,7 @@ def test_absurd_size_is_refused_without_allocation(encoding, keyword, value):
 
 
 def test_gzip_file_past_the_limit_is_refused(monkeypatch):
-    monkeypatch.setattr(fits_file, "MAX_GUNZIPPED_BYTES", 10_000)
+    monkeypatch.setattr(reader, "MAX_GUNZIPPED_BYTES", 10_000)
     with pytest.raises(InvalidInputError, match="limit of 10000 bytes"):
         decode_pixels(ENCODERS["gzip_file"](SCIENCE))
 

@@ -11,12 +11,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.model.errors import ConfigError
-from polaris_relay.pipeline.background import subtract_background
-from polaris_relay.pipeline.difference import Difference, subtract_images
-from polaris_relay.pipeline.matching import Match, match_images
-from polaris_relay.pipeline.peaks import find_peaks
 from polaris_relay.pipeline.plugin import Detections, Image, Parameters
-from polaris_relay.pipeline.residuals import Column, predict_residuals
+from polaris_relay.pipeline.subtraction.background import subtract_background
+from polaris_relay.pipeline.subtraction.difference import Difference, subtract_images
+from polaris_relay.pipeline.subtraction.matching import Match, match_images
+from polaris_relay.pipeline.subtraction.peaks import find_peaks
+from polaris_relay.pipeline.subtraction.residuals import Column, predict_residuals
 
 _EXTENDED_AREA_RATIO = 8
 """A peak is extended if its area at half maximum is this multiple of a point source's."""

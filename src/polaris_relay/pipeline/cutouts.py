@@ -7,12 +7,12 @@ from numpy.typing import NDArray
 
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.fits_header import CardValue
-from polaris_relay.pipeline.astrometry import compute_sky_positions
 from polaris_relay.pipeline.cutout_format import CUTOUT_SIDE_PIXELS, CutoutPosition, Cutouts, encode_cutout
-from polaris_relay.pipeline.gaussian_filter import GaussianFilter
+from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
 from polaris_relay.pipeline.inputs import FilePair
-from polaris_relay.pipeline.matching import match_images
 from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.pipeline.subtraction.gaussian_filter import GaussianFilter
+from polaris_relay.pipeline.subtraction.matching import match_images
 
 _RADIUS = CUTOUT_SIDE_PIXELS // 2
 _MARGIN = 8

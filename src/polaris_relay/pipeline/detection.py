@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 from polaris_relay.model.batch import DETECTION_FIELDS, DetectorResult, DetectorStatus
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.pipeline.astrometry import compute_midpoint_mjd_tai, compute_sky_positions
+from polaris_relay.pipeline.fits.astrometry import compute_midpoint_mjd_tai, compute_sky_positions
 from polaris_relay.pipeline.inputs import FilePair
 from polaris_relay.pipeline.plugin import Detections, Parameters, Pipeline
 

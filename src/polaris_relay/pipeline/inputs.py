@@ -12,7 +12,7 @@ from blake3 import blake3
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import DetectorTask
-from polaris_relay.pipeline.fits_file import FitsFile
+from polaris_relay.pipeline.fits.reader import FitsFile
 from polaris_relay.pipeline.jobs import CorruptInputError
 from polaris_relay.pipeline.plugin import Image
 

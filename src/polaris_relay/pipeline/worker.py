@@ -12,9 +12,9 @@ import numpy as np
 
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.model.fits_header import Header
-from polaris_relay.pipeline import rice
 from polaris_relay.pipeline.cutouts import compute_cutouts
 from polaris_relay.pipeline.detection import run_pipeline
+from polaris_relay.pipeline.fits import rice
 from polaris_relay.pipeline.inputs import open_file_pair
 from polaris_relay.pipeline.jobs import FRAME_LENGTH, CorruptInputError, FailureKind, Job, Reply, encode_frame
 from polaris_relay.pipeline.plugin import Image

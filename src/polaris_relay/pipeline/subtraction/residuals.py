@@ -10,11 +10,11 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.background import SkyLevel, compute_median
-from polaris_relay.pipeline.difference import Difference
 from polaris_relay.pipeline.jit import compile_loop
-from polaris_relay.pipeline.matching import Match
 from polaris_relay.pipeline.plugin import Image, Pixels
+from polaris_relay.pipeline.subtraction.background import SkyLevel, compute_median
+from polaris_relay.pipeline.subtraction.difference import Difference
+from polaris_relay.pipeline.subtraction.matching import Match
 
 Column = NDArray[np.float64]
 

@@ -11,7 +11,7 @@ from astropy.utils import data, iers
 from numpy.typing import NDArray
 
 from polaris_relay.model.fits_header import Header
-from polaris_relay.pipeline.fits_file import FitsFile, Hdu
+from polaris_relay.pipeline.fits.reader import FitsFile, Hdu
 
 data.conf.allow_internet = False
 iers.conf.auto_download = False

@@ -12,9 +12,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.pipeline.gaussian_filter import MIN_KERNEL_RADIUS, GaussianFilter, Region
-from polaris_relay.pipeline.matching import Match, Vector
 from polaris_relay.pipeline.plugin import Image, Pixels
+from polaris_relay.pipeline.subtraction.gaussian_filter import MIN_KERNEL_RADIUS, GaussianFilter, Region
+from polaris_relay.pipeline.subtraction.matching import Match, Vector
 
 _MIN_FILTER_VARIANCE = 1.0
 _MAX_FILTER_VARIANCE = 16.0

@@ -1,7 +1,7 @@
 """FITS input: finds the science images of a file, checks their sizes and decodes them to float32.
 
 Sizes are checked against the file and the limits before anything is allocated. Integer Rice tiles of whole
-rows, which cameras and fpack write, go to pipeline.rice. Every other encoding goes to astropy.
+rows, which cameras and fpack write, go to fits.rice. Every other encoding goes to astropy.
 """
 
 import gzip
@@ -20,7 +20,7 @@ from astropy.io import fits
 
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.fits_header import Header, parse_header, round_up_to_block
-from polaris_relay.pipeline import rice
+from polaris_relay.pipeline.fits import rice
 from polaris_relay.pipeline.plugin import Image, Pixels
 
 MAX_IMAGE_PIXELS = 2**27

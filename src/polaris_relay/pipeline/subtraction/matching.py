@@ -9,9 +9,9 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.background import SkyLevel, compute_median, measure_sky_level
 from polaris_relay.pipeline.plugin import Image
-from polaris_relay.pipeline.stars import (
+from polaris_relay.pipeline.subtraction.background import SkyLevel, compute_median, measure_sky_level
+from polaris_relay.pipeline.subtraction.stars import (
     FLUX,
     MIN_RESOLVED_VARIANCE,
     POSITION,

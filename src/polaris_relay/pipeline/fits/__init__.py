@@ -1,0 +1,1 @@
+"""FITS input: pixels, sky positions and exposure times."""
