@@ -19,7 +19,7 @@ from polaris_relay.model.stream import PACKET_STREAM_PATH
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from polaris_relay.testbed.subscriber_load import SubscriberLoad, group_receive_times
-from polaris_relay.testbed.subscriber_load_mix import LoadFilter, create_standard_mix
+from polaris_relay.testbed.subscriber_load.mix import LoadFilter, create_standard_mix
 
 TIMEOUT_S = 300
 PROBE_DELAY_S = 5

@@ -22,7 +22,7 @@ from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
 from polaris_relay.testbed.gateway_harness import GatewayHarness
 from polaris_relay.testbed.subscriber_load import SubscriberLoad, group_receive_times
-from polaris_relay.testbed.subscriber_load_mix import LoadFilter, create_distinct_filters, create_standard_mix
+from polaris_relay.testbed.subscriber_load.mix import LoadFilter, create_distinct_filters, create_standard_mix
 
 CASES = ("standard", "unfiltered", "distinct", "crowded", "interference", "kill", "pause")
 DELIVERY_TIMEOUT_S = 60

@@ -29,7 +29,7 @@ from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.records import decode_record
 from polaris_relay.model.stream import BATCH_PATH
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
-from polaris_relay.testbed.sky_scoring import score_results
+from polaris_relay.testbed.sky.scoring import score_results
 
 FRAME_POOL_SIZE = 3
 MIN_SCORE = 0.99

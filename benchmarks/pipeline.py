@@ -26,7 +26,7 @@ from polaris_relay.pipeline.cutout_format import CUTOUT_SIDE_PIXELS, MAX_CUTOUTS
 from polaris_relay.pipeline.pool import WorkerPool
 from polaris_relay.pipeline.registry import BUILTIN_PIPELINE_ID
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
-from polaris_relay.testbed.sky_scoring import score_results
+from polaris_relay.testbed.sky.scoring import score_results
 
 Inputs = tuple[DetectorTask, Path, Path]
 

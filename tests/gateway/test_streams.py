@@ -13,7 +13,7 @@ from polaris_relay.model.batch import Batch, DetectorResult, DetectorStatus
 from polaris_relay.model.credentials import create_client_context
 from polaris_relay.model.times import format_time
 from polaris_relay.testbed.subscriber_load import SubscriberLoad
-from polaris_relay.testbed.subscriber_load_mix import LoadFilter, create_standard_mix
+from polaris_relay.testbed.subscriber_load.mix import LoadFilter, create_standard_mix
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 

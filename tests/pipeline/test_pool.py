@@ -20,7 +20,7 @@ from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
 from polaris_relay.pipeline.registry import ENTRY_POINT_GROUP, list_pipeline_ids
 from polaris_relay.testbed.site_pipeline import SITE_PIPELINE_ID, install_site_pipeline, register_pipelines
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
-from polaris_relay.testbed.sky_scoring import score_results
+from polaris_relay.testbed.sky.scoring import score_results
 from tests.pipeline.frames import create_task
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "sep-pipeline"

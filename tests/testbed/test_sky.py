@@ -7,8 +7,8 @@ from astropy.wcs import WCS
 
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
-from polaris_relay.testbed.sky_file import encode_rice_file
-from polaris_relay.testbed.sky_scoring import score_results
+from polaris_relay.testbed.sky.fits_writer import encode_rice_file
+from polaris_relay.testbed.sky.scoring import score_results
 from tests.pipeline.frames import process_files
 
 

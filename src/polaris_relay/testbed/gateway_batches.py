@@ -9,7 +9,7 @@ from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, Manifest
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.testbed.subscriber_load_mix import FIELD_CENTER, FIELD_SIDE_DEGREES, SNR_RANGE
+from polaris_relay.testbed.subscriber_load.mix import FIELD_CENTER, FIELD_SIDE_DEGREES, SNR_RANGE
 
 
 def create_random_batch(image_id: str, alert_count: int, seed: int, detector_count: int = 189) -> Batch:

@@ -15,7 +15,7 @@ from polaris_relay.storage.digests import FileDigests, hash_file
 from polaris_relay.testbed.cluster_config import get_core_count
 from polaris_relay.testbed.scenario.definition import Scenario
 from polaris_relay.testbed.sky import PROFILES, SyntheticExposure, SyntheticSky
-from polaris_relay.testbed.sky_scoring import Score, score_results
+from polaris_relay.testbed.sky.scoring import Score, score_results
 
 _MAX_THREAD_COUNT = 8
 

@@ -23,7 +23,7 @@ from polaris_relay.testbed.scenario.frames import generate_frames
 from polaris_relay.testbed.scenario.report import Metrics, Report, create_report
 from polaris_relay.testbed.scenario.run import ProgressCallback, ScenarioRun
 from polaris_relay.testbed.subscriber_load import SubscriberLoad
-from polaris_relay.testbed.subscriber_load_mix import create_standard_mix
+from polaris_relay.testbed.subscriber_load.mix import create_standard_mix
 
 _REFERENCE_ID = "reference-0"
 _REFERENCE_TIMEOUT_S = 600.0

@@ -16,7 +16,7 @@ from polaris_relay.model.stream import CURSOR_HEADER, STREAM_PATH, BatchEnvelope
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.scenario.definition import SubscriberTable
 from polaris_relay.testbed.scenario.record import Delivery, RunClock, SubscriberRecord
-from polaris_relay.testbed.subscriber_load_worker import ReceivedBatch, SubscriberLog
+from polaris_relay.testbed.subscriber_load.worker import ReceivedBatch, SubscriberLog
 
 _RECONNECT_DELAY_S = 0.2
 _SSE_TIMEOUT = aiohttp.ClientTimeout(connect=5, sock_read=5)

@@ -28,7 +28,7 @@ from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.stream import BINARY_QUERY, BatchDelivery
 from polaris_relay.model.stream_codec import StreamDecoder, StreamRecord, decode_block
 from polaris_relay.node.main import raise_open_file_limit
-from polaris_relay.testbed.subscriber_load_mix import LoadFilter
+from polaris_relay.testbed.subscriber_load.mix import LoadFilter
 from polaris_relay.transport.tasks import TaskSet
 
 _BLOCK_CACHE_BYTES = 32 * 1024**2

@@ -19,8 +19,8 @@ from numpy.typing import NDArray
 
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.fits_header import CardValue
-from polaris_relay.testbed.sky_file import encode_rice_file
-from polaris_relay.testbed.sky_rendering import Conditions, render_image
+from polaris_relay.testbed.sky.fits_writer import encode_rice_file
+from polaris_relay.testbed.sky.rendering import Conditions, render_image
 
 BAND = "r"
 TRUTH_FIELDS = [("x", "f8"), ("y", "f8"), ("flux", "f8"), ("snr", "f8")]

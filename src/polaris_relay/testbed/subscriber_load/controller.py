@@ -1,35 +1,25 @@
-"""Thousands of subscribers on real TLS connections, in several processes, with every delivery checked.
-
-Scenarios and benchmarks use SubscriberLoad. On a machine of its own, run this module with `python -m`.
-"""
+"""Starts the worker processes of a subscriber load, and checks their logs."""
 
 import asyncio
 import contextlib
-import json
 import socket
 import sys
-import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
-from pathlib import Path
-from typing import Annotated, Self
+from typing import Self
 
 import numpy as np
-import typer
 from blake3 import blake3
 
 from polaris_relay.client.gateways import GatewayPool
-from polaris_relay.client.subscriber import GatewayAccess, get_gateway_access
+from polaris_relay.client.subscriber import GatewayAccess
 from polaris_relay.gateway.rpc import RpcChannel
 from polaris_relay.model.alerts import concatenate_detections, encode_alerts
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch
-from polaris_relay.model.config_file import load_config
 from polaris_relay.model.records import decode_record
 from polaris_relay.model.stream import BATCH_PATH, STREAM_PATH
-from polaris_relay.model.times import parse_time
-from polaris_relay.testbed import subscriber_load_worker
-from polaris_relay.testbed.subscriber_load_mix import LoadFilter, create_standard_mix
-from polaris_relay.testbed.subscriber_load_worker import LoadWorker, ReceivedBatch, SubscriberLog
+from polaris_relay.testbed.subscriber_load.mix import LoadFilter
+from polaris_relay.testbed.subscriber_load.worker import LoadWorker, ReceivedBatch, SubscriberLog
 
 
 class SubscriberLoad:
@@ -70,7 +60,7 @@ class SubscriberLoad:
     async def _start_process(self, stack: contextlib.AsyncExitStack) -> RpcChannel:
         own_socket, worker_socket = socket.socketpair()
         # With -m, the worker would pickle its classes as members of __main__.
-        program = f"from {subscriber_load_worker.__name__} import main; main()"
+        program = f"from {LoadWorker.__module__} import main; main()"
         with worker_socket:
             process = await asyncio.create_subprocess_exec(
                 sys.executable, "-c", program, stdin=worker_socket.fileno(), start_new_session=True
@@ -148,43 +138,3 @@ def group_receive_times(logs: Iterable[SubscriberLog]) -> dict[str, list[float]]
         for batch, receive_time in zip(log.batches, log.receive_times, strict=True):
             times[batch.image_id].append(receive_time)
     return times
-
-
-async def _report_load(load: SubscriberLoad, batch_count: int, timeout_s: float) -> list[str]:
-    async with load:
-        typer.echo("all subscribers are connected", err=True)
-        is_complete = await load.wait_for_batches(batch_count, timeout_s)
-        logs = await load.collect_logs()
-        readout_times = {batch.image_id: batch.readout_time for log in logs for batch in log.batches}
-        for image_id, receive_times in group_receive_times(logs).items():
-            offset_s = time.time() - time.monotonic() - parse_time(readout_times[image_id], "readout_time")
-            latencies = (np.percentile(receive_times, [0, 50, 99, 100]) + offset_s).round(3).tolist()
-            row = dict(zip(("first_s", "p50_s", "p99_s", "last_s"), latencies, strict=True))
-            typer.echo(json.dumps({"image_id": image_id, "subscriber_count": len(receive_times), **row}))
-        problems = await load.find_problems(logs)
-    return problems if is_complete else [*problems, f"fewer than {batch_count} batches within {timeout_s} s"]
-
-
-def run_load(
-    config: Annotated[Path, typer.Option(help="Cluster configuration, with ca.pem and subscriber.token.")],
-    batch_count: Annotated[int, typer.Option(help="Stop when every subscriber has this many batches.")],
-    url: Annotated[list[str] | None, typer.Option(help="Gateways to start at. Default: all.")] = None,
-    subscriber_count: int = 5000,
-    process_count: int = 8,
-    start: str = "earliest",
-    timeout_s: float = 3600.0,
-    seed: int = 0,
-) -> None:
-    """Run the standard mix. Print a JSON line per image with the seconds from readout, by the wall clock."""
-    urls, token, ca_path = get_gateway_access(load_config(config))
-    filters = create_standard_mix(subscriber_count, seed)
-    load = SubscriberLoad(
-        GatewayAccess(url or urls, token, ca_path), filters, process_count=process_count, start=start
-    )
-    problems = asyncio.run(_report_load(load, batch_count, timeout_s))
-    typer.echo(json.dumps({"problem_count": len(problems), "problems": problems[:20]}))
-    raise typer.Exit(1 if problems else 0)
-
-
-if __name__ == "__main__":
-    typer.run(run_load)
