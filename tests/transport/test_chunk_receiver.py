@@ -3,8 +3,8 @@ import pytest
 from polaris_relay.model.custody_messages import ChunkData, Urgency
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.network import Priority
+from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport.chunk_receiver import FRESH_LIMIT_BYTES, OVERSHOOT_BYTES, ChunkReceiver
-from polaris_relay.transport.tasks import TaskSet
 from tests.transport.harness import MemoryChunkHandler, create_chunk, wait_until
 
 

@@ -1,7 +1,6 @@
 """`polaris simulate`: seeded fault schedules on a virtual clock."""
 
 import logging
-import os
 from collections.abc import Iterable
 from typing import Annotated
 
@@ -9,6 +8,7 @@ import typer
 
 from polaris_relay.cli.options import JsonOption, create_app
 from polaris_relay.cli.output import print_json, print_table, show_progress
+from polaris_relay.runtime.host import get_core_count
 from polaris_relay.testbed.simulation.campaign import CampaignReport, run_schedules, summarize_results
 from polaris_relay.testbed.simulation.cluster import Scope
 from polaris_relay.testbed.simulation.schedule import ScheduleResult, run_schedule
@@ -44,7 +44,7 @@ def run_simulation(
         logging.disable()
         results = [run_schedule(seed, scope, bug, typer.echo)]
     else:
-        results = run_schedules(seeds, scope, bug, process_count or os.cpu_count() or 1)
+        results = run_schedules(seeds, scope, bug, process_count or get_core_count())
     with show_progress("Simulating") as update_progress:
         report = summarize_results(results, lambda count: update_progress(count, schedule_count))
     if as_json:

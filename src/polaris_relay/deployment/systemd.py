@@ -1,7 +1,7 @@
 """The systemd unit of a node."""
 
 from polaris_relay.model.config import ClusterConfig
-from polaris_relay.node.main import OPEN_FILE_LIMIT
+from polaris_relay.runtime.host import OPEN_FILE_LIMIT
 
 EXECUTABLE_PATH = "/opt/polaris/bin/polaris"
 INSTALLED_CONFIG_PATH = "/etc/polaris/polaris.toml"

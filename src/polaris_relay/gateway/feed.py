@@ -12,7 +12,6 @@ from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
 from polaris_relay.gateway.filters import AlertFilter
 from polaris_relay.gateway.pacing import BulkPacer
 from polaris_relay.gateway.positions import PositionTable
-from polaris_relay.gateway.rpc import RpcChannel
 from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole
@@ -21,6 +20,7 @@ from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.stream import Heartbeat
 from polaris_relay.model.times import format_time
 from polaris_relay.model.tokens import TOKEN_AUDIENCE, TokenClaims, read_public_key, verify_claims
+from polaris_relay.runtime.rpc import RpcChannel
 
 BATCH_CACHE_BYTES = 48 * 1024**2
 PAYLOAD_CACHE_BYTES = 16 * 1024**2

@@ -18,7 +18,7 @@ from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.gateway_messages import CUTOUT_KINDS, AlertPosition
 from polaris_relay.model.manifest import DetectorTask
-from polaris_relay.transport.tasks import TaskSet
+from polaris_relay.runtime.tasks import TaskSet
 
 _ALERTS_PER_REQUEST = 128
 """A request decodes its detector once, and returns at most 10 MB."""

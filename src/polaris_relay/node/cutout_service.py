@@ -9,8 +9,8 @@ from polaris_relay.model.gateway_messages import CutoutFiles, CutoutReply, Cutou
 from polaris_relay.model.network import Envelope, Message, Priority
 from polaris_relay.pipeline.cutout_format import CutoutPosition
 from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
+from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.file_store import FileStore
-from polaris_relay.transport.tasks import TaskSet
 
 MAX_ACTIVE_REQUESTS = 256
 

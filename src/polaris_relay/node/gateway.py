@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import socket
 import time
 
@@ -12,6 +11,7 @@ from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.state import GatewayState
 from polaris_relay.model.config import ClusterConfig, NodeConfig
 from polaris_relay.node.gateway_supervisor import WorkerSupervisor
+from polaris_relay.runtime.host import get_core_count
 from polaris_relay.transport.mesh import Mesh
 
 _CATCH_UP_LINK_TIMEOUTS = 2.5
@@ -32,7 +32,7 @@ async def run_gateway(config: ClusterConfig, node_name: str) -> None:
             WorkerSupervisor(
                 config, node_name, backend, stack.enter_context(_create_listener(node, reuse_port=True))
             )
-            for _ in range(node.worker_count or os.cpu_count() or 1)
+            for _ in range(node.worker_count or get_core_count())
         ]
         await backend.replica.open()
         stack.push_async_callback(backend.replica.close)

@@ -9,10 +9,10 @@ import socket
 import sys
 
 from polaris_relay.gateway.backend import GatewayBackend
-from polaris_relay.gateway.rpc import RpcChannel
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch, UpdateReceiver
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import RetryableError
+from polaris_relay.runtime.rpc import RpcChannel
 
 _RESTART_DELAY_S = 0.2
 _START_TIMEOUT_S = 60.0

@@ -11,7 +11,6 @@ from aiohttp import web
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.feed import Feed
 from polaris_relay.gateway.routes import create_application
-from polaris_relay.gateway.rpc import RpcChannel
 from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.gateway.tls_transport import accept_connections
 from polaris_relay.model.api import NodeStatus
@@ -22,6 +21,7 @@ from polaris_relay.node.logs import configure_logging
 from polaris_relay.node.main import run_until_signal
 from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.monitoring import add_monitoring_routes
+from polaris_relay.runtime.rpc import RpcChannel
 
 _IDLE_TIMEOUT_S = 60
 """For a connection without a request in progress."""

@@ -8,7 +8,6 @@ import fcntl
 import importlib
 import logging
 import os
-import resource
 import signal
 import threading
 import time
@@ -24,9 +23,9 @@ from polaris_relay.model.errors import ConfigError, ConflictError
 from polaris_relay.node.logs import configure_logging, exit_after_crash
 from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.watchdog import monitor_event_loop, monitor_progress, start_watchdog
+from polaris_relay.runtime.host import raise_open_file_limit
 
 LOCK_FILE_NAME = "node.lock"
-OPEN_FILE_LIMIT = 1_048_576
 _LOCK_TIMEOUT_S = 3.0
 """A killed predecessor holds the lock until the kernel has completed its pending disk writes."""
 
@@ -107,13 +106,3 @@ def lock_data_directory(directory: Path) -> Iterator[None]:
                     ) from error
                 time.sleep(0.05)
         yield
-
-
-def raise_open_file_limit() -> None:
-    """Raise the soft limit to the hard limit, or to OPEN_FILE_LIMIT if there is no hard limit."""
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    soft_limit = OPEN_FILE_LIMIT if hard_limit == resource.RLIM_INFINITY else hard_limit
-    try:
-        resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
-    except (OSError, ValueError) as error:
-        _logger.warning("cannot raise the open-file limit to %d: %s", soft_limit, error)

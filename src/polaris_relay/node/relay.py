@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 from pathlib import Path
 
 from polaris_relay.model.config import ClusterConfig, SiteRole
@@ -12,6 +11,7 @@ from polaris_relay.node.relay_api import RelayApi
 from polaris_relay.node.relay_driver import RelayDriver
 from polaris_relay.node.store_process import run_store_process
 from polaris_relay.pipeline.pool import WorkerPool
+from polaris_relay.runtime.host import get_core_count
 
 
 async def run_relay(config: ClusterConfig, node_name: str) -> None:
@@ -23,7 +23,7 @@ async def run_relay(config: ClusterConfig, node_name: str) -> None:
         )
         pool = None
         if node.site in config.processing_sites:
-            pool = WorkerPool(node.worker_count or os.cpu_count() or 1, config.pipelines)
+            pool = WorkerPool(node.worker_count or get_core_count(), config.pipelines)
             await pool.start()
             stack.push_async_callback(pool.close)
         driver = RelayDriver(

@@ -11,7 +11,7 @@ import asyncio
 import heapq
 import itertools
 import logging
-from collections.abc import Coroutine, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
@@ -21,6 +21,7 @@ from polaris_relay.pipeline.cutout_format import MAX_CUTOUTS_PER_CALL, CutoutPos
 from polaris_relay.pipeline.jobs import CorruptInputError, FailureKind, Job, Reply
 from polaris_relay.pipeline.plugin import Parameters
 from polaris_relay.pipeline.processes import ForkServer, WorkerProcess
+from polaris_relay.runtime.tasks import TaskSet
 
 __all__ = ["CorruptInputError", "WorkerPool"]
 
@@ -51,7 +52,7 @@ class WorkerPool:
         """A stack: under light load, the same few workers stay in the processor's caches."""
         self._queue: list[tuple[Order, int, Job, asyncio.Future[Reply]]] = []
         self._arrival_counter = itertools.count()
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks = TaskSet()
         self._is_closed = False
         self.is_ready = False
         """True once a worker has started."""
@@ -59,16 +60,14 @@ class WorkerPool:
     async def start(self) -> None:
         """Start the workers in the background. Jobs queue until one is ready."""
         for worker in self._workers:
-            self._spawn_task(self._start_worker(worker))
+            self._tasks.start_task(self._start_worker(worker))
 
     async def close(self) -> None:
         """End every worker. Callers that are waiting for a job are cancelled."""
         self._is_closed = True
         for *_, future in self._queue:
             future.cancel()
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self._tasks.close()
         for worker in self._workers:
             worker.disconnect()
         await self._fork_server.stop()
@@ -112,18 +111,13 @@ class WorkerPool:
         future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
         heapq.heappush(self._queue, (order, next(self._arrival_counter), job, future))
         if self._idle_workers:
-            self._spawn_task(self._drain_queue(self._idle_workers.pop()))
+            self._tasks.start_task(self._drain_queue(self._idle_workers.pop()))
         reply = await future
         if reply.corrupt_file is not None:
             raise CorruptInputError(reply.corrupt_file)
         if reply.failure is FailureKind.UNAVAILABLE:
             raise RetryableError(reply.reason)
         return reply
-
-    def _spawn_task(self, coroutine: Coroutine[None, None, None]) -> None:
-        task = asyncio.create_task(coroutine)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
 
     async def _start_worker(self, worker: WorkerProcess) -> None:
         for failure_count in itertools.count():

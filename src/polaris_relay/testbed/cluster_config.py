@@ -1,7 +1,6 @@
 """Builds a local cluster's configuration and link conditions from a profile and a topology file."""
 
 import dataclasses
-import os
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Annotated, Literal, NamedTuple
@@ -23,6 +22,7 @@ from polaris_relay.model.config import (
 )
 from polaris_relay.model.errors import ConfigError, InvalidInputError
 from polaris_relay.model.toml_tables import load_toml, suggest_choice
+from polaris_relay.runtime.host import get_core_count
 from polaris_relay.testbed.network.conditions import LinkChange, LinkConditions
 from polaris_relay.testbed.network.emulator import NetworkName
 
@@ -207,7 +207,3 @@ def _assign_node_resources(
             default_count = min(core_count, profile.max_worker_count)
             nodes[name] = replace(nodes[name], worker_count=worker_count or default_count)
     return replace(config, nodes=nodes)
-
-
-def get_core_count() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1

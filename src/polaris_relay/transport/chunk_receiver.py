@@ -6,8 +6,8 @@ from polaris_relay.model.custody_messages import Chunk, ChunkData
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.identifiers import BLOCK_BYTES
 from polaris_relay.model.network import Priority
+from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport.chunk_handler import ChunkHandler
-from polaris_relay.transport.tasks import TaskSet
 
 BULK_LIMIT_BYTES = 96 * 1024**2
 FRESH_LIMIT_BYTES = 256 * 1024**2

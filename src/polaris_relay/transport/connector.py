@@ -15,13 +15,13 @@ from collections.abc import Callable
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.credentials import create_client_context, create_server_context, get_peer_identity
 from polaris_relay.model.errors import ProtocolError
+from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport import sockets
 from polaris_relay.transport.capacity import MAX_STREAM_COUNT
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelTable
 from polaris_relay.transport.frames import FrameParser, Hello
 from polaris_relay.transport.peering import ChannelSpec
-from polaris_relay.transport.tasks import TaskSet
 
 logger = logging.getLogger(__name__)
 

@@ -17,6 +17,7 @@ from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.custody_messages import Chunk, ChunkData
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.network import Envelope, Message, NetworkView, Priority
+from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelTable, sum_sent_bytes
 from polaris_relay.transport.chunk_handler import ChunkHandler
@@ -37,7 +38,6 @@ from polaris_relay.transport.router import MessageRouter
 from polaris_relay.transport.scheduler import Scheduler
 from polaris_relay.transport.sockets import is_bbr_available
 from polaris_relay.transport.stream import TlsStream
-from polaris_relay.transport.tasks import TaskSet
 
 logger = logging.getLogger(__name__)
 

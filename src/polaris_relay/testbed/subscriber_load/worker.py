@@ -22,14 +22,14 @@ from cachetools import FIFOCache
 from polaris_relay.client.event_stream import EventStream
 from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.subscriber import GatewayAccess
-from polaris_relay.gateway.rpc import RpcChannel
 from polaris_relay.model.alerts import Packet
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.stream import BINARY_QUERY, BatchDelivery
 from polaris_relay.model.stream_codec import StreamDecoder, StreamRecord, decode_block
-from polaris_relay.node.main import raise_open_file_limit
+from polaris_relay.runtime.host import raise_open_file_limit
+from polaris_relay.runtime.rpc import RpcChannel
+from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.testbed.subscriber_load.mix import LoadFilter
-from polaris_relay.transport.tasks import TaskSet
 
 _BLOCK_CACHE_BYTES = 32 * 1024**2
 _POLL_INTERVAL_S = 0.05

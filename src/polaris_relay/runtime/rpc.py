@@ -1,4 +1,4 @@
-"""Method calls between the gateway's main process and one of its workers, over a private socket pair.
+"""Method calls between a process and one of its workers, over a private socket pair.
 
 Both ends run the same code and no other process can reach the socket, so values are pickled.
 Calls start in the order in which they were made.
@@ -16,7 +16,7 @@ from polaris_relay.model.errors import PolarisError, RetryableError
 P = ParamSpec("P")
 R = TypeVar("R")
 _LENGTH_BYTES = 4
-_CLOSED_MESSAGE = "a process of this gateway has stopped"
+_CLOSED_MESSAGE = "the process that serves this call has stopped"
 
 
 class RpcChannel:

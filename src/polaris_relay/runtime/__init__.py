@@ -1,0 +1,1 @@
+"""Process support without domain logic: background tasks, RPC, HTTP serving and host limits."""

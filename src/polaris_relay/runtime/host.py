@@ -1,0 +1,24 @@
+"""The processor cores and file descriptors that this process may use."""
+
+import logging
+import os
+import resource
+
+OPEN_FILE_LIMIT = 1_048_576
+
+_logger = logging.getLogger(__name__)
+
+
+def get_core_count() -> int:
+    """Unlike os.cpu_count, this respects the affinity that a container or taskset has set."""
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def raise_open_file_limit() -> None:
+    """Raise the soft limit to the hard limit, or to OPEN_FILE_LIMIT if there is no hard limit."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    soft_limit = OPEN_FILE_LIMIT if hard_limit == resource.RLIM_INFINITY else hard_limit
+    try:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
+    except (OSError, ValueError) as error:
+        _logger.warning("cannot raise the open-file limit to %d: %s", soft_limit, error)
