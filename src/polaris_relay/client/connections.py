@@ -17,11 +17,11 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from polaris_relay.client.http_errors import MAX_ERROR_BODY_BYTES, create_http_error
 from polaris_relay.model.api import Milestone, ObjectStatus
 from polaris_relay.model.config import ClusterConfig, NodeConfig
 from polaris_relay.model.credentials import create_client_context
 from polaris_relay.model.errors import AuthenticationError, ProtocolError, RetryableError
+from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_error
 from polaris_relay.model.identifiers import ObjectKey
 
 DEFAULT_TIMEOUT_S = 5.0

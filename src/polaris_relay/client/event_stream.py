@@ -17,9 +17,9 @@ from collections.abc import AsyncGenerator, Callable, Mapping
 import aiohttp
 
 from polaris_relay.client.gateways import GatewayPool
-from polaris_relay.client.http_errors import get_error_type
 from polaris_relay.model.alerts import Packet
 from polaris_relay.model.errors import CorruptDataError, ProtocolError, RetryableError
+from polaris_relay.model.http_errors import get_error_type
 from polaris_relay.model.stream import (
     CURSOR_HEADER,
     SILENCE_TIMEOUT_S,

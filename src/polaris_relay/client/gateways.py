@@ -12,8 +12,8 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from polaris_relay.client.http_errors import MAX_ERROR_BODY_BYTES, create_http_error
 from polaris_relay.model.errors import AuthenticationError, InvalidInputError, PolarisError, RetryableError
+from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_error
 from polaris_relay.model.stream import STATUS_PATH, Heartbeat
 
 _REQUEST_STAGGER_S = 1.0

@@ -5,7 +5,6 @@ reply then sets a cookie), as that cookie, or as a bearer token. Fault routes us
 not send from another origin without a CORS grant, and the server grants none.
 """
 
-import asyncio
 import contextlib
 import secrets
 import ssl
@@ -25,6 +24,8 @@ from polaris_relay.dashboard.snapshot import FaultStates
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.config_file import LOOPBACK_HOSTS
 from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.runtime.http import serve_requests
+from polaris_relay.runtime.tasks import TaskSet
 
 _STATIC_DIRECTORY = Path(__file__).with_name("static")
 _RESPONSE_HEADERS = {
@@ -54,19 +55,15 @@ async def serve_dashboard(
         app = web.Application(middlewares=[_create_authentication_middleware(token)])
         _Handlers(config, collector, feed, faults).add_routes(app)
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0)
-        await runner.setup()
-        tasks = [asyncio.create_task(collector.run_polling()), asyncio.create_task(feed.run_subscription())]
+        tasks = TaskSet()
+        tasks.start_task(collector.run_polling())
+        tasks.start_task(feed.run_subscription())
         try:
-            await web.TCPSite(runner, host, port, ssl_context=tls_context).start()
-            scheme = "https" if tls_context else "http"
-            yield str(
-                URL.build(scheme=scheme, host=host, port=runner.addresses[0][1], query={"token": token})
-            )
+            async with serve_requests(runner, host, port, tls_context):
+                scheme, bound_port = "https" if tls_context else "http", runner.addresses[0][1]
+                yield str(URL.build(scheme=scheme, host=host, port=bound_port, query={"token": token}))
         finally:
-            await runner.cleanup()
-            for task in tasks:
-                task.cancel()
-            await asyncio.wait(tasks)
+            await tasks.close()
 
 
 def _create_authentication_middleware(token: str) -> Middleware:

@@ -2,12 +2,8 @@
 
 from collections import Counter
 
-from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.errors import LimitExceededError
 from polaris_relay.model.tokens import TokenClaims
-
-
-class LimitExceededError(RetryableError):
-    """A token is at one of its limits (HTTP 429)."""
 
 
 class TokenLimiter:

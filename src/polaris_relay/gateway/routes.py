@@ -1,11 +1,9 @@
-"""The subscriber HTTP API of a stream worker. Every PolarisError becomes a status here."""
+"""The subscriber HTTP API of a stream worker."""
 
 import os
 from collections.abc import Collection
 
-import msgspec
 from aiohttp import web
-from aiohttp.typedefs import Handler
 
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.encoding import (
@@ -17,65 +15,40 @@ from polaris_relay.gateway.encoding import (
 )
 from polaris_relay.gateway.feed import Feed
 from polaris_relay.gateway.filters import compile_filter
-from polaris_relay.gateway.limits import LimitExceededError
 from polaris_relay.gateway.openapi import MAX_LISTED_IMAGES, PENDING_HEADER, SCHEMAS, create_description
 from polaris_relay.gateway.packets import fetch_alert_cutouts
 from polaris_relay.gateway.positions import Position
 from polaris_relay.gateway.subscription import Subscription
 from polaris_relay.model import stream
-from polaris_relay.model.api import ErrorBody
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.cursor import Cursor
 from polaris_relay.model.errors import (
     AuthenticationError,
     InvalidInputError,
-    NotFoundError,
     PolarisError,
     RetryableError,
 )
 from polaris_relay.model.gateway_messages import CUTOUT_KINDS
+from polaris_relay.model.http_errors import get_error_status
 from polaris_relay.model.times import parse_time
 from polaris_relay.model.tokens import REVOCATION_AUDIENCE, TokenClaims, verify_claims
 from polaris_relay.pipeline.cutout_format import render_png
+from polaris_relay.runtime.http import create_error_middleware, create_json_response
 
 _MAX_BODY_BYTES = 4096
-_ERROR_STATUSES = {
-    InvalidInputError: 400,
-    AuthenticationError: 401,
-    NotFoundError: 404,
-    LimitExceededError: 429,
-}
-_ERROR_HEADERS = {401: {"WWW-Authenticate": "Bearer"}, 429: {"Retry-After": "1"}, 503: {"Retry-After": "1"}}
+_DEFAULT_ERROR_STATUS = 503
+"""A corrupt record is a fault of this gateway, so the subscriber tries another."""
 _FEED = web.AppKey("feed", Feed)
 _routes = web.RouteTableDef()
 
 
 def create_application(feed: Feed) -> web.Application:
-    app = web.Application(middlewares=[_convert_errors], client_max_size=_MAX_BODY_BYTES)
+    app = web.Application(
+        middlewares=[create_error_middleware(_DEFAULT_ERROR_STATUS)], client_max_size=_MAX_BODY_BYTES
+    )
     app[_FEED] = feed
     app.add_routes(_routes)
     return app
-
-
-def _get_status(error: PolarisError) -> int:
-    return _ERROR_STATUSES.get(type(error), 503)
-
-
-def _create_json_response(
-    value: object, status: int = 200, headers: dict[str, str] | None = None
-) -> web.Response:
-    return web.json_response(body=msgspec.json.encode(value), status=status, headers=headers)
-
-
-@web.middleware
-async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
-    try:
-        return await handler(request)
-    except PolarisError as error:
-        status, message = _get_status(error), str(error)
-    except web.HTTPError as error:
-        status, message = error.status, error.text or error.reason
-    return _create_json_response(ErrorBody(message), status, _ERROR_HEADERS.get(status))
 
 
 async def _admit_request(request: web.Request, *parameters: str) -> tuple[Feed, TokenClaims]:
@@ -169,7 +142,7 @@ async def _serve_stream(
     except PolarisError as error:
         if not response.prepared:
             raise
-        subscription.close(stream.StreamFailure(_get_status(error), str(error)))
+        subscription.close(stream.StreamFailure(get_error_status(error, _DEFAULT_ERROR_STATUS), str(error)))
     finally:
         await feed.backend.call_method(GatewayBackend.close_stream, os.getpid(), id(request))
     return response
@@ -208,7 +181,7 @@ async def _handle_images(request: web.Request) -> web.Response:
     listings, has_pending = await feed.backend.call_method(
         GatewayBackend.list_images, since, until, int(limit)
     )
-    return _create_json_response(listings, headers={PENDING_HEADER: str(has_pending).lower()})
+    return create_json_response(listings, headers={PENDING_HEADER: str(has_pending).lower()})
 
 
 @_routes.get(stream.CUTOUT_PATH.replace("{alert_id}", "{alert_id:.+}"))  # A detector name is arbitrary text.
@@ -225,19 +198,19 @@ async def _handle_cutout(request: web.Request) -> web.Response:
 @_routes.get(stream.STATUS_PATH)
 async def _handle_status(request: web.Request) -> web.Response:
     feed, _ = await _admit_request(request)
-    return _create_json_response(
+    return create_json_response(
         feed.create_heartbeat(feed.positions.get_latest_position().text, 0, feed.is_current)
     )
 
 
 @_routes.get(stream.SCHEMA_PATH)
 async def _handle_schema(request: web.Request) -> web.Response:
-    return _create_json_response(SCHEMAS[_check_choice("schema name", request.match_info["name"], SCHEMAS)])
+    return create_json_response(SCHEMAS[_check_choice("schema name", request.match_info["name"], SCHEMAS)])
 
 
 @_routes.get(stream.OPENAPI_PATH)
 async def _handle_openapi(request: web.Request) -> web.Response:
-    return _create_json_response(create_description())
+    return create_json_response(create_description())
 
 
 @_routes.post(stream.REVOCATIONS_PATH)

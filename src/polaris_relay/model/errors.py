@@ -29,6 +29,10 @@ class RetryableError(PolarisError):
     """The request may succeed later without a change (HTTP 503)."""
 
 
+class LimitExceededError(RetryableError):
+    """A token is at one of its limits (HTTP 429)."""
+
+
 class StorageFullError(RetryableError):
     """A write was refused for lack of disk space."""
 

@@ -25,7 +25,6 @@ from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.node import ledger_status
 from polaris_relay.node.http_server import (
     OBJECT_KIND_PATTERN,
-    create_json_response,
     get_object_key,
     get_query_number,
     read_json_body,
@@ -33,6 +32,7 @@ from polaris_relay.node.http_server import (
 )
 from polaris_relay.node.ledger_core import LedgerCore
 from polaris_relay.node.ledger_driver import LedgerDriver
+from polaris_relay.runtime.http import create_json_response
 
 MAX_WAIT_S = 60.0
 DEFAULT_LIST_LIMIT = 1000

@@ -1,4 +1,4 @@
-"""Conversion of HTTP error replies to the exception types of model.errors."""
+"""The HTTP status of each exception type. Servers map errors to statuses, and clients map them back."""
 
 import msgspec
 
@@ -7,6 +7,7 @@ from polaris_relay.model.errors import (
     AuthenticationError,
     ConflictError,
     InvalidInputError,
+    LimitExceededError,
     NotFoundError,
     PolarisError,
     RetryableError,
@@ -14,15 +15,24 @@ from polaris_relay.model.errors import (
 
 MAX_ERROR_BODY_BYTES = 16 * 1024
 
-
 _ERROR_TYPES_BY_STATUS: dict[int, type[PolarisError]] = {
+    400: InvalidInputError,
     401: AuthenticationError,
     403: AuthenticationError,
     404: NotFoundError,
-    408: RetryableError,
     409: ConflictError,
-    429: RetryableError,
+    429: LimitExceededError,
+    503: RetryableError,
+    408: RetryableError,
 }
+"""A server sends the first status whose type matches."""
+
+
+def get_error_status(error: PolarisError, default_status: int) -> int:
+    matches = (
+        status for status, error_type in _ERROR_TYPES_BY_STATUS.items() if isinstance(error, error_type)
+    )
+    return next(matches, default_status)
 
 
 def get_error_type(status: int) -> type[PolarisError]:
