@@ -3,6 +3,7 @@
 Invariants:
 - A sequence number is never reused: each incarnation draws new epochs and counts from 0.
 - The first bytes stored under a file name stand, and so do an object's file list and exposure.
+- The seal timeout runs only while the summit can take files, because a partial image loses alerts for good.
 - A ledger that may be behind its peers accepts no declaration that a peer could contradict.
 """
 
@@ -56,6 +57,7 @@ class Sealer:
         submissions = [msgspec.msgpack.decode(value, type=Submission) for value in stored]
         self.submissions = {submission.object_key: submission for submission in submissions}
         self._progress_times = dict.fromkeys(self.submissions, state.start_time)
+        self._tick_time = state.start_time
         self._save_times: dict[ObjectKey, float] = {}
         self._recent_files: FIFOCache[tuple[ObjectKey, str], FileKey] = FIFOCache(_MAX_RECENT_FILES)
         """An upload that outlasts the seal timeout counts when its object is declared again."""
@@ -119,7 +121,11 @@ class Sealer:
         if not self._has_synchronized and state.inventories.reachable_sites:
             self._has_synchronized = True
             state.catalog.put_state(_SYNCHRONIZED_KEY, b"")
+        was_paused = now > self._tick_time + state.config.cluster.link_timeout_s
+        self._tick_time = now
         for key, submission in list(self.submissions.items()):
+            if was_paused or self._is_upload_blocked(submission):
+                self._progress_times[key] = now
             if now < self._progress_times[key] + state.config.cluster.seal_timeout_s:
                 if self._save_times.get(key, float("inf")) <= now:
                     self._save_submission(submission)
@@ -133,6 +139,15 @@ class Sealer:
         """Return the manifests sealed since the last call, each with its client's token."""
         sealed, self._sealed = self._sealed, []
         return sealed
+
+    def _is_upload_blocked(self, submission: Submission) -> bool:
+        """Whether no relay answers, or none has space for another file until a stored image is evicted."""
+        holdings = self._state.holdings
+        if not holdings.reports:
+            return True
+        file_bytes = max((file.size for file in submission.files.values()), default=0)
+        is_full = all(report.free_bytes < file_bytes for report in holdings.reports.values())
+        return is_full and bool(holdings.complete - self._state.manifests.references)
 
     def _create_submission(self, declaration: Declaration, now: float) -> Submission:
         state = self._state
