@@ -11,13 +11,14 @@ from polaris_relay.model.sequence import SequenceNumber
 
 
 class Backlog(msgspec.Struct, frozen=True):
-    """The held batches that a cursor lacks."""
+    """The batches that a cursor lacks."""
 
     next_sequence: SequenceNumber | None = None
-    """The oldest fresh batch, else the oldest batch."""
+    """The oldest fresh batch, else the oldest held batch."""
     batch_count: int = 0
+    """Includes batches that the gateway has yet to fetch, because a client may stop at 0."""
     is_replay: bool = False
-    """Whether any of them is past its deadline."""
+    """Whether a held one is past its deadline."""
 
 
 class Position(msgspec.Struct, eq=False, weakref=True):
@@ -59,9 +60,9 @@ class PositionTable:
         if position.backlog_version != self._version:
             pending = self._state.held - position.cursor.received
             fresh = [sequence for sequence in self._state.fresh if sequence in pending]
-            batch_count = len(pending)
+            batch_count = len(self._state.known - position.cursor.received)
             position.backlog = Backlog(
-                next(iter(fresh or pending), None), batch_count, batch_count > len(fresh)
+                next(iter(fresh or pending), None), batch_count, len(pending) > len(fresh)
             )
             position.backlog_version = self._version
         return position.backlog

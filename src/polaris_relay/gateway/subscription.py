@@ -104,7 +104,7 @@ class Subscription:
 
     async def _send_next_batch(self) -> None:
         backlog = self._feed.positions.get_backlog(self._position)
-        if not backlog.batch_count:
+        if backlog.next_sequence is None:
             await self._has_change.wait()
             return
         try:

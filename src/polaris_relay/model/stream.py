@@ -71,7 +71,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
 
     cursor: str
     pending_count: int
-    """Batches that the gateway holds and has yet to send on this stream."""
+    """Committed batches that the gateway has yet to send on this stream, or to fetch first."""
 
 
 class Heartbeat(msgspec.Struct, frozen=True):
