@@ -44,7 +44,7 @@ def test_only_committed_writes_survive_a_restart(tmp_path):
 def test_objects_are_listed_by_readout_time_and_summed_by_sequence(tmp_path):
     catalog = create_catalog(tmp_path, ObjectKind.IMAGE, [Exposure(time) for time in (30, 10, 20, 40)])
     assert list_counters(catalog.list_objects(ObjectKind.IMAGE, None, None, 3)) == [3, 0, 2]
-    assert list_counters(catalog.list_objects(ObjectKind.IMAGE, 20, 30, None)) == [0, 2]
+    assert list_counters(catalog.list_objects(ObjectKind.IMAGE, 20, 40, None)) == [0, 2]
     assert catalog.list_objects(ObjectKind.REFERENCE, None, None, None) == []
     assert catalog.sum_bytes(SequenceSet.from_numbers(SequenceNumber(1, n) for n in (0, 2, 3, 9))) == 30
 

@@ -16,7 +16,7 @@ NightOption = Annotated[
     typer.Option(metavar="DATE", help="The 24 hours from 12:00 UTC on DATE. Default: the last 24 hours."),
 ]
 SinceOption = Annotated[str | None, typer.Option(metavar="ISO", help="Earliest readout time (UTC).")]
-UntilOption = Annotated[str | None, typer.Option(metavar="ISO", help="Latest readout time (UTC).")]
+UntilOption = Annotated[str | None, typer.Option(metavar="ISO", help="End of the range, exclusive (UTC).")]
 
 
 def parse_time_range(night: str | None, since: str | None, until: str | None) -> tuple[float, float]:

@@ -53,7 +53,7 @@ class Catalog(Protocol):
     def list_objects(
         self, kind: ObjectKind, since: float | None, until: float | None, limit: int | None
     ) -> list[CatalogRow]:
-        """Return rows with `since <= readout_time <= until`, newest readout first."""
+        """Return rows with `since <= readout_time < until`, newest readout first."""
 
     def find_references(self, field: str | None, band: str | None) -> list[CatalogRow]:
         """Return the references with exactly this `field` and `band`, newest sequence first."""
@@ -110,7 +110,7 @@ class SqliteCatalog:
         self, kind: ObjectKind, since: float | None, until: float | None, limit: int | None
     ) -> list[CatalogRow]:
         return self._select_rows(
-            "kind = ? AND readout_time BETWEEN ? AND ? ORDER BY readout_time DESC LIMIT ?",
+            "kind = ? AND readout_time >= ? AND readout_time < ? ORDER BY readout_time DESC LIMIT ?",
             kind.value,
             float("-inf") if since is None else since,
             float("inf") if until is None else until,
