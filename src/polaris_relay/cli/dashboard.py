@@ -1,7 +1,6 @@
 """`polaris dashboard`: serves the operator dashboard."""
 
 import asyncio
-import contextlib
 import ssl
 from pathlib import Path
 from typing import Annotated
@@ -9,6 +8,7 @@ from typing import Annotated
 import typer
 
 from polaris_relay.cli.options import ConfigOption, create_app
+from polaris_relay.cli.signals import run_until_signal
 from polaris_relay.dashboard.server import serve_dashboard
 from polaris_relay.model.config_file import load_config
 from polaris_relay.model.errors import InvalidInputError
@@ -33,8 +33,7 @@ def run_dashboard(
             typer.echo(f"Dashboard: {url}")
             await asyncio.Event().wait()
 
-    with contextlib.suppress(KeyboardInterrupt):
-        asyncio.run(serve_forever())
+    run_until_signal(serve_forever())
 
 
 def _create_tls_context(certificate: Path, key: Path | None) -> ssl.SSLContext:

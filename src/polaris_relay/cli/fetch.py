@@ -16,6 +16,7 @@ from polaris_relay.client.download import download_object
 from polaris_relay.model.config_file import load_config
 from polaris_relay.model.durable import write_atomically
 from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.gateway_messages import CUTOUT_KINDS
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 
 if TYPE_CHECKING:
@@ -66,7 +67,7 @@ def _fetch_cutouts(
     if format_name not in ("fits", "png"):
         raise InvalidInputError(f"invalid --format {format_name!r} for cutouts: expected fits or png")
     paths = {}
-    for kind in ("science", "reference", "difference"):
+    for kind in CUTOUT_KINDS:
         content = subscriber.fetch_cutout(alert_id, kind, "png" if format_name == "png" else "fits")
         path = output_directory / f"{re.sub(r'[^A-Za-z0-9._+-]', '_', alert_id)}.{kind}.{format_name}"
         write_atomically(path, content)

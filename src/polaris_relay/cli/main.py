@@ -11,7 +11,7 @@ from typing import Annotated
 import typer
 
 from polaris_relay.cli.options import create_app
-from polaris_relay.model.errors import PolarisError, RetryableError
+from polaris_relay.model.errors import PolarisError, RetryableError, get_first_error
 
 COMMAND_SUMMARIES = {
     "demo": "Run all sites locally and play link failures.",
@@ -78,9 +78,7 @@ def main() -> None:
     try:
         _run_command(sys.argv[1:])
     except (PolarisError, OSError, ExceptionGroup) as raised:
-        error: Exception = raised
-        while isinstance(error, ExceptionGroup):
-            error = error.exceptions[0]
+        error = get_first_error(raised)
         if not isinstance(error, PolarisError | OSError):
             raise
         typer.echo(f"Error: {error}", err=True)

@@ -3,6 +3,7 @@
 import math
 import time
 from collections import Counter
+from collections.abc import Collection
 
 import msgspec
 
@@ -12,6 +13,8 @@ from polaris_relay.model.api import CopyState
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.outages import LinkOutage, merge_outages
+
+_REPORTED_PERCENTILES = {"p50": 50, "p99": 99, "max": 100}
 
 
 class NightReport(msgspec.Struct, kw_only=True):
@@ -74,7 +77,11 @@ def create_report(
         batch_counts_by_site=dict(Counter(batch.processing_site for batch in batches)),
         deadline_s=deadline_s,
         on_time_share=(len(batches) - len(late_image_ids)) / due_count if due_count else None,
-        latency_s=_compute_percentiles(sorted(latencies_s.values())) if batches else {},
+        latency_s={
+            name: compute_percentile(latencies_s.values(), percent)
+            for name, percent in _REPORTED_PERCENTILES.items()
+            if batches
+        },
         late_image_ids=late_image_ids,
         pending_image_ids=[image.object_key.object_id for image in pending],
         outages=merge_outages(
@@ -90,8 +97,6 @@ def create_report(
     )
 
 
-def _compute_percentiles(sorted_values: list[float]) -> dict[str, float]:
-    """Return nearest-rank percentiles."""
-    percents = {"p50": 50, "p99": 99, "max": 100}
-    count = len(sorted_values)
-    return {name: sorted_values[math.ceil(percent * count / 100) - 1] for name, percent in percents.items()}
+def compute_percentile(values: Collection[float], percent: int) -> float:
+    """Nearest-rank method: below 100 values, the 99th percentile is the maximum."""
+    return sorted(values)[math.ceil(len(values) * percent / 100) - 1]

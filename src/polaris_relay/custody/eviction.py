@@ -8,6 +8,8 @@ evictions cannot rely on each other's copy.
 import itertools
 import logging
 from dataclasses import dataclass, field
+from functools import reduce
+from operator import and_, or_
 
 from polaris_relay.custody.site_state import EVICTION_SPACE_MULTIPLE, SiteState
 from polaris_relay.custody.survey import SurveyResult
@@ -36,13 +38,8 @@ class _Round:
 
 def _find_replicated(copies: list[SequenceSet], candidates: SequenceSet) -> SequenceSet:
     """Return the candidates that are in at least REQUIRED_COPY_COUNT of `copies`."""
-    replicated = EMPTY_SEQUENCES
-    for combination in itertools.combinations(copies, REQUIRED_COPY_COUNT):
-        common = candidates
-        for sequences in combination:
-            common &= sequences
-        replicated |= common
-    return replicated
+    groups = itertools.combinations(copies, REQUIRED_COPY_COUNT)
+    return reduce(or_, (reduce(and_, group, candidates) for group in groups), EMPTY_SEQUENCES)
 
 
 class Evictor:

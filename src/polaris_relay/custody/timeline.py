@@ -6,7 +6,7 @@ from collections.abc import Callable
 from cachetools import FIFOCache
 
 from polaris_relay.custody.urgency import MAX_TRACKED_OBJECTS
-from polaris_relay.model.api import StageEvent
+from polaris_relay.model.api import Stage, StageEvent
 from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import Exposure
@@ -19,7 +19,7 @@ class Timeline:
         self.camera_clock = camera_clock
         self._get_wall_time = get_wall_time
         self._readouts: FIFOCache[ObjectKey, float] = FIFOCache(MAX_TRACKED_OBJECTS)
-        self._stage_times: FIFOCache[ObjectKey, dict[str, float]] = FIFOCache(MAX_TRACKED_OBJECTS)
+        self._stage_times: FIFOCache[ObjectKey, dict[Stage, float]] = FIFOCache(MAX_TRACKED_OBJECTS)
 
     def record_readout(self, key: ObjectKey, readout: float) -> None:
         self._readouts.setdefault(key, readout)
@@ -33,7 +33,7 @@ class Timeline:
             return age_s
         return self.camera_clock.estimate_age(exposure.readout_time, self._get_wall_time(), now)
 
-    def record_stage(self, key: ObjectKey, stage: str, now: float) -> None:
+    def record_stage(self, key: ObjectKey, stage: Stage, now: float) -> None:
         """Record the first time that the object reaches `stage`."""
         stage_times = self._stage_times.setdefault(key, {})
         if stage not in stage_times:

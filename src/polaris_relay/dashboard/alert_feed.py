@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import heapq
-from collections import OrderedDict, deque
-from typing import Final
+from collections import deque
+from operator import attrgetter
+
+from cachetools import FIFOCache
 
 from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
@@ -12,8 +14,8 @@ from polaris_relay.dashboard.snapshot import AlertView, Delivery, DeliveryTotals
 from polaris_relay.model.alerts import Alert
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import PolarisError
+from polaris_relay.model.gateway_messages import CUTOUT_KINDS
 
-CUTOUT_KINDS: Final = ("science", "reference", "difference")
 _SHOWN_BATCH_COUNT = 2
 _SHOWN_ALERT_COUNT = 6
 _MAX_DELIVERIES = 5000
@@ -26,7 +28,7 @@ _RESUBSCRIBE_DELAY_S = 5.0
 class AlertFeed:
     def __init__(self, config: ClusterConfig) -> None:
         self.totals = DeliveryTotals()
-        self.deliveries: OrderedDict[str, Delivery] = OrderedDict()
+        self.deliveries: FIFOCache[str, Delivery] = FIFOCache(_MAX_DELIVERIES)
         """By image ID."""
         self.error: str | None = None
         """Why the subscription failed, such as a revoked token. Cleared by the next batch."""
@@ -57,8 +59,6 @@ class AlertFeed:
     def _record_batch(self, batch: AlertBatch) -> None:
         delivery = Delivery(batch.image_id, batch.lag_s, batch.late, batch.processing_site)
         self.deliveries[batch.image_id] = delivery
-        if len(self.deliveries) > _MAX_DELIVERIES:
-            self.deliveries.popitem(last=False)
         self.totals = DeliveryTotals(
             batch_count=self.totals.batch_count + 1,
             late_count=self.totals.late_count + batch.late,
@@ -102,5 +102,5 @@ def _select_alerts(batches: list[AlertBatch]) -> list[Alert]:
     return [
         alert
         for batch in batches
-        for alert in heapq.nlargest(_SHOWN_ALERT_COUNT // len(batches), batch.alerts, key=lambda a: a.snr)
+        for alert in heapq.nlargest(_SHOWN_ALERT_COUNT // len(batches), batch.alerts, key=attrgetter("snr"))
     ]

@@ -8,12 +8,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from polaris_relay.deployment.certificates import write_private_file
 from polaris_relay.deployment.prometheus import RULES_FILE_NAME, format_scrape_config, read_alert_rules
 from polaris_relay.deployment.systemd import format_unit
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.config_file import write_config
 from polaris_relay.model.credentials import SUBSCRIBER_TOKEN_FILE, TOKEN_PUBLIC_KEY_FILE, get_credential_path
+from polaris_relay.model.durable import write_private_file
 
 CONFIG_FILE_NAME = "polaris.toml"
 

@@ -3,8 +3,6 @@
 ca.pem lists every trusted authority. ca.key is the key of the one that signs new certificates.
 """
 
-import os
-import tempfile
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -33,7 +31,7 @@ from polaris_relay.model.credentials import (
     get_credential_path,
     get_key_path,
 )
-from polaris_relay.model.durable import sync_directory
+from polaris_relay.model.durable import write_atomically, write_private_file
 from polaris_relay.model.errors import ConfigError, ConflictError, InvalidInputError
 from polaris_relay.model.tokens import issue_token
 from polaris_relay.model.toml_tables import suggest_choice
@@ -167,20 +165,10 @@ def _create_token_keys(config: ClusterConfig) -> None:
 
 
 def _write_certificates(path: Path, certificates: list[x509.Certificate]) -> None:
-    write_private_file(path, b"".join(certificate.public_bytes(_PEM) for certificate in certificates))
+    write_atomically(path, b"".join(certificate.public_bytes(_PEM) for certificate in certificates))
     path.chmod(0o644)
 
 
 def _write_private_key(path: Path, key: ec.EllipticCurvePrivateKey | ed25519.Ed25519PrivateKey) -> None:
     pem = key.private_bytes(_PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
     write_private_file(path, pem)
-
-
-def write_private_file(path: Path, data: bytes) -> None:
-    """Atomically replace `path` with a file of mode 0600."""
-    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
-    os.replace(file.name, path)
-    sync_directory(path.parent)

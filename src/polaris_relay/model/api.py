@@ -1,7 +1,7 @@
 """JSON bodies of the ingest and operator HTTP API. docs/http-api.md lists the routes."""
 
 import enum
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -104,9 +104,22 @@ class ObjectSummary(msgspec.Struct):
     batch: BatchSummary | None
 
 
+Stage = Literal[
+    "declared",
+    "first_file",
+    "last_file",
+    "manifest",
+    "receipt",
+    "saved",
+    "processed",
+    "proposed",
+    "committed",
+]
+"""The steps of an object at one site, in their usual order."""
+
+
 class StageEvent(msgspec.Struct, frozen=True):
-    stage: str
-    """declared, first_file, last_file, manifest, receipt, saved, processed, proposed or committed."""
+    stage: Stage
     age_s: float
     """Seconds after readout."""
 

@@ -5,6 +5,7 @@ import os
 import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 from polaris_relay.model.errors import RetryableError, StorageFullError
@@ -47,12 +48,12 @@ def create_directory(directory: Path) -> None:
         sync_directory(directory.parent)
 
 
-def write_atomically(path: Path, data: bytes) -> None:
+def write_atomically(path: Path, data: bytes, mode: int = 0o666) -> None:
     """Create or replace `path`, and its missing ancestors. A crash leaves the old content or `data`."""
     create_directory(path.parent)
     temporary_path = path.with_name(f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}")
     try:
-        with temporary_path.open("xb") as stream:
+        with open(temporary_path, "xb", opener=partial(os.open, mode=mode)) as stream:
             stream.write(data)
             stream.flush()
             sync_file(stream.fileno())
@@ -61,6 +62,11 @@ def write_atomically(path: Path, data: bytes) -> None:
         temporary_path.unlink(missing_ok=True)
         raise
     sync_directory(path.parent)
+
+
+def write_private_file(path: Path, data: bytes) -> None:
+    """Like `write_atomically`. No other user can read `data` at any time."""
+    write_atomically(path, data, 0o600)
 
 
 def drop_cached_pages(descriptor: int) -> None:

@@ -47,3 +47,8 @@ class ProtocolError(PolarisError):
 
 class InvariantError(Exception):
     """A safety invariant is violated. Nothing catches this: the node stops."""
+
+
+def get_first_error(error: Exception) -> Exception:
+    """Return the first leaf of an exception group, or `error` itself if it is not a group."""
+    return get_first_error(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error

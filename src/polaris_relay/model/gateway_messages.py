@@ -1,9 +1,11 @@
 """Messages that gateways exchange with relays (cutouts) and with ledgers and other gateways (revocations)."""
 
+from typing import Final
+
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.model.network import Message
 
-CUTOUT_KINDS = ("science", "reference", "difference")
+CUTOUT_KINDS: Final = ("science", "reference", "difference")
 CutoutFiles = tuple[bytes, bytes, bytes]
 """The FITS files of one alert, in the order of CUTOUT_KINDS."""
 AlertPosition = tuple[int, float, float]

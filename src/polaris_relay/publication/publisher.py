@@ -12,8 +12,9 @@ import math
 import random
 from collections import Counter
 from collections.abc import Callable
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
+from polaris_relay.model.api import Stage
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.custody_messages import ProcessRequest, ProcessResults
@@ -34,8 +35,6 @@ logger = logging.getLogger(__name__)
 
 _FRESH_REQUEST_INTERVAL_S = 0.5
 _LATE_REQUEST_INTERVAL_S = 2.0
-
-Stage = Literal["processed", "proposed", "committed"]
 
 
 class PublicationEvent(NamedTuple):

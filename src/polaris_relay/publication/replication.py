@@ -117,7 +117,7 @@ class BatchReplicator:
         self._fingerprint = b""
         self._advertised_sets: FIFOCache[bytes, SequenceSet] = FIFOCache(_MAX_ADVERTISED_SETS)
         self._heartbeat_time = -math.inf
-        self._readout_times: dict[SequenceNumber, float] = {}
+        self._readout_times: FIFOCache[SequenceNumber, float] = FIFOCache(_MAX_READOUT_TIMES)
         self._new_batches: list[NewBatch] = []
 
     @property
@@ -184,8 +184,6 @@ class BatchReplicator:
         self._new_batches.append(NewBatch(batch, readout_monotonic))
         if readout_monotonic is not None:
             self._readout_times[sequence] = readout_monotonic
-            if len(self._readout_times) > _MAX_READOUT_TIMES:
-                del self._readout_times[next(iter(self._readout_times))]
         for name, peer in self._peers.items():
             if peer.advertisement.is_following and (readout_monotonic is not None or self._is_local(name)):
                 self.push_batch(name, batch, now)

@@ -13,7 +13,7 @@ from typing import Self
 
 import aiohttp
 
-from polaris_relay.deployment.certificates import create_credentials, write_private_file
+from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.config_file import load_config, validate_config, write_config
 from polaris_relay.model.credentials import (
@@ -22,6 +22,7 @@ from polaris_relay.model.credentials import (
     get_ca_path,
     get_credential_path,
 )
+from polaris_relay.model.durable import write_private_file
 from polaris_relay.model.errors import ConflictError, InvalidInputError, PolarisError
 from polaris_relay.model.toml_tables import suggest_choice
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster

@@ -14,6 +14,7 @@ from typing import Literal
 
 import msgspec
 
+from polaris_relay.model.durable import write_private_file
 from polaris_relay.model.errors import NotFoundError, PolarisError
 from polaris_relay.testbed.cluster_processes import NodeState
 from polaris_relay.testbed.network.addresses import LOOPBACK_HOST
@@ -90,8 +91,7 @@ async def serve_commands(
 
     control_path = directory / CONTROL_FILE_NAME
     with contextlib.closing(await asyncio.start_server(handle_connection, sock=listener.dup())):
-        control_path.touch(mode=0o600)
-        control_path.write_bytes(msgspec.json.encode(endpoint))
+        write_private_file(control_path, msgspec.json.encode(endpoint))
         try:
             yield
         finally:

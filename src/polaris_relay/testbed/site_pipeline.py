@@ -10,6 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
+from polaris_relay.model.durable import write_atomically
 from polaris_relay.pipeline.plugin import Detections, Image, Parameters
 from polaris_relay.pipeline.registry import ENTRY_POINT_GROUP
 
@@ -23,7 +24,6 @@ def register_pipelines(directory: Path, targets: dict[str, str]) -> dict[str, st
     Returns the environment variables with which a process finds these pipelines.
     """
     metadata = directory / "polaris_testbed_pipelines-1.dist-info"
-    metadata.mkdir(parents=True, exist_ok=True)
     entries = "".join(f"{pipeline_id} = {target}\n" for pipeline_id, target in targets.items())
     files = {
         "METADATA": "Metadata-Version: 2.1\nName: polaris-testbed-pipelines\nVersion: 1\n",
@@ -31,9 +31,7 @@ def register_pipelines(directory: Path, targets: dict[str, str]) -> dict[str, st
     }
     for name, text in files.items():
         # Running nodes may be reading the file, so it is replaced atomically.
-        temporary_path = metadata / f"{name}.{os.getpid()}"
-        temporary_path.write_text(text)
-        temporary_path.replace(metadata / name)
+        write_atomically(metadata / name, text.encode())
     search_path = [str(directory.resolve()), os.environ.get("PYTHONPATH")]
     return {"PYTHONPATH": os.pathsep.join(filter(None, search_path))}
 

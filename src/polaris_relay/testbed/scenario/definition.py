@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec.structs import replace
 
+from polaris_relay.model.api import Stage
 from polaris_relay.model.config import ClusterConfig, NodeRole, PositiveFloat, PositiveInt
 from polaris_relay.model.errors import ConfigError
 from polaris_relay.model.toml_tables import load_toml, suggest_choice
@@ -15,17 +16,6 @@ BUILTIN_DIRECTORY = Path(__file__).with_name("builtin")
 
 Count = Annotated[int, msgspec.Meta(ge=0)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
-Stage = Literal[
-    "declared",
-    "first_file",
-    "last_file",
-    "manifest",
-    "receipt",
-    "saved",
-    "processed",
-    "proposed",
-    "committed",
-]
 
 
 class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

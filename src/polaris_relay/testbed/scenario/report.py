@@ -8,6 +8,7 @@ from collections.abc import Iterator
 
 import msgspec
 
+from polaris_relay.client.report import compute_percentile
 from polaris_relay.testbed.scenario.checker import CHECKS, compute_alert_latencies
 from polaris_relay.testbed.scenario.definition import Bounds
 from polaris_relay.testbed.scenario.record import (
@@ -110,8 +111,8 @@ def _compute_metrics(record: RunRecord, rows: list[ImageReport]) -> Metrics:
     latencies = [row.alert_latency_s for row in rows if row.alert_latency_s is not None]
     deliveries = [row.first_delivery for row in rows if row.first_delivery]
     return Metrics(
-        latency_p50_s=_get_percentile(latencies, 50),
-        latency_p99_s=_get_percentile(latencies, 99),
+        latency_p50_s=compute_percentile(latencies, 50) if latencies else None,
+        latency_p99_s=compute_percentile(latencies, 99) if latencies else None,
         latency_max_s=max(latencies, default=None),
         latency_growth_s=_compute_growth(latencies),
         saved_max_s=max((image.saved_s - image.readout_s for image in images if image.saved_s), default=None),
@@ -125,11 +126,6 @@ def _compute_metrics(record: RunRecord, rows: list[ImageReport]) -> Metrics:
         resent_bytes=_count_resent_bytes(record),
         goodput_mbps=compute_goodput_mbps(record.samples),
     )
-
-
-def _get_percentile(values: list[float], percent: int) -> float | None:
-    """Nearest-rank method: below 100 values, the 99th percentile is the maximum."""
-    return sorted(values)[math.ceil(len(values) * percent / 100) - 1] if values else None
 
 
 def _compute_growth(latencies: list[float]) -> float | None:

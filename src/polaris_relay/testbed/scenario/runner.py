@@ -14,7 +14,7 @@ from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import get_gateway_access
 from polaris_relay.dashboard.server import serve_dashboard
 from polaris_relay.model.config import ClusterConfig, Settings
-from polaris_relay.model.errors import ConfigError, InvalidInputError
+from polaris_relay.model.errors import ConfigError, InvalidInputError, get_first_error
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.fault_controller import ClusterFaultController
@@ -71,12 +71,8 @@ async def run_scenario(
                 ingest_client, load
             )
         except ExceptionGroup as group:
-            raise _get_first_error(group) from None
+            raise get_first_error(group) from None
     return create_report(record, scenario.expect, cluster.network_name)
-
-
-def _get_first_error(error: Exception) -> Exception:
-    return _get_first_error(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error
 
 
 @contextlib.contextmanager
