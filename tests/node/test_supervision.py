@@ -20,7 +20,7 @@ WATCHDOG_TIMEOUT_S = 1.0
 SCRIPT = """
 import asyncio, logging, pathlib, threading, time
 from polaris_relay.node.logs import configure_logging
-from polaris_relay.node.main import lock_data_directory, run_until_signal
+from polaris_relay.node.main import lock_data_directory, run_under_watchdog
 from polaris_relay.node.watchdog import monitor_progress
 
 async def run_role():
@@ -30,7 +30,7 @@ async def run_role():
 
 configure_logging("test-node")
 with lock_data_directory(pathlib.Path()):
-    run_until_signal(run_role, {timeout_s})
+    run_under_watchdog(run_role, {timeout_s})
 """
 
 

@@ -70,10 +70,10 @@ def test_quarantined_batch_does_not_reopen_its_register(summit_loses_disk):
     cluster.isolate_only(BASE)
     cluster.network.add_filter(BatchTransfer, destination=ARCHIVE)
     cluster.publish_image([MAIN_GATEWAY])
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     cluster.network.add_filter(*COMMIT_ANNOUNCEMENTS)
     cluster.ledgers[MAIN].corrupt_batch(cluster.checker.published["image-0"].sequence)
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     assert not cluster.ledgers[MAIN].batches.sequences and not cluster.ledgers[MAIN].disk.registers
     cluster.isolate_only(ARCHIVE)
     if summit_loses_disk:
@@ -96,10 +96,10 @@ def test_quarantined_batch_is_restored_from_a_voter_that_never_learned_of_the_co
     cluster.isolate_only(BASE)
     cluster.network.add_filter(*COMMIT_ANNOUNCEMENTS)
     cluster.submit_object()
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     sequence = cluster.checker.published["image-0"].sequence
     cluster.ledgers[MAIN].corrupt_batch(sequence)
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     assert not any(holder.batches.sequences for holder in cluster.batch_holders)
     cluster.network.filters.clear()
     cluster.network.add_filter(ManifestDelivery)
@@ -128,7 +128,7 @@ def test_register_is_not_released_for_a_repaired_batch_that_is_only_in_memory():
     cluster.wait_until(lambda: base.disk.batches, "a batch file")
     base.corrupt_batch(*base.disk.batches)
     base.batches.commit = lambda: None  # The batch cannot be written again, while registers still can.
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     assert base.batches.sequences and not base.disk.batches
     assert base.disk.holds_value(cluster.checker.published["image-0"])
 

@@ -32,7 +32,7 @@ def test_gateway_returns_to_its_own_ledger_after_a_pause():
     cluster.ledgers[MAIN].pause_process()
     cluster.publish_image()
     cluster.ledgers[MAIN].resume_process()
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     assert (BASE, MAIN_GATEWAY) in cluster.list_transfers()
     cluster.sent.clear()
     cluster.publish_image()
@@ -46,7 +46,7 @@ def test_gateway_with_a_full_disk_receives_each_new_batch_once():
     cluster.gateways[MAIN_GATEWAY].set_disk_full(True)
     for _ in range(4):
         cluster.publish_image()
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     assert cluster.list_transfers().count((MAIN, MAIN_GATEWAY)) == 4
 
 
@@ -66,9 +66,9 @@ def test_rolled_back_ledger_fetches_only_the_difference():
 def test_idle_advertisements_omit_the_sequence_set():
     cluster = RecordingCluster()
     cluster.publish_image()
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     cluster.sent.clear()
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     advertisements = [outgoing.message for _, outgoing in cluster.list_messages(BatchAdvertisement)]
     assert advertisements and all(advertisement.sequences is None for advertisement in advertisements)
 
@@ -94,6 +94,6 @@ def test_advertisements_list_only_unacknowledged_batches():
     for _ in range(3):
         cluster.sent.clear()
         cluster.publish_image()
-        cluster.settle_cluster()
+        cluster.advance_past_failover()
     listed = [outgoing.message.sequences for _, outgoing in cluster.list_messages(BatchAdvertisement)]
     assert {len(sequences) for sequences in listed if sequences} == {1}

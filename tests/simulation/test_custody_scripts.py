@@ -18,7 +18,7 @@ def fill_summit_during_ocean_outage():
     cluster.cut_links(*OCEAN_LINKS)
     cluster.relays["summit-relay-0"].disk.capacity_bytes = 2 * OBJECT_BYTES
     cluster.publish_image([BASE_GATEWAY])
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     return cluster
 
 
@@ -58,9 +58,9 @@ def test_image_gets_a_batch_when_only_the_manifest_of_its_stragglers_survives():
     relay, manifests = cluster.relays["summit-relay-0"], cluster.network.add_filter(ManifestDelivery)
     relay.disk.capacity_bytes = 2 * OBJECT_BYTES - 1
     submission = cluster.submit_object()
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     relay.set_disk_full(False)
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     for process in cluster.list_site_processes("summit"):
         process.replace_disk(None)
         process.start_process()

@@ -31,13 +31,9 @@ def list_pipelines(config_path: ConfigOption, as_json: JsonOption = False) -> No
         return
 
     def describe_installation(site: str, pipeline_id: str) -> str:
-        return (
-            "unknown"
-            if site not in installed_ids
-            else "installed"
-            if pipeline_id in installed_ids[site]
-            else "absent"
-        )
+        if site not in installed_ids:
+            return "unknown"
+        return "installed" if pipeline_id in installed_ids[site] else "absent"
 
     rows = (
         (

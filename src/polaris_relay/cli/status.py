@@ -82,7 +82,7 @@ def _show_cluster(config: ClusterConfig, as_json: bool) -> None:
     _print_unreachable_sites(unreachable_sites)
 
 
-def _collect_facts(summary: ObjectSummary, statuses: dict[str, ObjectStatus]) -> dict[str, object]:
+def _collect_properties(summary: ObjectSummary, statuses: dict[str, ObjectStatus]) -> dict[str, object]:
     manifests = [manifest for status in statuses.values() for manifest in status.manifests]
     file_names = {entry.file.name for manifest in manifests for entry in manifest.entries}
     first_manifest = next((manifest for manifest in manifests if not manifest.is_supplement), None)
@@ -132,20 +132,20 @@ def _show_object(config: ClusterConfig, object_key: ObjectKey, as_json: bool) ->
     statuses, unreachable_sites = select_replies(results), list_unreachable_sites(results)
     summaries = {site: status.summary for site, status in statuses.items()}
     summary = merge_summaries(summaries, list(config.sites), unreachable_sites)
-    facts = _collect_facts(summary, statuses)
+    properties = _collect_properties(summary, statuses)
     waiting_reasons = {
         site: statuses[site].waiting_reason if site in statuses else "the manifest has not arrived"
         for site in config.sites
         if site not in unreachable_sites
     }
     if as_json:
-        facts |= {"copies": summary.copies, "batch": summary.batch, "waiting_reasons": waiting_reasons}
+        properties |= {"copies": summary.copies, "batch": summary.batch, "waiting_reasons": waiting_reasons}
         events = {site: status.events for site, status in statuses.items()}
-        print_json(facts | {"events": events, "unreachable_sites": unreachable_sites})
+        print_json(properties | {"events": events, "unreachable_sites": unreachable_sites})
         return
-    facts["saved"] = "yes" if summary.saved else "no"
-    facts["batch"] = _describe_batch(summary) if object_key.kind is ObjectKind.IMAGE else None
-    for name, value in facts.items():
+    properties["saved"] = "yes" if summary.saved else "no"
+    properties["batch"] = _describe_batch(summary) if object_key.kind is ObjectKind.IMAGE else None
+    for name, value in properties.items():
         if value not in (None, []):
             typer.echo(f"{name:<21}{format_cell(value)}")
     typer.echo()

@@ -53,13 +53,9 @@ def list_tokens(config_path: ConfigOption, as_json: JsonOption = False) -> None:
     columns = ["token_id", "subject", "state", "expiry_time", "max_streams", "requests_per_s", "is_broker"]
     rows = []
     for claims in sorted(tokens.list_tokens(config), key=lambda claims: claims.subject):
-        state = (
-            "revoked"
-            if claims.token_id in revoked_ids
-            else "valid"
-            if claims.expiry_time > time.time()
-            else "expired"
-        )
+        state = "valid" if claims.expiry_time > time.time() else "expired"
+        if claims.token_id in revoked_ids:
+            state = "revoked"
         limits = claims.max_streams, claims.requests_per_s, claims.is_broker
         rows.append((claims.token_id, claims.subject, state, format_time(claims.expiry_time), *limits))
     if as_json:

@@ -3,7 +3,7 @@
 Invariants:
 - An image's token is durable before the image is first declared, and is never replaced by another token.
   A summit that has lost its disk therefore never mistakes a retry for a new image.
-- A resubmission erases the token for good, so that later retries send none either.
+- A resubmission erases the token permanently, so that later retries send none either.
 """
 
 import contextlib

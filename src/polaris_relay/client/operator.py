@@ -29,7 +29,7 @@ T = TypeVar("T")
 
 
 def select_replies(results: dict[str, T | PolarisError]) -> dict[str, T]:
-    """Return the successful entries of `results`. Raises the most telling error if there is none."""
+    """Return the successful entries of `results`. Raises the most specific error if there is none."""
     replies = {site: result for site, result in results.items() if not isinstance(result, PolarisError)}
     if replies:
         return replies

@@ -99,9 +99,9 @@ class Acquirer:
             self._deferred = EMPTY_SEQUENCES
             for acquisition in self.acquisitions.values():
                 acquisition.request_time = now
-                self._retry_soon(acquisition, now)
+                self._reset_backoff(acquisition, now)
 
-    def _retry_soon(self, acquisition: Acquisition, now: float) -> None:
+    def _reset_backoff(self, acquisition: Acquisition, now: float) -> None:
         acquisition.failure_count = 0
         if acquisition.survey_time is not None:
             acquisition.survey_time = min(acquisition.survey_time, max(now, acquisition.request_time))
@@ -167,7 +167,7 @@ class Acquirer:
                 acquisition = Acquisition(manifest, urgency, now + PUSH_GRACE_S * (urgency is Urgency.FRESH))
             holders = self._sources.list_holders(sequence)
             if holders != acquisition.holders:
-                self._retry_soon(acquisition, now)
+                self._reset_backoff(acquisition, now)
             acquisition.urgency, acquisition.holders = urgency, holders
             self.acquisitions[sequence] = acquisition
             file_count += len(acquisition.manifest.entries)

@@ -72,7 +72,7 @@ class Evictor:
         if not current.pending_sites or not current.sequences:
             self._finish_round(now)
 
-    def _list_witnesses(self) -> list[str]:
+    def _list_verifying_sites(self) -> list[str]:
         state = self._state
         return [
             site
@@ -82,7 +82,7 @@ class Evictor:
 
     def _find_evictable(self) -> SequenceSet:
         state = self._state
-        receipts = [state.inventories.get_inventory(site).receipts for site in self._list_witnesses()]
+        receipts = [state.inventories.get_inventory(site).receipts for site in self._list_verifying_sites()]
         return _find_replicated(
             receipts, state.holdings.complete - state.manifests.references - state.unresolved
         )
@@ -91,7 +91,7 @@ class Evictor:
         state = self._state
         if not (sequences := self._select_oldest(self._find_evictable())):
             return
-        self._round = _Round(state.rng.getrandbits(63), sequences, self._list_witnesses())
+        self._round = _Round(state.rng.getrandbits(63), sequences, self._list_verifying_sites())
         self._next_round_time = now + ROUND_TIMEOUT_S
         for site in self._round.pending_sites:
             state.outbox.send(

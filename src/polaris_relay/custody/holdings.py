@@ -49,7 +49,7 @@ class SiteHoldings:
                 sets[name] = EMPTY_SEQUENCES
         for name in sets.list_names(_SHARE_PREFIX):
             if name.removeprefix(_SHARE_PREFIX) not in self._relays:
-                self._withdraw(sets[name])
+                self._withdraw_receipts(sets[name])
 
     @property
     def complete(self) -> SequenceSet:
@@ -102,7 +102,7 @@ class SiteHoldings:
         if self._absence_times.pop(relay, None) is not None:
             self._receipts = None
         if known is None or known.intact != report.intact:
-            self._withdraw(self.get_share(relay) - report.intact)
+            self._withdraw_receipts(self.get_share(relay) - report.intact)
 
     def handle_view(self, view: NetworkView, now: float) -> None:
         self._live_peers = view.live_peers
@@ -115,7 +115,7 @@ class SiteHoldings:
         sequence = manifest.sequence
         if list_missing_indexes(manifest, shares):
             if not any(sequence in self.get_share(relay) for relay in self._relays if relay not in shares):
-                self._withdraw(SequenceSet.from_numbers([sequence]))
+                self._withdraw_receipts(SequenceSet.from_numbers([sequence]))
             return
         self._sets.set_membership("complete", sequence, True)
         self._sets.set_membership("evicted", sequence, False)
@@ -145,7 +145,7 @@ class SiteHoldings:
     def _join_shares(self, relays: list[str]) -> SequenceSet:
         return reduce(or_, map(self.get_share, relays), EMPTY_SEQUENCES)
 
-    def _withdraw(self, sequences: SequenceSet) -> None:
+    def _withdraw_receipts(self, sequences: SequenceSet) -> None:
         if sequences & self.complete:
             for name in ["complete", *self._sets.list_names(_SHARE_PREFIX)]:
                 self._sets[name] -= sequences

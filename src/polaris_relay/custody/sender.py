@@ -127,7 +127,7 @@ class FileSender:
             self.demote_object(object_key, Urgency.UNPROCESSED)
         for queue in self.queues.values():
             queue.handle_tick(now)
-        # A refusal can come from the receiver's bad disk, so only a local check condemns the local copy.
+        # A refusal can come from the receiver's bad disk, so only a local check quarantines the local copy.
         for file in self._suspect_files:
             self._instructions.append(VerifyFile(file, partial(self._handle_verification, file)))
         self._suspect_files.clear()

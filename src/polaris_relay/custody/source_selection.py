@@ -35,7 +35,7 @@ class SourceSelector:
         reachable_sites = self._state.inventories.reachable_sites
         for holder in holders:
             path = self._paths[holder]
-            if holder in reachable_sites and all(self._will_pass_on(site, sequence) for site in path[:-1]):
+            if holder in reachable_sites and all(self._will_forward(site, sequence) for site in path[:-1]):
                 return path[0]
         # No complete copy is on its way. Partial copies at several neighbors may still add up to one.
         upstream = self._paths.get(self._state.config.get_site(SiteRole.SOURCE), [])[:1]
@@ -43,7 +43,7 @@ class SourceSelector:
         candidates = list(dict.fromkeys(direct_holders + upstream + self._neighbors))
         return candidates[failure_count % len(candidates)] if candidates else None
 
-    def _will_pass_on(self, site: str, sequence: SequenceNumber) -> bool:
+    def _will_forward(self, site: str, sequence: SequenceNumber) -> bool:
         inventory = self._state.inventories.get_inventory(site)
         is_reachable = site in self._state.inventories.reachable_sites
         return is_reachable and not inventory.is_full and sequence not in inventory.evicted

@@ -2,7 +2,7 @@
 
 Invariants:
 - A block is sent only if the peer is not known to hold it and it is not in flight.
-- After any doubt (a lost chunk, a refusal, a timeout), the peer is queried before a block is sent again.
+- After a lost chunk, a refusal or a timeout, the peer is queried before a block is sent again.
 - A transfer ends only with a custody signal for the whole file, or when the caller removes it.
 """
 
@@ -47,7 +47,7 @@ class Transfer:
     """Blocks that the peer holds. None until a query answers it."""
     in_flight: RangeSet = EMPTY_RANGES
     query_ids: tuple[int, ...] = ()
-    """Unanswered queries since the last doubt. A late answer counts, so a slow peer still makes progress."""
+    """Unanswered queries since the last loss. A late answer counts, so a slow peer still makes progress."""
     backoff_s: float = MIN_BACKOFF_S
     arrival_index: int = 0
 
@@ -124,7 +124,7 @@ class TransferQueue:
         if not transfers:
             del self._transfers[file.object_key]
         self._timers.pop(transfer, None)
-        self._leave_queues(transfer)
+        self._remove_from_queues(transfer)
 
     def demote_object(self, object_key: ObjectKey, urgency: Urgency) -> None:
         for transfer in self._transfers.get(object_key, {}).values():
@@ -223,11 +223,11 @@ class TransferQueue:
 
     def _set_urgency(self, transfer: Transfer, urgency: Urgency) -> None:
         if urgency is not transfer.urgency:
-            self._leave_queues(transfer)
+            self._remove_from_queues(transfer)
             transfer.urgency = urgency
         self._update_queues(transfer)
 
-    def _leave_queues(self, transfer: Transfer) -> None:
+    def _remove_from_queues(self, transfer: Transfer) -> None:
         self._sendable.set_membership(transfer, False)
         self._unqueried.set_membership(transfer, False)
 

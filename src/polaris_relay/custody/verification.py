@@ -42,9 +42,9 @@ class Verifier:
     def start_verification(
         self, sequences: Iterable[SequenceNumber], callback: Callable[[Verification, float], None], now: float
     ) -> None:
-        self._advance(Verification(iter(sequences), callback, VerifyReport(self._state.site)), now)
+        self._start_surveys(Verification(iter(sequences), callback, VerifyReport(self._state.site)), now)
 
-    def _advance(self, verification: Verification, now: float) -> None:
+    def _start_surveys(self, verification: Verification, now: float) -> None:
         while verification.running_count < CONCURRENT_OBJECTS:
             if (sequence := next(verification.remaining, None)) is None:
                 break
@@ -52,12 +52,14 @@ class Verifier:
                 verification.report.problems.append(VerifyProblem(f"manifest/{sequence}", "missing"))
             else:
                 verification.running_count += 1
-                self._state.surveyor.start_survey(manifest, partial(self._record, verification), verify=True)
+                self._state.surveyor.start_survey(
+                    manifest, partial(self._record_survey, verification), verify=True
+                )
             del verification.report.problems[MAX_REPORTED_PROBLEMS:]
         if verification.running_count == 0:
             verification.callback(verification, now)
 
-    def _record(self, verification: Verification, result: SurveyResult, now: float) -> None:
+    def _record_survey(self, verification: Verification, result: SurveyResult, now: float) -> None:
         manifest, report = result.manifest, verification.report
         corrupt_names = [manifest.entries[index].file.name for index in result.corrupt_indexes]
         missing_names = sorted(
@@ -77,7 +79,7 @@ class Verifier:
         if manifest.needs_batch:
             self._check_batch(manifest, report)
         verification.running_count -= 1
-        self._advance(verification, now)
+        self._start_surveys(verification, now)
 
 
 class Scrubber:

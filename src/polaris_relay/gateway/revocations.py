@@ -19,7 +19,7 @@ from polaris_relay.model.network import Envelope, Message, Priority
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.tokens import REVOCATION_AUDIENCE, read_public_key, read_revocations, verify_claims
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 
 class RevocationSet:
@@ -86,7 +86,7 @@ class RevocationSet:
             try:
                 self._insert_revocation(revocation)
             except AuthenticationError as error:
-                _logger.warning("ignoring a revocation: %s", error)
+                logger.warning("ignoring a revocation: %s", error)
         self._write_file()
 
     def _read_file(self) -> list[str]:
@@ -102,4 +102,4 @@ class RevocationSet:
                 write_atomically(self._path, encode_record(list(self._token_ids)))
                 self._stored_count = len(self._token_ids)
         except (OSError, PolarisError) as error:
-            _logger.warning("cannot store revocations: path=%s: %s", self._path, error)
+            logger.warning("cannot store revocations: path=%s: %s", self._path, error)

@@ -22,7 +22,7 @@ _UNSENT_KERNEL_BYTES = 65_536
 """Bounds the kernel memory of a stalled reader, and the replayed bytes queued ahead of a fresh batch."""
 _WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 
 class HandshakeQueue:
@@ -198,7 +198,7 @@ async def accept_connections(
         except (BlockingIOError, ConnectionError):
             pass
         except OSError as error:
-            _logger.warning("cannot accept a connection: %s", error)
+            logger.warning("cannot accept a connection: %s", error)
             await asyncio.sleep(0.1)
 
 

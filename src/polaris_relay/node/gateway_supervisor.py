@@ -19,7 +19,7 @@ _START_TIMEOUT_S = 60.0
 _MAX_QUEUED_BATCHES = 4
 """A worker that misses a fresh batch in an update reads it from the store instead."""
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 
 class WorkerSupervisor:
@@ -46,7 +46,7 @@ class WorkerSupervisor:
             try:
                 await self._run_worker()
             except* RetryableError as errors:
-                _logger.error("restarting a stream worker: %s", errors.exceptions[0])
+                logger.error("restarting a stream worker: %s", errors.exceptions[0])
             self._backend.counters["worker_restarts"] += 1
             await asyncio.sleep(_RESTART_DELAY_S)
 
@@ -73,7 +73,7 @@ class WorkerSupervisor:
         process = await asyncio.create_subprocess_exec(
             *command, stdin=asyncio.subprocess.PIPE, pass_fds=descriptors, env=environment
         )
-        log_level = logging.getLevelName(_logger.getEffectiveLevel())
+        log_level = logging.getLevelName(logger.getEffectiveLevel())
         assert process.stdin is not None
         process.stdin.write(pickle.dumps((self._config, self._node_name, log_level, *descriptors)))
         process.stdin.close()

@@ -18,7 +18,7 @@ from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.credentials import create_server_context
 from polaris_relay.model.cursor import MAX_CURSOR_LENGTH
 from polaris_relay.node.logs import configure_logging
-from polaris_relay.node.main import run_until_signal
+from polaris_relay.node.main import run_under_watchdog
 from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.runtime.rpc import RpcChannel
@@ -65,7 +65,7 @@ def main() -> None:
     config, node_name, log_level, *descriptors = pickle.load(sys.stdin.buffer)
     configure_logging(node_name, log_level)
     record_process_metrics(config, node_name)
-    run_until_signal(
+    run_under_watchdog(
         lambda: serve_subscribers(config, node_name, *descriptors),
         config.cluster.watchdog_timeout_s,
     )

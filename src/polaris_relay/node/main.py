@@ -29,7 +29,7 @@ LOCK_FILE_NAME = "node.lock"
 _LOCK_TIMEOUT_S = 3.0
 """A killed predecessor holds the lock until the kernel has completed its pending disk writes."""
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 
 def run_node(config: ClusterConfig, node_name: str, log_level: str = "info") -> None:
@@ -43,12 +43,12 @@ def run_node(config: ClusterConfig, node_name: str, log_level: str = "info") -> 
     # Only this role's modules are imported, which bounds start-up time and memory.
     run_role = getattr(importlib.import_module(f"polaris_relay.node.{node.role}"), f"run_{node.role}")
     with lock_data_directory(Path(node.data_directory)):
-        _logger.info("node starting", extra={"pid": os.getpid(), "data_directory": node.data_directory})
-        run_until_signal(lambda: run_role(config, node_name), config.cluster.watchdog_timeout_s)
-        _logger.info("node stopped")
+        logger.info("node starting", extra={"pid": os.getpid(), "data_directory": node.data_directory})
+        run_under_watchdog(lambda: run_role(config, node_name), config.cluster.watchdog_timeout_s)
+        logger.info("node stopped")
 
 
-def run_until_signal(run_role: Callable[[], Awaitable[None]], watchdog_timeout_s: float) -> None:
+def run_under_watchdog(run_role: Callable[[], Awaitable[None]], watchdog_timeout_s: float) -> None:
     """Run `run_role` under the watchdog, and cancel it on SIGINT or SIGTERM."""
     threading.excepthook = lambda arguments: exit_after_crash(arguments.exc_value)
     start_watchdog(watchdog_timeout_s)

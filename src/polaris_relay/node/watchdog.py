@@ -20,7 +20,7 @@ HANG_EXIT_CODE = os.EX_SOFTWARE
 CHECKS_PER_TIMEOUT = 10
 _DIAGNOSTICS_TIMEOUT_S = 2.0
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 _missed_checks: dict[str, int] = {}
 """Checks since the last progress report, by name of the monitored activity."""
 _lock = threading.Lock()
@@ -80,7 +80,7 @@ def _count_missed_check() -> list[str]:
 
 
 def _log_hang(hung_names: list[str], timeout_s: float) -> None:
-    _logger.critical("no progress in %s for timeout_s=%g; exiting", ", ".join(hung_names), timeout_s)
+    logger.critical("no progress in %s for timeout_s=%g; exiting", ", ".join(hung_names), timeout_s)
     faulthandler.dump_traceback(all_threads=True)
 
 

@@ -3,7 +3,7 @@
 Invariants:
 - A worker is idle or runs exactly one job. No worker is idle while a job is queued.
 - Queued jobs start in ascending `order`, then in order of arrival. A running job is never preempted.
-- A FAILED result blames the files or the pipeline. A fault of this relay (a corrupt copy, a missing
+- A FAILED result is caused by the files or the pipeline. A fault of this relay (a corrupt copy, a missing
   plug-in, a worker that cannot start) raises an exception instead, so that it never enters a batch.
 """
 
@@ -35,7 +35,7 @@ _MAX_START_BACKOFF_S = 60
 
 Order = tuple[int, float]
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 
 class WorkerPool:
@@ -125,7 +125,7 @@ class WorkerPool:
                 await worker.connect()
                 break
             except RetryableError as error:
-                _logger.error("%s", error)
+                logger.error("%s", error)
                 await asyncio.sleep(min(2**failure_count, _MAX_START_BACKOFF_S))
         self.is_ready = True
         await self._drain_queue(worker)
@@ -154,7 +154,7 @@ class WorkerPool:
             if reply.failure is not FailureKind.CRASH:
                 return reply
             reason = f"attempt {attempt} of {MAX_ATTEMPTS} failed on {file.name}: {reply.reason}"
-            _logger.warning("pipeline %s", reason, extra={"image_id": file.object_key.object_id})
+            logger.warning("pipeline %s", reason, extra={"image_id": file.object_key.object_id})
         return Reply(failure=FailureKind.CRASH, reason=reason)
 
 

@@ -40,14 +40,14 @@ class ForkServer:
         async with self._lock:
             if self._running is None or self._running[0].poll() is not None:
                 await self.stop()
-                self._running = await self._start()
+                self._running = await self._start_process()
             connection, worker_end = socket.socketpair()
             with worker_end:
                 socket.send_fds(self._running[1], [FORK_REQUEST.pack(worker_index)], [worker_end.fileno()])
             return connection
 
     @staticmethod
-    async def _start() -> tuple[subprocess.Popen[bytes], socket.socket]:
+    async def _start_process() -> tuple[subprocess.Popen[bytes], socket.socket]:
         control, server_end = socket.socketpair()
         control.setblocking(False)
         with server_end:

@@ -24,7 +24,7 @@ _MAX_REASON_LENGTH = 600
 _IDLE_TIMEOUT_S = 120.0
 """Above the cadence, so that a worker keeps its buffers only while images are arriving."""
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 _get_pipeline = functools.cache(load_pipeline)
 
 
@@ -47,7 +47,7 @@ def run_job(job: Job) -> Reply:
         return _describe_failure(FailureKind.UNAVAILABLE, str(error))
     except Exception as error:
         image_id = job.task.science.object_key.object_id
-        _logger.exception("pipeline job failed: file=%s", job.task.science, extra={"image_id": image_id})
+        logger.exception("pipeline job failed: file=%s", job.task.science, extra={"image_id": image_id})
         return _describe_failure(FailureKind.CRASH, f"{type(error).__name__}: {error}")
 
 

@@ -6,7 +6,7 @@ import resource
 
 OPEN_FILE_LIMIT = 1_048_576
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 
 def get_core_count() -> int:
@@ -21,4 +21,4 @@ def raise_open_file_limit() -> None:
     try:
         resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
     except (OSError, ValueError) as error:
-        _logger.warning("cannot raise the open-file limit to %d: %s", soft_limit, error)
+        logger.warning("cannot raise the open-file limit to %d: %s", soft_limit, error)

@@ -29,14 +29,14 @@ class SpaceReserve:
             if free_bytes < self._size_bytes:
                 self._path.unlink(missing_ok=True)
             elif free_bytes >= _ALLOCATION_FACTOR * self._size_bytes and not self._is_allocated():
-                self._allocate()
+                self._allocate_file()
         except OSError as error:
             logger.warning("cannot maintain space reserve: path=%s: %s", self._path, error)
 
     def _is_allocated(self) -> bool:
         return self._path.exists() and self._path.stat().st_size >= self._size_bytes
 
-    def _allocate(self) -> None:
+    def _allocate_file(self) -> None:
         with self._path.open("wb") as stream:
             if hasattr(os, "posix_fallocate"):
                 os.posix_fallocate(stream.fileno(), 0, self._size_bytes)

@@ -19,7 +19,7 @@ MIN_RESTART_INTERVAL_S = 1.0
 SHUTDOWN_TIMEOUT_S = 3.0
 """Time from SIGTERM to SIGKILL. Nodes keep their promises through a SIGKILL, so this can be short."""
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 
 @contextlib.asynccontextmanager
@@ -134,7 +134,7 @@ class SupervisedProcess:
                 await asyncio.wait_for(self._stop_requested.wait(), earliest_restart_time - time.monotonic())
             if self._stop_requested.is_set():
                 return
-            _logger.warning("restarting a node: exit_status=%d log=%s", exit_status, self.log_path)
+            logger.warning("restarting a node: exit_status=%d log=%s", exit_status, self.log_path)
             self.restart_count += 1
             process = await self._spawn_process()
             # A fault that was requested while no process ran applies to the new one.

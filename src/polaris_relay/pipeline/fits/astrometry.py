@@ -79,10 +79,10 @@ def _convert_unix_to_mjd(unix_time: float) -> float:
 
 def _parse_date(text: str) -> float | None:
     try:
-        moment = datetime.fromisoformat(text)
+        parsed = datetime.fromisoformat(text)
     except ValueError:
         return None
-    mjd = _convert_unix_to_mjd(moment.replace(tzinfo=moment.tzinfo or UTC).timestamp())
+    mjd = _convert_unix_to_mjd(parsed.replace(tzinfo=parsed.tzinfo or UTC).timestamp())
     return mjd if 0 < mjd < _MAX_MJD else None
 
 

@@ -35,7 +35,7 @@ from polaris_relay.testbed.simulation.network import MessageFilter
 from polaris_relay.testbed.simulation.scheduler import Scheduler
 from polaris_relay.testbed.simulation.seeded_bugs import SeededBug
 
-_SETTLING_TIME_S = 5.0
+_FAILOVER_DURATION_S = 5.0
 """Longer than the failover threshold plus one commit."""
 
 
@@ -47,8 +47,8 @@ class ScriptedCluster(SimulatedCluster):
         self.wait_for_recovery(SUMMIT, BASE, MAIN)
         self.scheduler.advance_clock(1.0)
 
-    def settle_cluster(self) -> None:
-        self.scheduler.advance_clock(_SETTLING_TIME_S)
+    def advance_past_failover(self) -> None:
+        self.scheduler.advance_clock(_FAILOVER_DURATION_S)
 
     def isolate_only(self, ledger: str) -> None:
         """Drop the messages between `ledger` and the other ledgers, and end the previous isolation."""
@@ -140,7 +140,7 @@ def _lose_counted_promise(cluster: ScriptedCluster) -> None:
     promises = cluster.network.add_filter(Promise, destination=BASE)
     prepares = cluster.network.add_filter(Prepare, source=BASE, destination=MAIN)
     cluster.submit_image_once()
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     prepares.destination = None
     cluster.network.add_filter(Prepare, Accept, destination=BASE)
     cluster.lose_disk(SUMMIT)
@@ -179,7 +179,7 @@ def _restart_all_voters(cluster: ScriptedCluster) -> None:
     """All three voters restart during a ballot. If only recovered voters answer, none recovers."""
     results = cluster.network.add_filter(ProcessResults)
     cluster.submit_image_once()
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     for ledger in (SUMMIT, BASE, MAIN):
         cluster.restart_ledger(ledger)
     cluster.network.filters.remove(results)
@@ -193,7 +193,7 @@ def _lose_both_acceptors_in_turn(cluster: ScriptedCluster) -> None:
     cluster.submit_image_once()
     cluster.wait_for_commit()
     cluster.lose_disk(BASE)
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     if not cluster.ledgers[BASE].machine.publisher.is_recovered:
         cluster.network.release_filter(transfers)
         cluster.wait_for_recovery(BASE)
@@ -206,13 +206,13 @@ def _seal_after_lost_manifest(cluster: ScriptedCluster) -> None:
     cluster.wait_for_commit()
     manifests = cluster.network.add_filter(ManifestDelivery, source=SUMMIT)
     cluster.submit_image_once()
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     for process in cluster.list_site_processes("summit"):
         process.replace_disk(None)
         process.start_process()
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     cluster.submit_image_once()
-    cluster.settle_cluster()
+    cluster.advance_past_failover()
     cluster.network.release_filter(manifests)
 
 
@@ -241,7 +241,7 @@ class Counterexample(NamedTuple):
         """Run the script, end its faults and wait for convergence. Raises PromiseViolationError."""
         cluster = ScriptedCluster(SimulationOptions(scope, gateways_per_site=0, tick_interval_s=0.1))
         self.script(cluster)
-        cluster.settle_cluster()
+        cluster.advance_past_failover()
         cluster.network.filters.clear()
         for submission in cluster.camera.submissions:
             cluster.camera.submit_until_finished(submission)
