@@ -5,22 +5,15 @@ import json
 import os
 import subprocess
 import sys
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
+from tests.polling import block_until
 
 TIMEOUT_S = 120
 POLARIS = [sys.executable, "-m", "polaris_relay"]
-
-
-def wait_until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + TIMEOUT_S
-    while not condition():
-        assert time.monotonic() < deadline, f"the condition is false after {TIMEOUT_S} s"
-        time.sleep(0.1)
 
 
 class CliCluster:
@@ -77,7 +70,7 @@ class CliCluster:
 
     def wait_for_archive(self, image_id: str) -> dict[str, Any]:
         """Return the image's batch, once every site holds the image and the batch."""
-        wait_until(lambda: self.run_command("verify", "--image", image_id).returncode == 0)
+        block_until(lambda: self.run_command("verify", "--image", image_id).returncode == 0)
         return self.read_json("fetch", image_id, "--batch")
 
 

@@ -2,7 +2,8 @@ from collections.abc import Iterator
 
 import pytest
 
-from tests.end_to_end.cli_cluster import CliCluster, wait_until
+from tests.end_to_end.cli_cluster import CliCluster
+from tests.polling import block_until
 
 
 @pytest.fixture(scope="package")
@@ -17,7 +18,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[CliCluster]:
     with cli.start_command("cluster", "up", *options) as process:
         cli.sky.write_reference(cli.frames_directory / "sky")
         exposure_directory = cli.write_exposure(0)
-        wait_until(lambda: (cli.directory / "cluster.json").exists() or process.poll() is not None)
+        block_until(lambda: (cli.directory / "cluster.json").exists() or process.poll() is not None)
         cli.read_output("reference", "add", cli.frames_directory / "sky", "--reference-id", "sky")
         cli.read_output("ingest", exposure_directory, "--image-id", "first", "--wait", "saved")
         cli.wait_for_archive("first")

@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 
 from polaris_relay.cli.main import COMMAND_SUMMARIES, main
-from tests.end_to_end.cli_cluster import read_files, wait_until
+from tests.end_to_end.cli_cluster import read_files
+from tests.polling import block_until
 
 
 def test_image_status_shows_the_chain_of_custody(cluster):
@@ -41,7 +42,7 @@ def test_cut_summit_explains_the_wait_and_appears_in_the_report(cluster):
     cluster.read_output("cluster", "link", "summit-base", "--state", "down")
     try:
         assert not cluster.read_json("ingest", cluster.write_exposure(20), "--image-id", "cut")["saved"]
-        wait_until(lambda: "no link is up" in cluster.read_output("status", "cut"))
+        block_until(lambda: "no link is up" in cluster.read_output("status", "cut"))
         assert ("summit-base", None) in [
             (outage["link"], outage["end_time"]) for outage in cluster.read_json("report")["outages"]
         ]

@@ -9,7 +9,8 @@ from astropy.io import fits
 from confluent_kafka import OFFSET_BEGINNING, Consumer, Producer, TopicPartition
 
 from polaris_relay.model.alerts import ALERT_SCHEMA
-from tests.end_to_end.cli_cluster import TIMEOUT_S, wait_until
+from tests.end_to_end.cli_cluster import TIMEOUT_S
+from tests.polling import block_until
 
 REPLAY = ("subscribe", "--start", "earliest", "--no-follow")
 
@@ -87,7 +88,7 @@ def test_kafka_export_writes_each_alert_once_across_restarts(cluster, kafka_addr
     export = ("export", "kafka", "--bootstrap-servers", kafka_address, "--no-follow")
     cluster.read_output(*export)
     cluster.read_output("ingest", cluster.write_exposure(12), "--image-id", "exported")
-    wait_until(lambda: "exported" in cluster.read_output(*export))
+    block_until(lambda: "exported" in cluster.read_output(*export))
     messages = consume_messages(kafka_address)
     alerts = {
         message.key().decode(): fastavro.schemaless_reader(io.BytesIO(message.value()), ALERT_SCHEMA)

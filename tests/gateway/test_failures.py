@@ -1,4 +1,3 @@
-import asyncio
 import os
 import shutil
 import signal
@@ -8,7 +7,8 @@ import pytest
 
 from polaris_relay.model.tokens import issue_token
 from polaris_relay.storage.batch_store import get_batch_path
-from tests.gateway.session import TIMEOUT_S, list_processes
+from tests.gateway.session import list_processes
+from tests.polling import wait_until
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 requires_ps = pytest.mark.skipif(shutil.which("ps") is None, reason="ps is not installed")
@@ -16,9 +16,7 @@ requires_ps = pytest.mark.skipif(shutil.which("ps") is None, reason="ps is not i
 
 async def wait_for_exit(pids):
     assert pids
-    async with asyncio.timeout(TIMEOUT_S):
-        while list_processes().keys() & pids:
-            await asyncio.sleep(0.1)
+    await wait_until(lambda: not list_processes().keys() & pids)
 
 
 async def test_heartbeats_report_a_partition_and_its_end(gateway):

@@ -22,6 +22,7 @@ from polaris_relay.testbed.site_pipeline import SITE_PIPELINE_ID, install_site_p
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from polaris_relay.testbed.sky.scoring import score_results
 from tests.pipeline.frames import create_task
+from tests.polling import wait_until
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "sep-pipeline"
 FAULTS = [("kill", 2), ("hang", 1), ("raise", 1), ("kill", 9), ("hang", 9), ("raise", 9), ("nan", 9)]
@@ -71,12 +72,6 @@ def read_calls(log_path: Path) -> list[list[str]]:
 def is_running(process_id: str) -> bool:
     state = subprocess.run(["ps", "-o", "stat=", "-p", process_id], capture_output=True, text=True).stdout
     return state.strip()[:1] not in ("", "Z")
-
-
-async def wait_until(condition) -> None:
-    async with asyncio.timeout(120):
-        while not condition():
-            await asyncio.sleep(0.02)
 
 
 async def test_results_are_identical_for_any_worker_count_and_order(pairs):
@@ -151,12 +146,12 @@ async def test_busy_worker_ends_when_its_relay_is_killed(tmp_path, pairs):
     task = msgspec.json.encode(create_task(*pairs[0], "hang-9"))
     with subprocess.Popen([sys.executable, "-c", _RELAY_SCRIPT, log_path, task, *pairs[0]]) as relay:
         try:
-            await wait_until(lambda: read_calls(log_path) or relay.poll() is not None)
+            await wait_until(lambda: read_calls(log_path) or relay.poll() is not None, timeout_s=120)
             process_ids = read_calls(log_path)[0][:2]
             assert all(map(is_running, process_ids))
         finally:
             relay.kill()
-    await wait_until(lambda: not any(map(is_running, process_ids)))
+    await wait_until(lambda: not any(map(is_running, process_ids)), timeout_s=120)
 
 
 async def test_local_faults_raise_instead_of_failing_the_detector(pairs):

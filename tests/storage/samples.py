@@ -1,9 +1,8 @@
 """Sample files, chunks and manifests for the storage tests."""
 
-import asyncio
 import os
 import random
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 from blake3 import blake3
@@ -70,9 +69,3 @@ def flip_bit(path: Path, offset: int) -> None:
         (value,) = os.pread(stream.fileno(), 1, offset)
         os.pwrite(stream.fileno(), bytes([value ^ 1]), offset)
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
-
-
-async def wait_until(predicate: Callable[[], object]) -> None:
-    async with asyncio.timeout(30):
-        while not predicate():
-            await asyncio.sleep(0.01)

@@ -13,13 +13,13 @@ from polaris_relay.model.errors import ConflictError, CorruptDataError
 from polaris_relay.model.identifiers import BLOCK_BYTES
 from polaris_relay.storage import maintenance
 from polaris_relay.storage.layout import StoreLayout
+from tests.polling import wait_until
 from tests.storage.samples import (
     SampleFile,
     create_manifest,
     list_held_blocks,
     read_content,
     store_image,
-    wait_until,
 )
 
 
@@ -166,7 +166,7 @@ async def test_only_abandoned_partial_files_are_collected(open_store, tmp_path, 
     path = StoreLayout(tmp_path).get_partial_path(abandoned.key)
     os.utime(path, (0, time.time() - maintenance.PARTIAL_RETENTION_S - 1))
     store = await open_store()
-    await wait_until(lambda: not path.exists())
+    await wait_until(lambda: not path.exists(), timeout_s=30)
     assert await list_held_blocks(store, recent) == [0]
 
 

@@ -8,13 +8,13 @@ from polaris_relay.model.identifiers import BLOCK_BYTES
 from polaris_relay.storage.digests import is_chunk_valid
 from polaris_relay.storage.layout import StoreLayout
 from polaris_relay.storage.shares import Share
+from tests.polling import wait_until
 from tests.storage.samples import (
     SampleFile,
     flip_bit,
     list_held_blocks,
     read_content,
     store_image,
-    wait_until,
 )
 
 
@@ -96,7 +96,7 @@ async def test_file_deleted_while_running_is_detected_without_a_query(open_store
     store = await open_store()
     samples, manifest = await store_image(store)
     (await store.get_path(samples[2].key)).unlink()
-    await wait_until(lambda: not store.intact)
+    await wait_until(lambda: not store.intact, timeout_s=30)
     assert await store.confirm_share(manifest, True) == Share([0, 1], [])
 
 
@@ -112,7 +112,7 @@ async def test_store_recovers_when_its_directory_is_removed_while_running(open_s
     store = await open_store(tmp_path / "data")
     await store_image(store)
     (tmp_path / "data").rename(tmp_path / "removed")
-    await wait_until(lambda: not store.manifests)
+    await wait_until(lambda: not store.manifests, timeout_s=30)
     _, manifest = await store_image(store)
     assert manifest.sequence in (await open_store(tmp_path / "data")).intact
 
@@ -124,7 +124,7 @@ async def test_lost_catalog_is_rebuilt_from_files(open_store, tmp_path, damage_c
     _, manifest = await store_image(store)
     if is_running:
         damage_catalog(tmp_path)
-        await wait_until(lambda: store.manifests and not store.intact)
+        await wait_until(lambda: store.manifests and not store.intact, timeout_s=30)
     else:
         await store.close()
         damage_catalog(tmp_path)

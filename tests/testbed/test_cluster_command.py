@@ -7,12 +7,13 @@ import signal
 import ssl
 import subprocess
 import sys
-import time
 import urllib.request
 from pathlib import Path
 from typing import NamedTuple
 
 import pytest
+
+from tests.polling import block_until
 
 
 class ProcessEntry(NamedTuple):
@@ -38,13 +39,6 @@ def list_descendants(parent_pid):
 
 def get_states(pids):
     return {entry.state for pid, entry in list_processes().items() if pid in pids}
-
-
-def wait_until(predicate, timeout_s=120):
-    deadline = time.monotonic() + timeout_s
-    while not predicate():
-        assert time.monotonic() < deadline, f"condition not reached: timeout_s={timeout_s}"
-        time.sleep(0.1)
 
 
 def get_command(directory, *arguments):
@@ -103,21 +97,23 @@ class TestRunningCluster:
 
     def test_pause_and_kill_reach_child_processes(self, directory):
         node_pid = get_status(directory)["nodes"]["main-relay-0"]["pid"]
-        wait_until(lambda: len(list_descendants(node_pid)) > 1)
+        block_until(lambda: len(list_descendants(node_pid)) > 1)
         run_command(directory, "pause", "main")
         pids = list_descendants(node_pid)
-        wait_until(lambda: get_states(pids) == {"T"})
+        block_until(lambda: get_states(pids) == {"T"})
         run_command(directory, "resume", "main")
-        wait_until(lambda: "T" not in get_states(pids))
+        block_until(lambda: "T" not in get_states(pids))
         run_command(directory, "kill", "main-relay-0")
-        wait_until(lambda: not get_states(pids))
+        block_until(lambda: not get_states(pids))
         run_command(directory, "start", "main")
 
     def test_crashed_node_restarts_and_killed_node_stays_down_until_start(self, directory):
         run_command(directory, "kill", "archive-relay-0")
         crashed_pid = get_status(directory)["nodes"]["archive-ledger"]["pid"]
         os.kill(crashed_pid, signal.SIGKILL)
-        wait_until(lambda: get_status(directory)["nodes"]["archive-ledger"]["pid"] not in (None, crashed_pid))
+        block_until(
+            lambda: get_status(directory)["nodes"]["archive-ledger"]["pid"] not in (None, crashed_pid)
+        )
         assert get_status(directory)["nodes"]["archive-relay-0"]["pid"] is None
         run_command(directory, "start", "archive-relay-0")
         assert get_status(directory)["nodes"]["archive-relay-0"]["pid"] in list_processes()
@@ -153,7 +149,7 @@ def test_ended_supervisor_leaves_no_process_and_its_directory_can_be_reused(tmp_
         run_command(tmp_path, "pause", "base")
         pids = list_descendants(supervisor.pid)
         supervisor.kill()
-    wait_until(lambda: not get_states(pids))
+    block_until(lambda: not get_states(pids))
     assert "no cluster is running" in run_command(tmp_path, "status", expected_status=1).stderr
 
     marker_path = tmp_path / "data" / "main-relay-0" / "marker"
@@ -164,6 +160,6 @@ def test_ended_supervisor_leaves_no_process_and_its_directory_can_be_reused(tmp_
         pids = list_descendants(supervisor.pid)
         supervisor.send_signal(signal.SIGINT)
         assert supervisor.wait() == 0
-    wait_until(lambda: not get_states(pids))
+    block_until(lambda: not get_states(pids))
     assert marker_path.exists() and not (tmp_path / "cluster.json").exists()
     assert Path(description["ca_certificate"]).read_bytes() == authority

@@ -11,7 +11,8 @@ from polaris_relay.model.network import Priority
 from polaris_relay.testbed.network.addresses import reserve_address_block
 from polaris_relay.testbed.network.conditions import LinkConditions
 from polaris_relay.testbed.network.proxy import ProxyEmulator
-from tests.transport.harness import CONFIG, RELAY_LINKS, MeshCluster, wait_until
+from tests.polling import wait_until
+from tests.transport.harness import CONFIG, RELAY_LINKS, MeshCluster
 
 
 @pytest.fixture

@@ -3,7 +3,6 @@
 import asyncio
 import random
 from collections import deque
-from collections.abc import Callable
 
 import pytest
 from msgspec.structs import replace
@@ -16,6 +15,7 @@ from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.network.emulator import NetworkEmulator
 from polaris_relay.transport.fragments import MAX_CODED_BYTES
 from polaris_relay.transport.mesh import Mesh
+from tests.polling import wait_until
 
 _PLANNED_CONFIG = plan_cluster(ClusterOptions()).config
 CONFIG = replace(
@@ -41,12 +41,6 @@ def create_chunk(index: int, urgency: Urgency = Urgency.FRESH, block_count: int 
 
 def create_payload(chunk: Chunk) -> bytes:
     return random.Random(chunk.file.name).randbytes(chunk.size)
-
-
-async def wait_until(predicate: Callable[[], object]) -> None:
-    async with asyncio.timeout(60):
-        while not predicate():
-            await asyncio.sleep(0.01)
 
 
 class MemoryChunkHandler:

@@ -5,7 +5,8 @@ from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.network import Priority
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport.chunk_receiver import FRESH_LIMIT_BYTES, OVERSHOOT_BYTES, ChunkReceiver
-from tests.transport.harness import MemoryChunkHandler, create_chunk, wait_until
+from tests.polling import wait_until
+from tests.transport.harness import MemoryChunkHandler, create_chunk
 
 
 async def test_unfinished_bytes_stop_bulk_before_fresh_and_are_bounded() -> None:

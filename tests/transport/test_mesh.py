@@ -10,6 +10,7 @@ from polaris_relay.model.errors import ConfigError, InvalidInputError
 from polaris_relay.model.network import Priority
 from polaris_relay.model.wire import MAX_MESSAGE_BYTES
 from polaris_relay.testbed.network.conditions import LinkChange
+from tests.polling import wait_until
 from tests.transport.harness import (
     BACKUP,
     PRIMARY,
@@ -19,7 +20,6 @@ from tests.transport.harness import (
     create_chunk,
     create_message,
     create_payload,
-    wait_until,
 )
 
 
