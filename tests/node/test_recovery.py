@@ -188,7 +188,8 @@ async def test_corruption_of_the_only_copy_fails_one_detector_and_is_never_repor
 
     async def is_summit_isolated():
         # Until the relays notice the cut, they read files into socket buffers that outlive it.
-        return not any(link.is_up for link in (await observatory.operator.get_site_status("summit")).links)
+        links = (await observatory.operator.get_site_status("summit")).links
+        return [link.is_up for link in links] == [False]
 
     await wait_until(is_summit_isolated)
     await observatory.ingest_image("image")

@@ -13,8 +13,10 @@ from polaris_relay.testbed.scenario.frames import hash_files
 from polaris_relay.testbed.scenario.record import (
     Delivery,
     DiskSample,
+    DuplicateSample,
     ImageRecord,
     PathChange,
+    RunEvent,
     RunRecord,
     SubscriberRecord,
 )
@@ -64,7 +66,9 @@ def list_failed_checks(record, expected=None):
         ({"deliveries": [LATE_DELIVERY]}, ["P4"]),
         ({"deliveries": [replace(DELIVERY, is_late=True)]}, ["P4"]),
         ({"completeness": 0.9}, ["Alerts"]),
-        ({"completeness": 0.98, "change_count": 10_000}, ["Alerts"]),
+        ({"completeness": 0.98, "missed_count": 2}, []),
+        ({"completeness": 0.98, "missed_count": 3}, ["Alerts"]),
+        ({"purity": 0.98}, ["Alerts"]),
         ({"purity": None}, ["Alerts"]),
     ],
 )
@@ -128,3 +132,12 @@ def test_goodput_excludes_the_outage_before_the_catch_up():
         for time_s, size in enumerate(stored_mb)
     ]
     assert compute_goodput_mbps(samples) == 80
+
+
+def test_lost_tail_duplicates_after_one_cut_do_not_hide_a_resend_after_another():
+    record = create_record(arrival_s=dict.fromkeys(SITES, 21.0))
+    record.images["second"] = ImageRecord("second", 0, 40.0, arrival_s=dict.fromkeys(SITES, 51.0))
+    record.fault_events = [RunEvent(time_s, "RESTORE", is_recovery=True) for time_s in (20.0, 50.0)]
+    rows = [(20, 0, 0), (23, 0, 500), (50, 0, 500), (53, 300, 500)]
+    record.duplicate_samples = [DuplicateSample(*row) for row in rows]
+    assert create_report(record, {}, "proxy").metrics.resent_bytes == 300

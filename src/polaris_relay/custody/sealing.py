@@ -3,7 +3,7 @@
 Invariants:
 - A sequence number is never reused: each incarnation draws new epochs and counts from 0.
 - The first bytes stored under a file name stand, and so do an object's file list and exposure.
-- The seal timeout runs only while the summit can take files, because a partial image omits alerts permanently.
+- The seal timeout runs only while the summit can take files: a partial image omits alerts permanently.
 - A ledger that may be behind its peers accepts no declaration that a peer could contradict.
 """
 

@@ -8,9 +8,9 @@ from polaris_relay.testbed.scenario.record import RunRecord, SubscriberRecord
 
 MIN_ON_TIME_SHARE = 0.99
 MIN_ALERT_ACCURACY = 0.99
-SMALL_SAMPLE_COUNT = 1000
-MIN_SMALL_SAMPLE_ACCURACY = 0.95
-"""For images with fewer than SMALL_SAMPLE_COUNT changes: one miss among 60 is already 1.7%."""
+MAX_TOLERATED_MISSES = 2
+MIN_SMALL_SAMPLE_COMPLETENESS = 0.95
+"""Applies up to MAX_TOLERATED_MISSES, which a 99% complete pipeline reaches by chance among 60 changes."""
 LATE_FLAG_TOLERANCE_S = 1.0
 """The gateway sets the flag before the subscriber has read the batch, from an age summed over the hops."""
 
@@ -76,8 +76,11 @@ def check_late_flags(record: RunRecord) -> Iterator[str]:
 def check_alerts(record: RunRecord) -> Iterator[str]:
     """The alerts are the changes that the sky generator injected."""
     for image in record.images.values():
-        minimum = MIN_SMALL_SAMPLE_ACCURACY if image.change_count < SMALL_SAMPLE_COUNT else MIN_ALERT_ACCURACY
-        if min(image.completeness or 0, image.purity or 0) < minimum:
+        has_few_misses = image.missed_count is not None and image.missed_count <= MAX_TOLERATED_MISSES
+        is_complete = (image.completeness or 0) >= (
+            MIN_SMALL_SAMPLE_COMPLETENESS if has_few_misses else MIN_ALERT_ACCURACY
+        )
+        if not is_complete or (image.purity or 0) < MIN_ALERT_ACCURACY:
             yield f"{image.image_id} has completeness={image.completeness} purity={image.purity}"
 
 

@@ -35,8 +35,8 @@ class ImageRecord(msgspec.Struct):
     """By site, when every file was first seen on disk."""
     verified_sites: list[str] = []
     """Sites whose files equalled the camera's at the end of the run."""
-    change_count: int = 0
-    """Changes that the sky generator injected."""
+    missed_count: int | None = None
+    """Significant injected changes that have no alert."""
     completeness: float | None = None
     """Share of the significant injected changes that have an alert."""
     purity: float | None = None

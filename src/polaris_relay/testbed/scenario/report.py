@@ -147,11 +147,16 @@ def _count_resent_bytes(record: RunRecord) -> int:
         if event.is_recovery and images:
             stop_s = max(image.arrival_s.get(site, math.inf) for image in images for site in record.sites)
             windows.append((event.time_s, stop_s + COUNTER_LAG_S))
+    return sum(_count_resent_in_window(record.duplicate_samples, *window) for window in windows)
+
+
+def _count_resent_in_window(samples: list[DuplicateSample], start_s: float, stop_s: float) -> int:
+    """A tail duplicate that is lost makes the sum negative, which must not offset another window."""
     differences = (
         (after.duplicate_bytes - before.duplicate_bytes)
         - (after.tail_duplicate_bytes - before.tail_duplicate_bytes)
-        for before, after in itertools.pairwise(record.duplicate_samples)
-        if any(start_s < after.time_s and before.time_s < stop_s for start_s, stop_s in windows)
+        for before, after in itertools.pairwise(samples)
+        if start_s < after.time_s and before.time_s < stop_s
     )
     return max(sum(differences), 0)
 

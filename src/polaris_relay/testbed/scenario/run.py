@@ -195,7 +195,7 @@ class ScenarioRun:
             batch = await subscriber.fetch_batch(image.image_id)
             exposure = self._frames[image.frame_index].exposure
             score = score_alerts(batch.alerts, exposure)
-            image.change_count = sum(map(len, exposure.truth.values()))
+            image.missed_count = score.missed_count
             image.completeness, image.purity = score.completeness, score.purity
 
     async def _collect_trace(self, image: ImageRecord, delay_s: float = 0.0) -> None:

@@ -18,6 +18,8 @@ class Score:
     """Share of the changes above the significance limit that have a detection."""
     purity: float
     """Share of the detections above the significance limit that have a change."""
+    missed_count: int
+    """Changes above the significance limit that have no detection."""
 
 
 def _get_points(records: NDArray[np.void], flux_field: str) -> NDArray[np.float64]:
@@ -41,4 +43,4 @@ def score_results(
         expected, actual = _get_points(changes, "flux"), _get_points(detections, "psfFlux")
         is_found += _flag_matched(expected[changes["snr"] > min_snr], actual)
         is_real += _flag_matched(actual[detections["snr"] > min_snr], expected)
-    return Score(float(np.mean(is_found or [True])), float(np.mean(is_real or [True])))
+    return Score(float(np.mean(is_found or [True])), float(np.mean(is_real or [True])), is_found.count(False))
