@@ -1,8 +1,8 @@
 """Immutable sets of integers stored as ranges: the blocks of a file and the counters of an epoch."""
 
 import operator
-from bisect import bisect_right
-from collections.abc import Callable, Iterator
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
 
 import msgspec
 
@@ -48,22 +48,33 @@ class RangeSet(msgspec.Struct, frozen=True, array_like=True, gc=False):
             yield from reversed(range(start, stop))
 
     def __or__(self, other: "RangeSet") -> "RangeSet":
-        return self._combine(other, operator.or_)
+        return self._splice_ranges(other, is_removal=False)
 
     def __and__(self, other: "RangeSet") -> "RangeSet":
-        return self._combine(other, operator.and_)
+        return self - (self - other)
 
     def __sub__(self, other: "RangeSet") -> "RangeSet":
-        return self._combine(other, operator.gt)
+        return self._splice_ranges(other, is_removal=True)
 
-    def _combine(self, other: "RangeSet", is_member: Callable[[bool, bool], bool]) -> "RangeSet":
-        if not other.boundaries or other.boundaries == self.boundaries:
-            return self if is_member(True, bool(other.boundaries)) else EMPTY_RANGES
+    def _splice_ranges(self, other: "RangeSet", *, is_removal: bool) -> "RangeSet":
+        """Add or remove each range of `other`, and copy the boundaries between them as slices."""
+        values = self.boundaries
+        if not other.boundaries:
+            return self
+        if not values or other.boundaries == values:
+            return EMPTY_RANGES if is_removal else self or other
         boundaries: list[int] = []
-        for value in sorted({*self.boundaries, *other.boundaries}):
-            if is_member(value in self, value in other) != len(boundaries) % 2:
-                boundaries.append(value)
-        return RangeSet(tuple(boundaries))
+        stop_index = 0
+        for start, stop in other.ranges:
+            start_index = bisect_left(values, start, stop_index)
+            boundaries += values[stop_index:start_index]
+            stop_index = bisect_right(values, stop, start_index)
+            # An odd index is inside a range of this set.
+            if start_index % 2 == is_removal:
+                boundaries.append(start)
+            if stop_index % 2 == is_removal:
+                boundaries.append(stop)
+        return RangeSet((*boundaries, *values[stop_index:]))
 
 
 EMPTY_RANGES = RangeSet()
