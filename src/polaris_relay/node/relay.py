@@ -5,6 +5,7 @@ import contextlib
 from pathlib import Path
 
 from polaris_relay.model.config import ClusterConfig, SiteRole
+from polaris_relay.node.allocator import retain_freed_buffers
 from polaris_relay.node.http_server import create_application, serve_application
 from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.node.relay_api import RelayApi
@@ -15,6 +16,7 @@ from polaris_relay.runtime.host import get_core_count
 
 
 async def run_relay(config: ClusterConfig, node_name: str) -> None:
+    retain_freed_buffers()
     node = config.nodes[node_name]
     capacity_bytes = None if node.capacity_gb is None else int(node.capacity_gb * 1e9)
     async with contextlib.AsyncExitStack() as stack:
