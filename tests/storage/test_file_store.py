@@ -2,6 +2,7 @@ import asyncio
 import itertools
 import os
 import random
+import threading
 import time
 from unittest.mock import Mock
 
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 from polaris_relay.model.custody_messages import Forwarding, Refusal, Urgency
 from polaris_relay.model.errors import ConflictError, CorruptDataError
 from polaris_relay.model.identifiers import BLOCK_BYTES
-from polaris_relay.storage import maintenance
+from polaris_relay.storage import digests, maintenance
 from polaris_relay.storage.layout import StoreLayout
 from tests.polling import wait_until
 from tests.storage.samples import (
@@ -237,3 +238,19 @@ async def test_blocks_of_a_file_that_failed_its_digest_are_not_forwarded(open_st
         await store.write_chunk(chunk, other.create_chunk(*block_range)[1])
     assert await store.read_chunk(sample.create_chunk(0, 2)[0]) is None
     assert await store.read_chunk(chunk) is None
+
+
+async def test_file_is_readable_during_its_verification(open_store, monkeypatch):
+    store = await open_store()
+    (sample, *_), _ = await store_image(store)
+    may_continue = threading.Event()
+    drop_cached_pages = Mock(side_effect=lambda _: may_continue.wait())
+    monkeypatch.setattr(digests, "drop_cached_pages", drop_cached_pages)
+    verification = asyncio.create_task(store.verify_file(sample.key))
+    try:
+        await wait_until(lambda: drop_cached_pages.called)
+        chunk, data = sample.create_chunk()
+        assert await asyncio.wait_for(store.read_chunk(chunk), 30) == data
+    finally:
+        may_continue.set()
+    assert await verification

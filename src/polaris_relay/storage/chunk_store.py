@@ -8,6 +8,7 @@ Invariants:
 - Every state change of a file happens under its FileLock.
 """
 
+import contextlib
 import itertools
 import logging
 import time
@@ -24,7 +25,7 @@ from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.ranges import EMPTY_RANGES
 from polaris_relay.storage.complete_files import CompleteFiles
 from polaris_relay.storage.counters import StoreCounters
-from polaris_relay.storage.digests import is_chunk_valid, read_chunk_data
+from polaris_relay.storage.digests import hash_file, is_chunk_valid, read_chunk_data
 from polaris_relay.storage.disk_space import DiskSpace
 from polaris_relay.storage.file_index import FileIndex
 from polaris_relay.storage.layout import StoreLayout, format_partial_name, list_directory
@@ -139,9 +140,23 @@ class ChunkStore:
             transit = self.transit.get_partial(file)
             is_transit_valid = transit is not None and transit.verify_blocks()
             if path := self.complete.find_path(file):
-                return self.complete.verify_file(file, path)
+                return self.verify_complete_file(file, path) is not None
             partial = self.partials.find_partial(file)
             return partial.verify_blocks() if partial else is_transit_valid
+
+    def verify_complete_file(self, file: FileKey, path: Path) -> Path | None:
+        """Read `path` from the device, and return the current path of `file` if it is intact.
+
+        Requires the lock of `file`, and releases it during the read, which would otherwise stall transfers.
+        Only a second read under the lock condemns the file.
+        """
+        is_intact = False
+        with self.locks.get_lock(file).release_temporarily(), contextlib.suppress(OSError):
+            is_intact = hash_file(path, from_device=True).matches_file(file)
+        current_path = self.complete.find_path(file)
+        if current_path and (is_intact or self.complete.verify_file(file, current_path)):
+            return current_path
+        return None
 
     def delete_file(self, file: FileKey) -> None:
         with self.locks.get_lock(file):

@@ -59,7 +59,9 @@ def confirm_share(store: ChunkStore, manifest: Manifest, verify: bool) -> Share:
 
 def _check_file(store: ChunkStore, file: FileKey, verify: bool) -> bool:
     path = store.complete.find_path(file)
-    if path is None or (verify and not store.complete.verify_file(file, path)):
+    if path is not None and verify:
+        path = store.verify_complete_file(file, path)
+    if path is None:
         return False
     if path != store.layout.get_file_path(file):
         content = store.complete.find_primary_content(file)
