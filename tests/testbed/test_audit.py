@@ -26,7 +26,7 @@ from tests.testbed.test_promise_checker import DELIVERY, IMAGE_ID, LATE_DELIVERY
 CONFIG = plan_cluster(ClusterOptions()).config
 BATCH = BatchRecord(DELIVERY.batch_digest, "field", "old", SITES, {})
 REFERENCE = ReferenceRecord("field", 0, 1, SITES)
-RECORD = AuditRecord(create_record(), 30, references={"old": REFERENCE}, batches={IMAGE_ID: BATCH})
+RECORD = AuditRecord(create_record(), references={"old": REFERENCE}, batches={IMAGE_ID: BATCH})
 DATABASE_EXIT = {"nodes": {"main-ledger": NodeRecord(1, ["DatabaseLostError"])}}
 
 
@@ -46,7 +46,7 @@ def add_fault(kind, node_name):
     return {"faults": [InjectedFault(Fault(kind, 0, 0, 0, (node_name,)), 20, 21)]}
 
 
-FAILED_AFTER_TIMEOUT = change_run(saved_s=50) | change_batch(wrong_detectors={"D": DetectorStatus.FAILED})
+FAILED_DETECTOR = change_run(saved_s=50) | change_batch(wrong_detectors={"D": DetectorStatus.FAILED})
 
 
 @pytest.mark.parametrize(
@@ -68,8 +68,8 @@ FAILED_AFTER_TIMEOUT = change_run(saved_s=50) | change_batch(wrong_detectors={"D
         (change_run(deliveries=[replace(DELIVERY, is_late=True)]), "P4 correct late"),
         (change_batch(wrong_detectors={"D": DetectorStatus.OK}), "Alerts"),
         (change_batch(wrong_detectors={"D": DetectorStatus.MISSING}), "Alerts"),
-        (FAILED_AFTER_TIMEOUT | add_fault(FaultKind.EMPTY_DISK, "base-relay-0"), "Alerts"),
-        (FAILED_AFTER_TIMEOUT | add_fault(FaultKind.EMPTY_DISK, "summit-relay-0"), None),
+        (FAILED_DETECTOR | add_fault(FaultKind.EMPTY_DISK, "base-relay-0"), "Alerts"),
+        (FAILED_DETECTOR | add_fault(FaultKind.EMPTY_DISK, "summit-relay-0"), None),
         (change_batch(reference_id=None), "Newest"),
         ({"references": {"old": REFERENCE, "new": ReferenceRecord("field", 2, 3, SITES)}}, "Newest"),
         ({"nodes": {"main-ledger": NodeRecord(1, [])}}, "No crash"),

@@ -54,14 +54,10 @@ def check_deadline(record: AuditRecord) -> Iterator[str]:
 
 
 def check_results(record: AuditRecord) -> Iterator[str]:
-    """Each detector has the right alerts, unless its file timed out or the summit lost the only copy."""
+    """Each detector has the right alerts, unless the summit lost a disk before the image was saved."""
     for image_id, batch in record.batches.items():
-        image = record.run.images[image_id]
-        allowed_statuses = set()
-        if (image.saved_s or math.inf) - image.readout_s > record.seal_timeout_s:
-            allowed_statuses.add(DetectorStatus.MISSING)
-            if _has_summit_lost_disk(record, image):
-                allowed_statuses.add(DetectorStatus.FAILED)
+        may_be_lost = _has_summit_lost_disk(record, record.run.images[image_id])
+        allowed_statuses = {DetectorStatus.FAILED} if may_be_lost else set()
         if set(batch.wrong_detectors.values()) - allowed_statuses:
             yield f"{image_id} has wrong results: {batch.wrong_detectors}"
 

@@ -55,7 +55,6 @@ class NodeRecord(msgspec.Struct):
 
 class AuditRecord(msgspec.Struct):
     run: RunRecord
-    seal_timeout_s: float
     faults: list[InjectedFault] = []
     copy_reports: list[CopyReport] = []
     references: dict[str, ReferenceRecord] = {}

@@ -88,7 +88,7 @@ class _AuditRun:
         self._on_progress = on_progress
         self._clock = RunClock()
         self._run = RunRecord(list(config.sites), config.cluster.deadline_s)
-        self._record = AuditRecord(self._run, config.cluster.seal_timeout_s)
+        self._record = AuditRecord(self._run)
         self._inspector = CopyInspector(config, workload.originals)
         observers = self._inspector, self._record, self._clock
         self._clients = RecordingClients(ingest, operator, *observers)
