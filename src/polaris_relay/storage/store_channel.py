@@ -13,8 +13,6 @@ import struct
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from polaris_relay.model.sequence import SequenceSet
-
 LENGTH_PREFIX = struct.Struct("=I")
 MAX_SHARED_PAYLOAD_BYTES = 4 * 1024**2
 """Payloads of one message beyond this size go through the socket."""
@@ -54,8 +52,8 @@ class Reply(NamedTuple):
     """Orders the states in the replies of all channels."""
     used_bytes: int
     counters: dict[str, int]
-    sequence_sets: tuple[SequenceSet, SequenceSet] | None
-    """`manifests` and `intact`, or None if they are as in this channel's previous reply."""
+    sequence_sets: bytes | None
+    """MessagePack of `manifests` and `intact`, or None if they are as in this channel's previous reply."""
 
 
 def map_channel_memory(descriptor: int) -> list[memoryview]:

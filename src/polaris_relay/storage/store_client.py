@@ -18,8 +18,10 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar, TypeVarTuple, cast
 
+import msgspec
+
 from polaris_relay.model.errors import PolarisError, RetryableError
-from polaris_relay.model.sequence import EMPTY_SEQUENCES
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.model.shared_memory import create_memory_file
 from polaris_relay.storage.store_channel import (
     CHANNEL_POOLS,
@@ -37,6 +39,11 @@ _STOPPED_MESSAGE = "the file store has stopped"
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
+
+
+@functools.lru_cache(maxsize=1)
+def _decode_sequence_sets(encoded: bytes) -> tuple[SequenceSet, SequenceSet]:
+    return msgspec.msgpack.decode(encoded, type=tuple[SequenceSet, SequenceSet])
 
 
 @dataclass(slots=True)
@@ -76,7 +83,7 @@ class _Channel(asyncio.Protocol):
         self._pool = pool
         self._memory = memory
         self._received = bytearray()
-        self._sequence_sets = (EMPTY_SEQUENCES, EMPTY_SEQUENCES)
+        self._sequence_sets = b""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -108,7 +115,7 @@ class _Channel(asyncio.Protocol):
         self._sequence_sets = reply.sequence_sets or self._sequence_sets
         if reply.state_version > client.state_version:
             client.state_version = reply.state_version
-            client.manifests, client.intact = self._sequence_sets
+            client.manifests, client.intact = _decode_sequence_sets(self._sequence_sets)
             client.used_bytes, client.counters = reply.used_bytes, reply.counters
 
 

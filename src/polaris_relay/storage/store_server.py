@@ -16,12 +16,14 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import cast
 
+import msgspec
+
 from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody
 from polaris_relay.model.durable import convert_os_error, create_directory, open_descriptor
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import Manifest
-from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.storage import shares
 from polaris_relay.storage.chunk_store import ChunkStore
 from polaris_relay.storage.digests import Buffer
@@ -55,6 +57,8 @@ class StoreOperations:
         self._is_initialized = False
         self._state_versions = itertools.count(1)
         self._state_mutex = threading.Lock()
+        self._sequence_sets: tuple[SequenceSet, SequenceSet] | None = None
+        self._encoded_sets = b""
 
     def open_store(self, directory: Path, capacity_bytes: int | None) -> None:
         create_directory(directory)
@@ -115,7 +119,12 @@ class StoreOperations:
         with self._state_mutex:
             summary, counters = store.index.summary, store.counters.values.copy()
             sequence_sets = (summary.manifests, summary.intact)
-            return Reply(result, next(self._state_versions), store.space.used_bytes, counters, sequence_sets)
+            if sequence_sets != self._sequence_sets:
+                self._encoded_sets = msgspec.msgpack.encode(sequence_sets)
+            self._sequence_sets = sequence_sets
+            return Reply(
+                result, next(self._state_versions), store.space.used_bytes, counters, self._encoded_sets
+            )
 
 
 def serve_store(control: socket.socket) -> None:
