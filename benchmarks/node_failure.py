@@ -1,7 +1,7 @@
 """Alert latency that one relay, ledger or gateway adds when it is killed or paused in the middle of an image.
 
 Frames are 60 MB and links are emulated at packet level. Three healthy images give the baseline. Each
-fault starts at a seeded random delay after the first file has reached the node's site. Takes about 5 minutes.
+fault starts at a seeded random delay after the first file has reached the summit. Takes about 5 minutes.
 """
 
 import argparse
@@ -33,7 +33,7 @@ def create_scenario(seed: int) -> Scenario:
     faults = tuple(
         Fault(
             at_s=rng.uniform(0, MAX_FAULT_DELAY_S),
-            after=StageTrigger(2 * index + HEALTHY_IMAGE_COUNT, site, "first_file"),
+            after=StageTrigger(2 * index + HEALTHY_IMAGE_COUNT, "summit", "first_file"),
             duration_s=FAULT_DURATION_S,
             nodes=(f"{site}-{node}",),
             action=action,
@@ -62,6 +62,10 @@ def main() -> None:
     for fault, added_s in zip(scenario.faults, added_latencies, strict=True):
         print(f"{fault!s:24} added_latency_s={added_s:.2f}")
     print(f"max_added_latency_s={max(added_latencies):.2f}")
+    fault_times = [event.time_s for event in report.fault_events if not event.is_recovery]
+    for fault, time_s in zip(scenario.faults, fault_times, strict=True):
+        if time_s > report.images[fault.after.image_index].first_delivery.received_s:
+            sys.exit(f"the figures are invalid: '{fault}' came after the delivery of its image")
     has_waited_for_restart = max(added_latencies) + healthy_s > FAULT_DURATION_S
     if not report.is_passed or has_waited_for_restart or max(added_latencies) > MAX_ADDED_LATENCY_S:
         sys.exit(f"a check failed, or the added latency is above limit_s={MAX_ADDED_LATENCY_S:g}")
