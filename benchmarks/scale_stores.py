@@ -20,8 +20,8 @@ from itertools import islice
 from pathlib import Path
 
 from polaris_relay.client.local_files import compute_file_key
-from polaris_relay.custody.durable_sets import DurableSets
-from polaris_relay.custody.holdings import SiteHoldings
+from polaris_relay.custody.ledger.durable_sets import DurableSets
+from polaris_relay.custody.ledger.holdings import SiteHoldings
 from polaris_relay.custody.placement import Placement
 from polaris_relay.model.batch import Batch, CommittedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole

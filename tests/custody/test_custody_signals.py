@@ -1,7 +1,7 @@
 import random
 from types import SimpleNamespace
 
-from polaris_relay.custody.relay_core import RelayCore
+from polaris_relay.custody.relay.core import RelayCore
 from polaris_relay.model.custody_messages import CustodyQuery, CustodySignal, FileCustody
 from polaris_relay.model.network import Envelope, Outbox
 from polaris_relay.model.sequence import EMPTY_SEQUENCES

@@ -2,7 +2,7 @@ import itertools
 
 import pytest
 
-from polaris_relay.custody.transfer_queue import (
+from polaris_relay.custody.relay.transfer_queue import (
     MIN_BACKOFF_S,
     QUERY_TIMEOUT_S,
     SIGNAL_TIMEOUT_S,

@@ -9,8 +9,8 @@ import sys
 
 def apply_fifo_at_main() -> None:
     """Send images in order of readout in one priority class, and never process at base."""
-    from polaris_relay.custody.sender import FileSender
-    from polaris_relay.custody.urgency import UrgencyTracker
+    from polaris_relay.custody.relay.sender import FileSender
+    from polaris_relay.custody.relay.urgency import UrgencyTracker
     from polaris_relay.model.custody_messages import Urgency
     from polaris_relay.publication.failover import FailoverPolicy
 

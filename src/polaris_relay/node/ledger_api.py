@@ -6,9 +6,9 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
-from polaris_relay.custody.pinning import activate_pipeline
-from polaris_relay.custody.sealing import Sealer
-from polaris_relay.custody.verification import Verification
+from polaris_relay.custody.ingest.pinning import activate_pipeline
+from polaris_relay.custody.ingest.sealing import Sealer
+from polaris_relay.custody.ledger.verification import Verification
 from polaris_relay.model.api import (
     Declaration,
     Milestone,

@@ -11,15 +11,15 @@ from functools import partial
 
 from cachetools import FIFOCache
 
-from polaris_relay.custody.acquisition import Acquirer
-from polaris_relay.custody.eviction import Evictor
-from polaris_relay.custody.manifest_sync import ManifestSync
-from polaris_relay.custody.rebalancing import Rebalancer
-from polaris_relay.custody.sealing import Sealer
-from polaris_relay.custody.site_state import SiteState
-from polaris_relay.custody.survey import SurveyResult
-from polaris_relay.custody.urgency import MAX_TRACKED_OBJECTS
-from polaris_relay.custody.verification import Scrubber, Verification, Verifier
+from polaris_relay.custody.ingest.sealing import Sealer
+from polaris_relay.custody.ledger.acquisition import Acquirer
+from polaris_relay.custody.ledger.eviction import Evictor
+from polaris_relay.custody.ledger.manifest_sync import ManifestSync
+from polaris_relay.custody.ledger.rebalancing import Rebalancer
+from polaris_relay.custody.ledger.site_state import SiteState
+from polaris_relay.custody.ledger.survey import SurveyResult
+from polaris_relay.custody.ledger.verification import Scrubber, Verification, Verifier
+from polaris_relay.custody.relay.urgency import MAX_TRACKED_OBJECTS
 from polaris_relay.model.api import VerifyProblem, VerifyReport
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.config import ClusterConfig, SiteRole

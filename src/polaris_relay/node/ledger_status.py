@@ -3,8 +3,8 @@
 import itertools
 from collections.abc import Callable
 
-from polaris_relay.custody.pinning import get_active_pipeline
-from polaris_relay.custody.site_state import SiteState
+from polaris_relay.custody.ingest.pinning import get_active_pipeline
+from polaris_relay.custody.ledger.site_state import SiteState
 from polaris_relay.model.api import (
     CopyState,
     Milestone,

@@ -6,7 +6,8 @@ import random
 import time
 from collections import Counter
 
-from polaris_relay.custody.instructions import (
+from polaris_relay.custody.relay.core import RelayCore
+from polaris_relay.custody.relay.instructions import (
     ConfirmShare,
     DeleteFiles,
     Instruction,
@@ -15,7 +16,6 @@ from polaris_relay.custody.instructions import (
     RunTask,
     VerifyFile,
 )
-from polaris_relay.custody.relay_core import RelayCore
 from polaris_relay.model.api import NodeStatus
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.config import ClusterConfig, NodeRole

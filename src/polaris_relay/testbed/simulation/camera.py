@@ -2,7 +2,7 @@
 
 import dataclasses
 
-from polaris_relay.custody.tickets import decode_ticket
+from polaris_relay.custody.ingest.tickets import decode_ticket
 from polaris_relay.model.api import Declaration, DeclaredFile, Milestone
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind

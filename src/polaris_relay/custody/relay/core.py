@@ -9,11 +9,11 @@ import random
 
 from cachetools import FIFOCache
 
-from polaris_relay.custody.instructions import Instruction, LookUpCustody
-from polaris_relay.custody.sender import FileSender
-from polaris_relay.custody.share_reporter import ShareReporter, StoreState
-from polaris_relay.custody.task_scheduler import TaskScheduler
-from polaris_relay.custody.urgency import UrgencyTracker
+from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody
+from polaris_relay.custody.relay.sender import FileSender
+from polaris_relay.custody.relay.share_reporter import ShareReporter, StoreState
+from polaris_relay.custody.relay.task_scheduler import TaskScheduler
+from polaris_relay.custody.relay.urgency import UrgencyTracker
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.custody_messages import (
     Chunk,

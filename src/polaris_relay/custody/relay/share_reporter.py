@@ -10,7 +10,7 @@ from typing import Protocol
 
 from cachetools import FIFOCache
 
-from polaris_relay.custody.instructions import ConfirmShare, DeleteFiles, Instruction, LoadManifest
+from polaris_relay.custody.relay.instructions import ConfirmShare, DeleteFiles, Instruction, LoadManifest
 from polaris_relay.model.custody_messages import (
     MAX_MANIFESTS_PER_REQUEST,
     ManifestDelivery,

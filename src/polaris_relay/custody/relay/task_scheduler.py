@@ -5,8 +5,8 @@ from functools import partial
 
 from cachetools import FIFOCache
 
-from polaris_relay.custody.instructions import Instruction, LookUpCustody, RunTask
-from polaris_relay.custody.urgency import UrgencyTracker
+from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody, RunTask
+from polaris_relay.custody.relay.urgency import UrgencyTracker
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.custody_messages import (

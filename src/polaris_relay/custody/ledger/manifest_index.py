@@ -2,7 +2,7 @@
 
 from cachetools import FIFOCache
 
-from polaris_relay.custody.durable_sets import DurableSets
+from polaris_relay.custody.ledger.durable_sets import DurableSets
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet

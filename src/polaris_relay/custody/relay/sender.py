@@ -8,10 +8,10 @@ import random
 from dataclasses import dataclass, field
 from functools import partial
 
-from polaris_relay.custody.instructions import Instruction, LookUpCustody, VerifyFile
 from polaris_relay.custody.placement import Placement
-from polaris_relay.custody.transfer_queue import Transfer, TransferQueue
-from polaris_relay.custody.urgency import UrgencyTracker
+from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody, VerifyFile
+from polaris_relay.custody.relay.transfer_queue import Transfer, TransferQueue
+from polaris_relay.custody.relay.urgency import UrgencyTracker
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.custody_messages import (
     CustodySignal,

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from cachetools import FIFOCache
 
-from polaris_relay.custody.urgency import MAX_TRACKED_OBJECTS
+from polaris_relay.custody.relay.urgency import MAX_TRACKED_OBJECTS
 from polaris_relay.model.api import Stage, StageEvent
 from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.identifiers import ObjectKey

@@ -9,7 +9,7 @@ import hashlib
 from functools import reduce
 from operator import or_
 
-from polaris_relay.custody.durable_sets import DurableSets
+from polaris_relay.custody.ledger.durable_sets import DurableSets
 from polaris_relay.custody.placement import Placement
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.custody_messages import RelayReport

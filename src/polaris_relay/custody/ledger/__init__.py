@@ -1,0 +1,1 @@
+"""A ledger's state machines: receipts, reconciliation, repair, rebalancing and eviction."""

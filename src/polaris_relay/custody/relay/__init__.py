@@ -1,0 +1,1 @@
+"""A relay's state machines: custody transfer, share reports and pipeline runs."""
