@@ -2,6 +2,9 @@
 
 The stream drives an SSLSocket directly. An asyncio transport would copy each byte twice more, and its
 buffers would hide how much data is waiting, which is what the scheduler decides by.
+
+A thread encrypts and sends a large payload, with the interpreter lock released, while the event loop reads
+other streams. Invariant: the event loop does not use the TLS state of a stream while a thread does.
 """
 
 import asyncio
@@ -12,6 +15,7 @@ import ssl
 import struct
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.transport.congestion import CongestionControl
@@ -21,6 +25,10 @@ from polaris_relay.transport.sockets import enlarge_receive_buffer, set_tcp_opti
 _READ_BUDGET_BYTES = 512 * 1024
 """Bytes read in one callback before other streams get their turn."""
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+_MIN_THREADED_BYTES = 512 * 1024
+"""A smaller write costs less than its hand-off to a thread."""
+
+_flush_executor = ThreadPoolExecutor(2, "tls-write")
 
 
 class TlsStream:
@@ -42,6 +50,8 @@ class TlsStream:
         self._parser = FrameParser()
         self._unsent: deque[memoryview] = deque()
         self._unsent_limit_bytes = 0
+        self._is_flushing_in_thread = False
+        self._is_closed = False
         self._poller = select.poll()
         self._poller.register(self._descriptor, select.POLLOUT)
         enlarge_receive_buffer(connection)
@@ -59,6 +69,9 @@ class TlsStream:
         self._unsent.extend(memoryview(buffer) for buffer in encode_frame(frame))
         if not self.is_writable:
             return
+        if len(frame.payload) >= _MIN_THREADED_BYTES:
+            self._start_threaded_flush()
+            return
         try:
             self.is_writable = self._flush_buffers()
         except OSError:
@@ -68,6 +81,9 @@ class TlsStream:
 
     def close(self) -> None:
         """Reset the connection, so that its unsent data does not occupy the link later."""
+        self._is_closed = True
+        if self._is_flushing_in_thread:
+            return  # `_finish_threaded_flush` closes it.
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         with self._connection, contextlib.suppress(OSError):
@@ -84,7 +100,34 @@ class TlsStream:
             return False
         return bool(self._poller.poll(0))
 
+    def _start_threaded_flush(self) -> None:
+        self.is_writable, self._is_flushing_in_thread = False, True
+        self._loop.remove_reader(self._descriptor)
+        self._loop.remove_writer(self._descriptor)
+        flush = self._loop.run_in_executor(_flush_executor, self._flush_buffers)
+        flush.add_done_callback(self._finish_threaded_flush)
+
+    def _finish_threaded_flush(self, flush: asyncio.Future[bool]) -> None:
+        self._is_flushing_in_thread = False
+        if self._is_closed:
+            self.close()
+            return
+        self._loop.add_reader(self._descriptor, self._handle_readable)
+        try:
+            self.is_writable = flush.result() and not self._unsent
+        except OSError as error:
+            self._on_error(error)
+            return
+        if self.is_writable:
+            self._on_writable()
+        else:
+            self._loop.add_writer(self._descriptor, self._handle_writable)
+        self._handle_readable()  # The next flush may remove the reader before the event loop polls it.
+
     def _handle_writable(self) -> None:
+        if any(len(buffer) >= _MIN_THREADED_BYTES for buffer in self._unsent):
+            self._start_threaded_flush()
+            return
         try:
             self.is_writable = self._flush_buffers()
         except OSError as error:
@@ -94,7 +137,7 @@ class TlsStream:
             self._on_writable()
 
     def _handle_readable(self) -> None:
-        if self._connection.fileno() < 0:
+        if self._is_closed or self._is_flushing_in_thread:
             return
         try:
             self._on_received(*self._read_frames())
