@@ -2,6 +2,8 @@ import pytest
 
 from polaris_relay.model.custody_messages import ProcessResults
 from polaris_relay.model.publication_messages import Prepare
+from polaris_relay.publication.failover import FailoverPolicy, FailoverReason
+from polaris_relay.publication.peers import PeerMonitor
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, Scope
 from tests.publication.recording import BASE_GATEWAY, OCEAN_DELAY_S, OCEAN_LINKS, RecordingCluster
 
@@ -57,3 +59,11 @@ def test_on_demand_standby_processes_only_after_failover():
     assert {outgoing.destination for _, outgoing in cluster.list_messages(ProcessResults)} == {MAIN}
     cluster.cut_links(*OCEAN_LINKS)
     assert cluster.publish_image([BASE_GATEWAY])[0] == "base"
+
+
+def test_failover_reason_is_the_timeout_once_the_threshold_has_passed():
+    config = RecordingCluster().config
+    policy = FailoverPolicy(config, PeerMonitor(config, BASE))
+    deadline = policy.compute_deadline(start_time=10.0, manifest_time=10.0)
+    assert policy.find_reason(0, deadline, now=12.99) is not FailoverReason.TIMEOUT
+    assert policy.find_reason(0, deadline, now=13.0) is FailoverReason.TIMEOUT

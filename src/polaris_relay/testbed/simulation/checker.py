@@ -39,6 +39,8 @@ class SafetyChecker:
         """Files whose only copy a fault destroyed. Their batch may mark them as failed."""
         self.unrecovered_ledgers: set[str] = set()
         """Ledgers that have not recovered since a disk loss."""
+        self.replaced_ledgers: set[str] = set()
+        """Ledgers that have ever had a disk loss."""
         self.eviction_count = 0
         self._sites = {name: node.site for name, node in config.nodes.items()}
         self._synced_blocks: dict[tuple[str, FileKey], RangeSet] = {}
@@ -119,8 +121,12 @@ class SafetyChecker:
         return self.find_file_sites(file) | damaged
 
     def _find_corrupt_holders(self, header: BatchHeader) -> set[str]:
-        decided = {ledger for ledger, disk in self.ledger_disks.items() if disk.knows_decision(header)}
-        return decided - self.find_batch_holders(header)
+        """A decision without a batch file stands for a destroyed copy only where a disk was lost."""
+        indexed = {ledger for ledger, disk in self.ledger_disks.items() if header.sequence in disk.headers}
+        decided = {
+            ledger for ledger in self.replaced_ledgers if self.ledger_disks[ledger].knows_decision(header)
+        }
+        return (indexed | decided) - self.find_batch_holders(header)
 
     def _check_copies(self, file: FileKey, event: str) -> None:
         if len(sites := self._find_counted_sites(file)) < REQUIRED_SITE_COUNT:

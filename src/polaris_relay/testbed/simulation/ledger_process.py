@@ -99,6 +99,7 @@ class LedgerProcess(BatchHolderProcess):
 
     def _record_disk_loss(self, replacement: LedgerDisk) -> None:
         self._checker.unrecovered_ledgers.add(self.name)
+        self._checker.replaced_ledgers.add(self.name)
 
     def _commit_stores(self, store_count: int) -> None:
         self.machine.finish_step(self._scheduler.now)
