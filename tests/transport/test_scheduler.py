@@ -158,3 +158,14 @@ def test_pacing_limit_applies_to_bulk_and_not_to_alerts(node: VirtualNode) -> No
     node.router.send_message(PEER, create_message(400_000), Priority.ALERT, 0.0)
     node.take_frames(channel)
     assert all(stream.congestion.pacing_limit == math.inf for stream in channel.data_streams)
+
+
+def test_several_bulk_reads_per_stream_overlap(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(VirtualNode, "_read_chunk", lambda *arguments: None)
+    node = VirtualNode("base-relay-0")
+    channel = node.get_channel(PEER, PRIMARY)
+    channel.estimator.peak_rate = 1e8
+    node.receive_feedback(channel)
+    node.handler.add_chunks(PEER, BACKLOG)
+    assert take_chunks(node) == []
+    assert 2 * channel.limits.stream_count < len(channel.transfers) < len(BACKLOG)

@@ -32,6 +32,8 @@ _UNMEASURED_PROBE_DURATION_S = 30.0
 """Urgent traffic or a busy host can interrupt a measurement."""
 _REVERSE_PROBE_SHARE = 0.25
 """Only batches travel upstream, and they need smaller windows than images."""
+_BULK_READ_AHEAD = 4
+"""Chunks loading per stream. With one, a relay that is busy receiving starves the next hop."""
 _ACKNOWLEDGEMENT_REPEAT_COUNT = 3
 """Consecutive feedback frames use different streams, so a repeat bypasses a stream that lost a packet."""
 
@@ -176,9 +178,10 @@ class Channel:
 
     def has_capacity(self, priority: Priority) -> bool:
         """Return whether a new transfer would be written promptly. Lower classes never count against it."""
+        read_ahead_count = self.limits.stream_count * (_BULK_READ_AHEAD if priority is Priority.BULK else 1)
         return (
             not any(self._ready_ids[: priority + 1])
-            and sum(self._unwritten_counts[: priority + 1]) < max(self.limits.stream_count, 8)
+            and sum(self._unwritten_counts[: priority + 1]) < max(read_ahead_count, 8)
             and sum(self.pending_bytes[: priority + 1]) < self.limits.window_bytes
         )
 
