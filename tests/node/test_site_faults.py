@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.model.api import Milestone
@@ -22,6 +23,7 @@ from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 
 TIMEOUT_S = 120
+SEAL_TIMEOUT_S = 5.0
 SKY = SyntheticSky(PROFILES["tiny"], 1)
 
 
@@ -47,6 +49,7 @@ class Survey:
         batch = await asyncio.wait_for(anext(self.batches), TIMEOUT_S)
         assert batch.image_id == status.summary.object_key.object_id
         assert batch.alert_count > 0 and not batch.detector_problems
+        assert not any(map(self.cluster.get_restart_count, self.cluster.list_nodes()))
         return batch
 
     async def observe_image(self, **options):
@@ -74,13 +77,20 @@ async def run_survey(cluster):
         yield survey
 
 
+def set_seal_timeout(config):
+    return replace(config, cluster=replace(config.cluster, seal_timeout_s=SEAL_TIMEOUT_S))
+
+
 @pytest.fixture
 async def survey_and_hosts(tmp_path):
     has_programs = all(map(shutil.which, ("cc", "mkfs.ext4")))
     if os.geteuid() != 0 or not Path("/dev/loop-control").exists() or not has_programs:
         pytest.skip("a file system for each node needs root, loop devices, mkfs.ext4 and cc")
     async with (
-        run_cluster_on_hosts(tmp_path, ClusterOptions(profile="tiny")) as (cluster, hosts),
+        run_cluster_on_hosts(tmp_path, ClusterOptions(profile="tiny", edit_config=set_seal_timeout)) as (
+            cluster,
+            hosts,
+        ),
         run_survey(cluster) as survey,
     ):
         yield survey, hosts
@@ -116,6 +126,17 @@ async def test_nodes_that_start_on_an_empty_failing_disk_wait_instead_of_exiting
     for name in names:
         hosts[name].set_process_faults()
     await survey.wait_for_identical_sites()
+
+
+async def test_failing_summit_disks_do_not_seal_an_image_as_partial(survey_and_hosts, tmp_path):
+    survey, hosts = survey_and_hosts
+    paths = SKY.write_exposure(tmp_path / "image", 0).paths
+    declaration = create_declaration(ObjectKey(ObjectKind.IMAGE, "image"), paths)
+    await survey.ingest.upload_files(await survey.ingest.declare_object(declaration), paths[:1])
+    for name in ("summit-relay-0", "summit-relay-1"):
+        hosts[name].set_process_faults(sync_failure_percent=100)
+        asyncio.get_running_loop().call_later(1.5 * SEAL_TIMEOUT_S, hosts[name].set_process_faults)
+    await survey.receive_batch(await survey.ingest.ingest_image(paths, "image", timeout_s=TIMEOUT_S))
 
 
 async def test_clock_step_at_the_summit_changes_neither_late_flags_nor_the_newest_reference(survey_and_hosts):

@@ -145,6 +145,12 @@ class RelayTelemetry(Message, frozen=True):
     counters: dict[str, int]
 
 
+class UploadFailed(Message, frozen=True):
+    """Summit relay to its ledger: an upload for this object failed with an I/O error."""
+
+    object_key: ObjectKey
+
+
 class FilesStored(Message, frozen=True):
     """Relay to its ledger: these files have just become complete and durable."""
 

@@ -33,6 +33,7 @@ from polaris_relay.model.custody_messages import (
     ProcessResults,
     RelayReport,
     ShareReply,
+    UploadFailed,
     VerificationReply,
     VerificationRequest,
 )
@@ -102,6 +103,8 @@ class LedgerCore:
                 state.surveyor.handle_reply(envelope.source, reply)
             case FilesStored() as stored:
                 self._handle_files_stored(stored, now)
+            case UploadFailed(object_key) if self.sealer is not None:
+                self.sealer.restart_timeout(object_key, now)
             case InventoryUpdate() as update:
                 state.inventories.handle_update(source_site, update, now)
             case ManifestRequest() as request:

@@ -7,7 +7,7 @@ from aiohttp import web
 from polaris_relay.custody.ingest.tickets import decode_ticket
 from polaris_relay.model.api import DIGEST_HEADER, TICKET_HEADER
 from polaris_relay.model.credentials import CredentialRole
-from polaris_relay.model.errors import NotFoundError, RetryableError
+from polaris_relay.model.errors import NotFoundError, RetryableError, StorageFullError
 from polaris_relay.model.identifiers import MAX_FILE_BYTES, FileKey, parse_digest
 from polaris_relay.node.http_server import OBJECT_KIND_PATTERN, get_object_key, get_query_number, require_role
 from polaris_relay.node.relay_driver import RelayDriver
@@ -41,6 +41,10 @@ class RelayApi:
             await self._store.write_file(file, request.content.iter_any())
         except ConnectionError as error:
             raise RetryableError(f"the upload of {file} was interrupted") from error
+        except RetryableError as error:
+            if not isinstance(error, StorageFullError):
+                self._driver.report_failed_upload(file)
+            raise
         self._driver.handle_file_ingested(file, ticket.create_forwarding(file), readout)
         return web.Response(status=204)
 

@@ -19,7 +19,7 @@ from polaris_relay.custody.relay.instructions import (
 from polaris_relay.model.api import NodeStatus
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.custody_messages import Chunk, ChunkData, Forwarding, RelayTelemetry
+from polaris_relay.model.custody_messages import Chunk, ChunkData, Forwarding, RelayTelemetry, UploadFailed
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.network import Envelope, NetworkView, Outbox, Priority
@@ -78,6 +78,9 @@ class RelayDriver:
     def handle_file_ingested(self, file: FileKey, forwarding: Forwarding, readout: float) -> None:
         self._core.handle_file_ingested(file, forwarding, readout, time.monotonic())
         self._has_output.set()
+
+    def report_failed_upload(self, file: FileKey) -> None:
+        self.mesh.send(self._ledger, UploadFailed(file.object_key), Priority.CONTROL)
 
     def get_pending_priority(self, peer: str) -> Priority | None:
         return self._core.get_pending_priority(peer)

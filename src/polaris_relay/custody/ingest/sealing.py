@@ -116,6 +116,10 @@ class Sealer:
                 if len(submission.files) == len(submission.assignments):
                     self._seal(submission)
 
+    def restart_timeout(self, key: ObjectKey, now: float) -> None:
+        if key in self.submissions:
+            self._progress_times[key] = now
+
     def handle_tick(self, now: float) -> None:
         state = self._state
         if not self._has_synchronized and state.inventories.reachable_sites:
