@@ -25,7 +25,7 @@ from polaris_relay.model.errors import (
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import FileEntry, Manifest
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.node.http_server import create_json_response
+from polaris_relay.runtime.http import create_json_response
 from tests.client.fits_files import write_fits
 
 KEY = ObjectKey(ObjectKind.IMAGE, "image-1")

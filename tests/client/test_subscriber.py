@@ -17,7 +17,7 @@ from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult, D
 from polaris_relay.model.credentials import get_ca_path
 from polaris_relay.model.errors import AuthenticationError, InvalidInputError
 from polaris_relay.model.stream_codec import encode_batch, encode_event, encode_header, encode_packet
-from polaris_relay.node.http_server import create_json_response
+from polaris_relay.runtime.http import create_json_response
 
 CODEC = Codec.ZSTANDARD
 TIME = "2027-01-08T03:00:00Z"
