@@ -41,7 +41,7 @@ from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.network.conditions import DIRECTIONS, LinkChange
 from polaris_relay.testbed.sky import PROFILES, SyntheticExposure, SyntheticSky
-from polaris_relay.testbed.sky_scoring import score_results
+from polaris_relay.testbed.sky.scoring import score_results
 
 PRIMARY_LINK, BACKUP_LINK = "base-main-primary", "base-main-backup"
 RESTARTED_NODES = (
@@ -58,14 +58,25 @@ POLL_INTERVAL_S = 0.2
 TIMEOUT_S = 600
 
 
+def list_process_directories(cluster: LocalCluster, node_name: str) -> list[Path]:
+    """Return the /proc entries of the node and of its store process, without workers."""
+    pid = cluster.get_pid(node_name)
+    children = (
+        Path("/proc", child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    )
+    stores = [child for child in children if "store_process" in (child / "cmdline").read_text()]
+    return [Path(f"/proc/{pid}"), *stores]
+
+
 def read_cpu_seconds(cluster: LocalCluster, node_name: str) -> float:
-    fields = Path(f"/proc/{cluster.get_pid(node_name)}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    lines = ((directory / "stat").read_text() for directory in list_process_directories(cluster, node_name))
+    ticks = (int(value) for line in lines for value in line.rpartition(")")[2].split()[11:13])
+    return sum(ticks) / os.sysconf("SC_CLK_TCK")
 
 
 def read_peak_mib(cluster: LocalCluster, node_name: str) -> float:
-    status = Path(f"/proc/{cluster.get_pid(node_name)}/status").read_text()
-    return int(re.findall(r"VmHWM:\s+(\d+)", status)[0]) / 1024
+    texts = ((directory / "status").read_text() for directory in list_process_directories(cluster, node_name))
+    return sum(map(int, re.findall(r"VmHWM:\s+(\d+)", "".join(texts)))) / 1024
 
 
 def print_by_role(cluster: LocalCluster, label: str, get_value: Callable[[str], float]) -> None:
