@@ -70,13 +70,14 @@ def test_only_unacknowledged_fragments_move_to_the_backup_link() -> None:
     assert deliver_frames(VirtualNode("main-relay-0"), [delivered, *resent]) == [message]
 
 
-def test_slow_route_carries_no_parity() -> None:
+@requires_parity
+def test_slow_route_carries_a_quarter_of_the_parity() -> None:
     relay = VirtualNode("base-relay-0")
     channel = relay.get_channel("main-relay-0", PRIMARY)
     channel.estimator.capacity = 1.25e6
     relay.router.clear_routes()
     relay.router.send_message("main-relay-0", create_message(400_000), Priority.ALERT, 0.0)
-    assert sum(len(frame.payload) for frame in relay.take_frames(channel)) == pytest.approx(400_000, abs=200)
+    assert sum(len(frame.payload) for frame in relay.take_frames(channel)) == pytest.approx(508_000, abs=200)
 
 
 def test_gateway_cannot_send_in_the_name_of_a_ledger() -> None:

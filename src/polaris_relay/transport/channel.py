@@ -260,9 +260,11 @@ class Channel:
 
     def write_transfers(self, now: float) -> None:
         """Write each ready transfer to the writable stream with the fewest unacknowledged bytes."""
-        for ready_ids in self._ready_ids:
+        for priority, ready_ids in enumerate(self._ready_ids):
+            # Urgent messages also take the streams that chunks leave idle, where nothing is ahead of them.
+            stream_count = None if priority <= Priority.ALERT else self.limits.stream_count
             while ready_ids:
-                active_streams = list(self.data_streams)[: self.limits.stream_count]
+                active_streams = list(self.data_streams)[:stream_count]
                 streams = [stream for stream in active_streams if stream.is_writable]
                 if not streams:
                     return

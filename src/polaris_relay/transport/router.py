@@ -9,6 +9,7 @@ Invariants:
 - A node forwards or delivers the copies of a message once, as long as it remembers the message ID.
 """
 
+import math
 import random
 from collections import Counter, OrderedDict
 
@@ -27,7 +28,8 @@ from polaris_relay.transport.transfer import FragmentQueue
 
 _REMEMBERED_ID_COUNT = 50_000
 _MAX_PARITY_DURATION_S = 0.1
-"""Parity is sent only where it occupies the route for less time than a retransmission would take."""
+"""All parity is sent only where it occupies the route for less time than a retransmission would take."""
+_SLOW_ROUTE_PARITY_RATIO = 0.25
 
 
 class MessageRouter:
@@ -76,7 +78,8 @@ class MessageRouter:
             self.counters["unroutable_fragments"] += 1
             return
         body = fragments.compress_message(data) or data
-        is_coded = priority <= Priority.ALERT and self._is_parity_useful(destination, len(body))
+        parity_ratio = self._choose_parity_ratio(destination, len(body)) if priority <= Priority.ALERT else 0
+        is_coded = parity_ratio > 0
         payloads = fragments.encode_with_parity(body) if is_coded else fragments.split_body(body)
         first = Fragment(
             source=self._node_name,
@@ -91,7 +94,7 @@ class MessageRouter:
             is_erasure_coded=is_coded,
             sent_time=now,
         )
-        for index, payload in enumerate(payloads):
+        for index, payload in enumerate(payloads[: math.ceil(first.required_count * (1 + parity_ratio))]):
             self.forward_fragment(replace(first, index=index), payload)
 
     def validate_fragment(self, peer: str, fragment: Fragment) -> None:
@@ -154,14 +157,16 @@ class MessageRouter:
         if len(self._finished_ids) > _REMEMBERED_ID_COUNT:
             self._finished_ids.popitem(last=False)
 
-    def _is_parity_useful(self, destination: str, size: int) -> bool:
+    def _choose_parity_ratio(self, destination: str, size: int) -> float:
+        """Return the number of parity fragments to send per data fragment."""
         site = self._config.nodes[destination].site
         if site == self._site or not fragments.SMALL_MESSAGE_BYTES < size <= fragments.MAX_CODED_BYTES:
-            return False
+            return 0.0
         total_s, delay_s = (
             estimate_transfer_s(self._config, self.view, self._site, site, count) for count in (size, 0)
         )
-        return total_s is not None and delay_s is not None and total_s - delay_s < _MAX_PARITY_DURATION_S
+        is_fast = total_s is not None and delay_s is not None and total_s - delay_s < _MAX_PARITY_DURATION_S
+        return 1.0 if is_fast else _SLOW_ROUTE_PARITY_RATIO
 
     def _get_next_hops(self, destination: str) -> list[str]:
         if destination not in self._next_hops and destination in self._config.nodes:
