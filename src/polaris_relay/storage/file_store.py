@@ -128,16 +128,13 @@ class FileStore:
                     )
                     await asyncio.shield(last_write)
                     buffer = buffer[size:]
-            block_digests = await self._run_in_pool(
+            await self._run_in_pool(
                 pool, StoreOperations.finish_upload, upload_id, file, share_payload(buffer)
             )
         except BaseException:
             if last_write is not None:
                 await asyncio.shield(self._abort_upload(upload_id, last_write))
             raise
-        if last_write is None:
-            chunk = Chunk(file, 0, file.block_count, Urgency.FRESH, 0.0)
-            self._cache.add_chunk(chunk, ChunkData(block_digests, buffer))
 
     async def read_chunk(self, chunk: Chunk) -> ChunkData | None:
         """Read from a complete, partial or transit file. Returns None if a block is absent or unreadable.

@@ -83,8 +83,8 @@ class StoreOperations:
             self._uploads[upload_id] = Upload(self._store, file)
         self._uploads[upload_id].write_part(part)
 
-    def finish_upload(self, upload_id: int, file: FileKey, last_part: Buffer) -> bytes:
-        return (self._uploads.pop(upload_id, None) or Upload(self._store, file)).finish_file(last_part)
+    def finish_upload(self, upload_id: int, file: FileKey, last_part: Buffer) -> None:
+        (self._uploads.pop(upload_id, None) or Upload(self._store, file)).finish_file(last_part)
 
     def abort_upload(self, upload_id: int) -> None:
         if upload := self._uploads.pop(upload_id, None):

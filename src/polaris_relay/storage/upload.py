@@ -25,8 +25,8 @@ class Upload:
         """Stays None if the store already holds the file: the body is then only checked."""
         self._resources = contextlib.ExitStack()
 
-    def finish_file(self, last_part: Buffer) -> bytes:
-        """Append `last_part`, check the digest, install the file durably, and return its block digests."""
+    def finish_file(self, last_part: Buffer) -> None:
+        """Append `last_part`, check the digest and make the file durable under its final name."""
         with self._resources:
             self.write_part(last_part)
             actual = self._hasher.get_digests()
@@ -38,7 +38,6 @@ class Upload:
             if self._descriptor is not None:
                 durable.sync_file(self._descriptor)
                 self._store.install_upload(self._file, self._path, actual.block_digests)
-            return actual.block_digests
 
     def close(self) -> None:
         self._resources.close()
