@@ -56,9 +56,34 @@ The assumption was wrong. Shared syncs gain nothing beyond the noise, and a RAM 
 removed them. Four threads replace eight; two were as good here, but lost to four when the disk was busy (1.95 s against
 1.52 s, one run).
 
+## The interpreter lock
+
+A script that only writes, syncs and renames the same 189 files with 8 threads takes 0.24 to 0.30 s, so the store was
+about four times above that limit. The context switches pointed to the interpreter lock: each system call and each block
+digest releases it, about 25 times per file, and each release wakes another thread. The store then moved to
+[its own process](store-process.md), with 8 writers again.
+
+## Grouping chunks before they reach a thread
+
+The first group commit shared only the sync, and every chunk still paid for a hand-off, a descriptor and the locks. The
+second (1bb2d88) merges the queued chunks of a file into one call. `benchmarks/file_store.py`, three alternating runs,
+seconds. The load average was 58 to 111, so only differences of about a factor of two mean anything.
+
+| Cumulative change | 189 of 320 KB | 600 of 1 KB | 6 of 32 MB: 128 KiB chunks | 1 MiB | 4 MiB |
+| --- | --- | --- | --- | --- | --- |
+| Threads (f63d4dc) | 1.68, 0.91, 0.98 | 1.44, 2.21, 1.56 | 2.83, 6.02, 1.65 | 0.75, 0.89, 0.78 | 0.53, 0.91, 1.33 |
+| Store process | 0.84, 0.49, 0.71 | 1.63, 2.69, 1.59 | 6.04, 4.88, 2.46 | 3.27, 0.70, 0.58 | 1.86, 0.79, 0.42 |
+| Grouped chunks | 1.00, 0.86, 0.57 | 4.54, 2.12, 1.58 | 4.23, 2.58, 1.70 | 2.00, 0.92, 0.40 | 1.28, 0.55, 0.41 |
+| One descriptor per single-chunk file, cached paths | 0.86, 0.60, 0.57 | 3.59, 1.40, 2.09 | 2.53, 1.63, 1.86 | 0.66, 0.91, 0.51 | 0.62, 0.38, 0.84 |
+| Reused buffers | 0.43, 0.47, 0.73 | 3.86, 1.54, 1.20 | 3.33, 1.66, 2.03 | 1.90, 0.36, 0.38 | 1.87, 0.43, 0.88 |
+
+Grouping took 30% to 47% off small chunks in all three pairs. Chunks of 1 MiB are still much faster than chunks of
+128 KiB, and 4 MiB gains nothing more. Tiny files did not improve in this table. One pair of runs with 5,000 of them, at
+load 45 to 51, took 15.0 s before and 10.8 s after, with 18 and 23 CPU seconds.
+
 ## What is left
 
-A script that only writes, syncs and renames the same 189 files with 8 threads takes 0.24 to 0.30 s, so the store is
-about four times above that limit. The context switches point to the interpreter lock: each system call and each block
-digest releases it, about 25 times per file, and each release wakes another thread. Not tried: one thread that hashes and
-writes whole groups of chunks while other threads only sync, and writer processes.
+The store's threads still contend with each other. In a profile of 800 small files, wake-ups and context switches were a
+quarter of the samples. In single runs on large files, 4 writers used half the CPU time of 8, and the elapsed times
+favored neither. I kept 8 so that more syncs overlap on a slow device. Not built: one call for many small files with one
+directory sync, which needs several file locks at once.

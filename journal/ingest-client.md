@@ -64,3 +64,23 @@ without the flag would record a new one.
 An image's file list is fixed when it is declared. The first watcher answered a conflict by submitting all unsaved files
 under the next ID. If it crashed before it recorded them as saved, and a sidecar then appeared, the whole exposure would
 have been alerted twice. It now asks the summit file by file, and only the conflicting files get the next ID.
+
+## Hashing threads delayed the declaration
+
+The earlier finding that the number of hashing threads did not matter was wrong: it looked only at the total time, on an
+overloaded machine. Milliseconds from the call, for 189 files of 315 kB, medians of three alternating runs at load 28:
+
+| Hashing threads | Uploads per relay | Upload plan received | First file stored | Held |
+| --- | --- | --- | --- | --- |
+| 8 | 16 | 175 | 201 | 657 |
+| 1 | 16 | 42 | 67 | 609 |
+| 1 | 8 | 47 | 81 | 649 |
+| 1 | 4 | 58 | 77 | 753 |
+
+Submitting the files to eight busy threads took 107 ms, against 5 ms with one. There is now one thread per MiB of mean
+file size, up to eight, and at most 8 uploads per relay, which halves the command's TLS handshakes.
+
+`polaris ingest`, from its launch to the last durable file (medians of five, load 21): 0.92 s before, 0.65 s with one
+hashing thread, and 0.65 s with 8 uploads too, at 1.56, 1.14 and 1.01 CPU seconds. Its first file is stored after 0.31 s,
+against 0.08 s through the Python API. Importing without garbage collection gained 53 ms in one comparison and 8 ms in
+the next, and was not kept.
