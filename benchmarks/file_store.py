@@ -19,8 +19,8 @@ from cpu_time import read_cpu_time
 from polaris_relay.model.custody_messages import Chunk, ChunkData, Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
 from polaris_relay.node.store_process import run_store_process
-from polaris_relay.storage.digests import compute_block_digests
 from polaris_relay.storage.file_store import FileStore
+from polaris_relay.storage.files.digests import compute_block_digests
 
 CONCURRENT_CHUNKS = 32
 

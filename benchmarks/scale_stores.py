@@ -33,8 +33,8 @@ from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet, create_epoch
 from polaris_relay.storage.batch_store import FileBatchStore, get_batch_path
 from polaris_relay.storage.catalog import SqliteCatalog
-from polaris_relay.storage.file_index import FileIndex, IndexEntry, ObjectRow, Summary
-from polaris_relay.storage.layout import StoreLayout
+from polaris_relay.storage.files.file_index import FileIndex, IndexEntry, ObjectRow, Summary
+from polaris_relay.storage.files.layout import StoreLayout
 
 BACKLOG_SITES = ("summit", "base")
 OLDEST_COMPLETE_COUNT = 4000

@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.shared_memory import create_memory_file
+from polaris_relay.runtime.shared_memory import create_memory_file
 
 
 @settings(deadline=None)

@@ -5,7 +5,7 @@ import pytest
 
 from polaris_relay.storage import file_store
 from polaris_relay.storage.file_store import FileStore
-from polaris_relay.storage.store_server import serve_store
+from polaris_relay.storage.process.server import serve_store
 
 
 @pytest.fixture

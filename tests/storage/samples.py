@@ -11,8 +11,8 @@ from polaris_relay.model.custody_messages import Chunk, ChunkData, Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, FileEntry, Manifest
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.storage.digests import compute_block_digests
 from polaris_relay.storage.file_store import FileStore
+from polaris_relay.storage.files.digests import compute_block_digests
 
 IMAGE_KEY = ObjectKey(ObjectKind.IMAGE, "image-1")
 

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 from polaris_relay.model.custody_messages import Forwarding, Refusal, Urgency
 from polaris_relay.model.errors import ConflictError, CorruptDataError
 from polaris_relay.model.identifiers import BLOCK_BYTES
-from polaris_relay.storage import digests, maintenance
-from polaris_relay.storage.layout import StoreLayout
+from polaris_relay.storage.files import digests, maintenance
+from polaris_relay.storage.files.layout import StoreLayout
 from tests.polling import wait_until
 from tests.storage.samples import (
     SampleFile,

@@ -5,9 +5,9 @@ import shutil
 import pytest
 
 from polaris_relay.model.identifiers import BLOCK_BYTES
-from polaris_relay.storage.digests import is_chunk_valid
-from polaris_relay.storage.layout import StoreLayout
-from polaris_relay.storage.shares import Share
+from polaris_relay.storage.files.digests import is_chunk_valid
+from polaris_relay.storage.files.layout import StoreLayout
+from polaris_relay.storage.files.shares import Share
 from tests.polling import wait_until
 from tests.storage.samples import (
     SampleFile,

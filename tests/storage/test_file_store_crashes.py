@@ -8,9 +8,9 @@ from pathlib import Path
 import pytest
 
 from polaris_relay.model.ranges import EMPTY_RANGES
-from polaris_relay.storage.chunk_store import ChunkStore
-from polaris_relay.storage.shares import confirm_share
-from polaris_relay.storage.upload import Upload
+from polaris_relay.storage.files.chunk_store import ChunkStore
+from polaris_relay.storage.files.shares import confirm_share
+from polaris_relay.storage.files.upload import Upload
 from tests.storage.samples import SampleFile, create_manifest, read_content
 
 SAMPLES = [

@@ -10,9 +10,9 @@ import pytest
 from polaris_relay.model.custody_messages import Refusal, Urgency
 from polaris_relay.model.errors import RetryableError, StorageFullError
 from polaris_relay.model.identifiers import BLOCK_BYTES
-from polaris_relay.storage import transit_cache
 from polaris_relay.storage.catalog import SqliteCatalog
-from polaris_relay.storage.layout import StoreLayout
+from polaris_relay.storage.files import transit_cache
+from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.storage.reserve import SpaceReserve
 from tests.storage.samples import (
     SampleFile,

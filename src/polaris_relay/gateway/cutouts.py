@@ -16,7 +16,7 @@ from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.gateway_messages import AlertPosition, CutoutFiles, CutoutReply, CutoutRequest
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.model.network import Envelope, Message, Priority
-from polaris_relay.model.shared_memory import create_memory_file
+from polaris_relay.runtime.shared_memory import create_memory_file
 
 _INDEX_BYTES = 16 * 1024**2
 _INDEX_BYTES_PER_ALERT = 1024

@@ -19,7 +19,7 @@ from pathlib import Path
 from polaris_relay.node.allocator import retain_freed_buffers
 from polaris_relay.node.logs import configure_logging, exit_after_crash
 from polaris_relay.storage.file_store import FileStore
-from polaris_relay.storage.store_server import serve_store
+from polaris_relay.storage.process.server import serve_store
 
 
 @contextlib.asynccontextmanager

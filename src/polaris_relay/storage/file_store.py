@@ -18,13 +18,13 @@ from polaris_relay.model.errors import CorruptDataError, PolarisError, Retryable
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
-from polaris_relay.storage.disk_space import DiskSpace
-from polaris_relay.storage.forwarding_cache import ForwardingCache
-from polaris_relay.storage.group_writer import GroupWriter
-from polaris_relay.storage.shares import Share
-from polaris_relay.storage.store_channel import PoolName
-from polaris_relay.storage.store_client import StoreClient
-from polaris_relay.storage.store_server import StoreOperations, share_payload
+from polaris_relay.storage.files.disk_space import DiskSpace
+from polaris_relay.storage.files.forwarding_cache import ForwardingCache
+from polaris_relay.storage.files.shares import Share
+from polaris_relay.storage.process.channel import PoolName
+from polaris_relay.storage.process.client import StoreClient
+from polaris_relay.storage.process.group_writer import GroupWriter
+from polaris_relay.storage.process.server import StoreOperations, share_payload
 
 MAINTENANCE_INTERVAL_S = 1.0
 _CLOSE_POLL_INTERVAL_S = 0.005

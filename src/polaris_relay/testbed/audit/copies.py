@@ -11,7 +11,7 @@ from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.records import decode_record
-from polaris_relay.storage.layout import StoreLayout
+from polaris_relay.storage.files.layout import StoreLayout
 
 BATCH_PATTERN = "batches/*/*.batch"
 

@@ -8,8 +8,8 @@ from pathlib import Path
 
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.storage.digests import FileDigests, hash_file
-from polaris_relay.storage.layout import StoreLayout
+from polaris_relay.storage.files.digests import FileDigests, hash_file
+from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.testbed.scenario.record import DiskSample, ImageRecord, RunClock, RunRecord
 
 _SAMPLE_INTERVAL_S = 0.25

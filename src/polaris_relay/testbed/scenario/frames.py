@@ -12,7 +12,7 @@ import numpy as np
 from polaris_relay.model.alerts import Alert
 from polaris_relay.model.batch import DETECTION_FIELDS, DetectorResult, DetectorStatus
 from polaris_relay.runtime.host import get_core_count
-from polaris_relay.storage.digests import FileDigests, hash_file
+from polaris_relay.storage.files.digests import FileDigests, hash_file
 from polaris_relay.testbed.scenario.definition import Scenario
 from polaris_relay.testbed.sky import PROFILES, SyntheticExposure, SyntheticSky
 from polaris_relay.testbed.sky.scoring import Score, score_results

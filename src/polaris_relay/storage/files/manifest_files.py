@@ -8,7 +8,7 @@ from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
-from polaris_relay.storage.layout import StoreLayout
+from polaris_relay.storage.files.layout import StoreLayout
 
 _NAME_PATTERN = re.compile(r"([0-9a-f]{16})-([0-9]+)\.manifest")
 

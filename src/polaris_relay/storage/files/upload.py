@@ -8,8 +8,8 @@ from polaris_relay.model import durable
 from polaris_relay.model.custody_messages import Urgency
 from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.storage.chunk_store import ChunkStore
-from polaris_relay.storage.digests import Buffer, FileHasher
+from polaris_relay.storage.files.chunk_store import ChunkStore
+from polaris_relay.storage.files.digests import Buffer, FileHasher
 
 
 class Upload:

@@ -22,8 +22,8 @@ import msgspec
 
 from polaris_relay.model.errors import PolarisError, RetryableError
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
-from polaris_relay.model.shared_memory import create_memory_file
-from polaris_relay.storage.store_channel import (
+from polaris_relay.runtime.shared_memory import create_memory_file
+from polaris_relay.storage.process.channel import (
     CHANNEL_POOLS,
     LENGTH_PREFIX,
     SHARED_MEMORY_BYTES,
@@ -33,7 +33,7 @@ from polaris_relay.storage.store_channel import (
     iterate_payloads,
     map_channel_memory,
 )
-from polaris_relay.storage.store_server import StoreOperations
+from polaris_relay.storage.process.server import StoreOperations
 
 _STOPPED_MESSAGE = "the file store has stopped"
 

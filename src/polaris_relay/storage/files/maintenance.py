@@ -6,9 +6,9 @@ import math
 import time
 
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.storage.chunk_store import ChunkStore
+from polaris_relay.storage.files.chunk_store import ChunkStore
+from polaris_relay.storage.files.shares import detect_missing_files
 from polaris_relay.storage.reserve import SpaceReserve
-from polaris_relay.storage.shares import detect_missing_files
 from polaris_relay.storage.space import get_reserved_bytes
 
 logger = logging.getLogger(__name__)

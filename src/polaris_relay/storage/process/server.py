@@ -24,13 +24,13 @@ from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
-from polaris_relay.storage import shares
-from polaris_relay.storage.chunk_store import ChunkStore
-from polaris_relay.storage.digests import Buffer
-from polaris_relay.storage.maintenance import Maintenance
-from polaris_relay.storage.partial_file import ChunkWrite
-from polaris_relay.storage.reserve import SpaceReserve
-from polaris_relay.storage.store_channel import (
+from polaris_relay.storage.files import shares
+from polaris_relay.storage.files.chunk_store import ChunkStore
+from polaris_relay.storage.files.digests import Buffer
+from polaris_relay.storage.files.maintenance import Maintenance
+from polaris_relay.storage.files.partial_file import ChunkWrite
+from polaris_relay.storage.files.upload import Upload
+from polaris_relay.storage.process.channel import (
     CHANNEL_POOLS,
     LENGTH_PREFIX,
     Reply,
@@ -38,7 +38,7 @@ from polaris_relay.storage.store_channel import (
     iterate_payloads,
     map_channel_memory,
 )
-from polaris_relay.storage.upload import Upload
+from polaris_relay.storage.reserve import SpaceReserve
 
 _RESERVE_BYTES = 4 * 1024**2
 

@@ -15,10 +15,10 @@ from polaris_relay.model.durable import (
     write_at_offset,
 )
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.storage.digests import Buffer
-from polaris_relay.storage.layout import StoreLayout
-from polaris_relay.storage.locks import FileLocks
-from polaris_relay.storage.partial_file import PartialFile
+from polaris_relay.storage.files.digests import Buffer
+from polaris_relay.storage.files.layout import StoreLayout
+from polaris_relay.storage.files.locks import FileLocks
+from polaris_relay.storage.files.partial_file import PartialFile
 
 IDLE_TIMEOUT_S = 600.0
 """A partial file unused for this long leaves memory. Its blocks are recovered from disk on the next use."""

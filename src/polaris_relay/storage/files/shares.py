@@ -7,10 +7,10 @@ import msgspec
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.storage.chunk_store import ChunkStore
-from polaris_relay.storage.file_index import ObjectRow
-from polaris_relay.storage.layout import list_directory
-from polaris_relay.storage.manifest_files import has_identical_manifest, read_manifest, write_manifest
+from polaris_relay.storage.files.chunk_store import ChunkStore
+from polaris_relay.storage.files.file_index import ObjectRow
+from polaris_relay.storage.files.layout import list_directory
+from polaris_relay.storage.files.manifest_files import has_identical_manifest, read_manifest, write_manifest
 
 
 class Share(msgspec.Struct, frozen=True):

@@ -25,8 +25,8 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.records import T, decode_record, encode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.storage.database import Database, DatabaseLostError
-from polaris_relay.storage.layout import StoreLayout
-from polaris_relay.storage.manifest_files import scan_manifests
+from polaris_relay.storage.files.layout import StoreLayout
+from polaris_relay.storage.files.manifest_files import scan_manifests
 
 logger = logging.getLogger(__name__)
 

@@ -11,10 +11,10 @@ from msgspec.structs import replace
 
 from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, Urgency
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.storage.partial_file import ChunkWrite
-from polaris_relay.storage.store_channel import MAX_SHARED_PAYLOAD_BYTES, PoolName
-from polaris_relay.storage.store_client import Call, StoreClient
-from polaris_relay.storage.store_server import StoreOperations, share_payload
+from polaris_relay.storage.files.partial_file import ChunkWrite
+from polaris_relay.storage.process.channel import MAX_SHARED_PAYLOAD_BYTES, PoolName
+from polaris_relay.storage.process.client import Call, StoreClient
+from polaris_relay.storage.process.server import StoreOperations, share_payload
 
 _GroupKey = tuple[FileKey, Urgency]
 

@@ -23,17 +23,17 @@ from polaris_relay.model.durable import convert_os_error, open_descriptor
 from polaris_relay.model.errors import ConflictError, CorruptDataError, RetryableError, StorageFullError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.ranges import EMPTY_RANGES
-from polaris_relay.storage.complete_files import CompleteFiles
-from polaris_relay.storage.counters import StoreCounters
-from polaris_relay.storage.digests import hash_file, is_chunk_valid, read_chunk_data
-from polaris_relay.storage.disk_space import DiskSpace
-from polaris_relay.storage.file_index import FileIndex
-from polaris_relay.storage.layout import StoreLayout, format_partial_name, list_directory
-from polaris_relay.storage.locks import FileLocks
-from polaris_relay.storage.partial_file import ChunkWrite, PartialFile
-from polaris_relay.storage.partial_store import PartialStore
+from polaris_relay.storage.files.complete_files import CompleteFiles
+from polaris_relay.storage.files.counters import StoreCounters
+from polaris_relay.storage.files.digests import hash_file, is_chunk_valid, read_chunk_data
+from polaris_relay.storage.files.disk_space import DiskSpace
+from polaris_relay.storage.files.file_index import FileIndex
+from polaris_relay.storage.files.layout import StoreLayout, format_partial_name, list_directory
+from polaris_relay.storage.files.locks import FileLocks
+from polaris_relay.storage.files.partial_file import ChunkWrite, PartialFile
+from polaris_relay.storage.files.partial_store import PartialStore
+from polaris_relay.storage.files.transit_cache import TransitCache
 from polaris_relay.storage.space import is_needed_for_alerts
-from polaris_relay.storage.transit_cache import TransitCache
 
 logger = logging.getLogger(__name__)
 

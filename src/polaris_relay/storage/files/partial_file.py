@@ -23,8 +23,8 @@ from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody
 from polaris_relay.model.durable import drop_cached_pages, open_descriptor, sync_file, write_at_offset
 from polaris_relay.model.identifiers import BLOCK_BYTES, BLOCK_DIGEST_BYTES, FileKey
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
-from polaris_relay.storage import digests
-from polaris_relay.storage.locks import FileLock
+from polaris_relay.storage.files import digests
+from polaris_relay.storage.files.locks import FileLock
 
 ChunkWrite = tuple[Chunk, ChunkData]
 

@@ -7,8 +7,8 @@ from collections import OrderedDict
 
 from polaris_relay.model.custody_messages import Chunk, ChunkData
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
-from polaris_relay.storage.digests import get_digest_slice
-from polaris_relay.storage.partial_file import ChunkWrite
+from polaris_relay.storage.files.digests import get_digest_slice
+from polaris_relay.storage.files.partial_file import ChunkWrite
 
 MAX_CACHED_BLOCKS = 1024
 

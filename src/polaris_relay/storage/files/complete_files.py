@@ -18,10 +18,10 @@ from msgspec.structs import replace
 
 from polaris_relay.model import durable
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.storage.counters import StoreCounters
-from polaris_relay.storage.digests import FileDigests, hash_file
-from polaris_relay.storage.file_index import FileIndex
-from polaris_relay.storage.layout import StoreLayout
+from polaris_relay.storage.files.counters import StoreCounters
+from polaris_relay.storage.files.digests import FileDigests, hash_file
+from polaris_relay.storage.files.file_index import FileIndex
+from polaris_relay.storage.files.layout import StoreLayout
 
 logger = logging.getLogger(__name__)
 

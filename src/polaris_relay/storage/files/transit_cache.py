@@ -10,8 +10,8 @@ import time
 from pathlib import Path
 
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.storage.locks import FileLocks
-from polaris_relay.storage.partial_file import PartialFile
+from polaris_relay.storage.files.locks import FileLocks
+from polaris_relay.storage.files.partial_file import PartialFile
 
 MAX_TRANSIT_BYTES = 768 * 1024**2
 """One real-size image at a site with eight relays."""

@@ -1,0 +1,1 @@
+"""The blocking, thread-safe implementation of a relay's file store."""
