@@ -43,7 +43,7 @@ class ScriptedGateway:
         self.batch_count = 3
         self.is_current = True
         self.fault: str | None = None
-        """What happens in place of batch 1: cut, silence, corruption or revocation."""
+        """What happens in place of batch 1: cut, silence, corruption, framing or revocation."""
         self.stream_count = 0
         self.probed = asyncio.Event()
         self.transports = set()
@@ -82,6 +82,8 @@ class ScriptedGateway:
         if fault == "revocation":
             data = encode_event(stream.StreamFailure(401, "the token is revoked"), CODEC)
         await response.write(data[:-20] if fault in ("cut", "silence") else data)
+        if fault == "framing":
+            request.transport.write(b"HTTP/1.1 503 Service Unavailable\r\n\r\n")
         if fault == "cut":
             request.transport.close()
         if fault is not None:
@@ -112,7 +114,7 @@ async def collect_image_ids(access, **options) -> list[str]:
         return [batch.image_id async for batch in subscriber]
 
 
-@pytest.mark.parametrize("fault", ["cut", "silence", "corruption"])
+@pytest.mark.parametrize("fault", ["cut", "silence", "corruption", "framing"])
 async def test_stream_resumes_elsewhere_without_gap_or_duplicate(
     access, gateways, fault, caplog, monkeypatch
 ):

@@ -127,6 +127,8 @@ class EventStream:
                     data = await response.content.readany()
             except TimeoutError:
                 return b""
+            except RuntimeError as error:  # aiohttp has closed the connection after invalid chunk framing.
+                raise RetryableError(f"{self.gateway_url}: {error}") from error
         if not data:
             raise RetryableError(f"{self.gateway_url}: the stream ended")
         return data

@@ -1,5 +1,6 @@
 """The subscriber HTTP API of a stream worker."""
 
+import contextlib
 import os
 from collections.abc import Collection
 
@@ -144,7 +145,9 @@ async def _serve_stream(
             raise
         subscription.close(stream.StreamFailure(get_error_status(error, _DEFAULT_ERROR_STATUS), str(error)))
     finally:
-        await feed.backend.call_method(GatewayBackend.close_stream, os.getpid(), id(request))
+        # If the main process has exited, an error response would be written into the open stream.
+        with contextlib.suppress(RetryableError):
+            await feed.backend.call_method(GatewayBackend.close_stream, os.getpid(), id(request))
     return response
 
 
