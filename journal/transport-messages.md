@@ -37,7 +37,7 @@ instead of 12% with a message every 2 s.
 | --- | --- | --- |
 | pyeclib | 1.6 / 6.2 | Chosen first. The property test of malformed fragments corrupted the heap and aborted the process. |
 | raptorq | 5.3 / 3.3 | Does not guarantee recovery from exactly half of the fragments. |
-| reed-solomon-leopard | 0.9 / 5.8 | Chosen. Passes the same test. It has no wheel for Python 3.14, where parity is off. |
+| reed-solomon-leopard | 0.9 / 5.8 | Chosen. Passes the same test. It has no wheel after Python 3.12, and parity is off there. We first assumed that 3.13 had one; `pip install` then tried to compile it with Rust, and failed. |
 
 ## Small messages
 

@@ -15,8 +15,8 @@ from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.wire import MAX_MESSAGE_BYTES
 from polaris_relay.transport.frames import Buffer, Fragment
 
-_IS_PARITY_SUPPORTED = sys.version_info < (3, 14)
-"""The library has no build for later versions. Without it a node sends no parity, and ignores it."""
+_IS_PARITY_SUPPORTED = sys.version_info < (3, 13)
+"""The library has no wheel for later versions. Without it a node sends no parity, and ignores it."""
 if _IS_PARITY_SUPPORTED:
     import reed_solomon_leopard
 
