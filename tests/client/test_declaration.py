@@ -56,7 +56,9 @@ def test_every_prefix_of_a_fits_file_is_a_truncated_image(tmp_path, name):
         assert create_declaration(KEY, [path]).files[0].is_image
 
 
-@pytest.mark.parametrize("content", [b"", b'{"airmass": 1.2}', gzip.compress(b"log"), b"\x1f\x8bnot gzip"])
+@pytest.mark.parametrize(
+    "content", [b"", b'{"airmass": 1.2}', gzip.compress(b"log", mtime=0), b"\x1f\x8bnot gzip"]
+)
 def test_other_files_are_archived_without_processing(tmp_path, content):
     (path := tmp_path / "sidecar").write_bytes(content)
     assert create_declaration(KEY, [path]).files == [DeclaredFile("sidecar", False, None)]
