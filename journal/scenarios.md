@@ -40,3 +40,6 @@ transfer; I did not find out why.
 - `catch-up` restored the link at a fixed time, while a slow run was still ingesting and processing (299 Mb/s). It now uses
   calibration frames, and waits until base holds the last one.
 - A 99% bound means no miss at all on a test frame with 60 changes. Frames with under 1,000 changes are held to 95%.
+
+The [design review](design-review.md#test-changes-made-after-failures) later reverted or tightened the first, second and
+last of these changes.

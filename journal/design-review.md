@@ -1,0 +1,58 @@
+# Design review
+
+The packages were written in parallel, and each had been tested mostly by itself. A model that had written none of them
+read the Python source, following one chunk and one batch, and ran `vulture` and a duplicate-line search.
+
+- **A chunk:** `client/upload.py`, `node/relay_api.py`, `storage/file_store.py`, `custody/relay/` (`core`, `sender`,
+  `transfer_queue`), `transport/` (`scheduler`, `channel`, `stream`, `chunk_receiver`), and the next relay's store and core.
+- **A batch:** `pipeline/pool.py`, `custody/relay/task_scheduler.py`, `publication/` (`publisher`, `assembly`, `proposer`,
+  `acceptor`, `replication`), `gateway/` (`replica`, `feed`, `subscription`), `client/event_stream.py`.
+
+On both paths a sync precedes every custody signal and vote. All three bugs were where two packages meet.
+
+## Bugs
+
+| Bug | Why no test saw it | Fix |
+| --- | --- | --- |
+| A paused summit ledger, dead summit relays or a full summit sealed an image as partial after `seal_timeout_s`, although the camera was retrying. The other detectors never got alerts. | The simulator compares a batch with its manifest, and accepts a partial manifest. | The timeout restarts while the summit cannot take files. Four cases in `tests/simulation/test_sealing.py` failed before. |
+| A gateway that was refilling an empty disk reported `pending_count=0`, on which a subscriber with `follow=False` ends. | Tests refill a few batches, which is over before a stream opens. | The count includes batches that the gateway knows of and lacks. |
+| `until` was inclusive in the catalog and exclusive in the batch store, so `/v1/images` showed a published image at exactly `until` as pending. | Each store's test asserted its own convention. | Exclusive in both. |
+
+## Structure
+
+| Finding | Change |
+| --- | --- |
+| Three tables between exception types and HTTP statuses, two error middlewares, two listeners | `model/http_errors.py` and `runtime/http.py` |
+| RPC, background tasks, shared memory and host limits were in whichever package first needed them | The `runtime` layer. Default worker counts now follow the CPU affinity. |
+| `custody`, `storage` and `pipeline` had over 20 modules each | `custody/{relay,ledger,ingest}`, `storage/{files,process}`, `pipeline/{fits,subtraction}` |
+| The sky and the load generator were modules with a common prefix, and one was also a command | `testbed/sky/` and `testbed/subscriber_load/` |
+| Atomic file replacement, bounded caches, percentiles, stage names and the tests' `wait_until` each had two to six forms | One of each, or `cachetools`. The recovery tests keep a `wait_until` that retries failed requests. |
+| Vague or metaphorical names, such as `settle_cluster`, `_list_witnesses` and two functions named `run_until_signal` | Renamed |
+
+Three protocols to child processes remain, because their needs differ: concurrent calls in both directions for gateway
+workers, one killable job at a time for pipeline workers, and shared memory for the store. The duplicate-line search now
+finds only parameter and import lists.
+
+## Test changes made after failures
+
+Scenario runs below used 60 MB frames and `netns` links on a shared machine at a load average of 30 to 55.
+
+| Change | Verdict |
+| --- | --- |
+| `mid-image-cut` excludes tail duplicates | Right in principle: they are sent before custody. But it left them unbounded, and duplicates lost after one cut could offset resends after another. Each cut is now summed alone, and all duplicates are limited to 18 MB (1.0 to 3.8 MB in four runs). Within one cut, the count is still a difference of two counters. |
+| `mid-image-cut` keeps `base-archive` down | **Reverted.** It removed the topology in which the scenario had found a real bug. With the link up, three runs of three resent nothing. |
+| `ocean-cut-stages` raises the failover threshold to 15 s | **Reverted.** A threshold longer than the 8 s cut never expires, so the default was untested. At the default, two runs of two triggered all eight cuts and passed, with seven batches from base. The scenario now also requires three batches from base, not one. On a much slower machine a cut may again go untriggered, which the report names. |
+| 95% accuracy for frames with under 1,000 changes | Partly right. Of 200 `tiny` frames, 53 had one miss, 9 had two and 3 had three, with 99.3% found overall, so 99% of each frame is the wrong test. But the change also allowed 49 misses or false alerts in 999. Now 95% applies only up to two misses, and purity is 99% again (2 of those 200 frames had a false alert). |
+| The test of a corrupt only copy waits until the summit is isolated | Accepted. Before that, intact bytes can already be in a socket buffer, so the copy is not the only one. No assertion changed. The wait was true for an empty list of links, and no longer is. The test then caught uploads being forwarded from memory. |
+| The simulator's checker counts a voter with only a decision as a destroyed copy (37fb4d1) | Too wide: a voter that merely restarted never had that copy. It now counts only after a disk loss. 4,000 commit schedules pass. |
+| The failover test expects `slow_route` one ocean delay earlier (b2b6c65) | Accepted: the rule changed on purpose, and the 0.2 s window stayed. It was the only test of the `timeout` reason, which has its own now. |
+| The audit allows no `missing` detector (18288d6) | Accepted. It is stricter, except that a summit disk loss before the image is saved now excuses a `failed` detector however soon the image is saved. |
+| The audit compares `x`, `y` and `psfFluxErr`, not `snr` | Accepted: its pipeline raises fluxes by up to 1% at each site, so equality was wrong. The audit therefore does not check fluxes. |
+
+## Not fixed
+
+- An exception in an event loop callback or a background task is logged and does not stop the node. If the mesh's tick task
+  failed, the watchdog would not notice.
+- `polaris report` takes latency from the publication time, which is when the batch was proposed. A commit that waits long
+  for a quorum counts as on time there. Subscribers' `late` flags do not depend on it.
+- `client`, `gateway`, `model`, `node` and `transport` are still flat, with about 20 to 30 modules each.
