@@ -61,6 +61,25 @@ every 4 s, and logging the channel's state, found the two causes:
 
 Read-ahead without the first fix left a lag of 29 s (load 91).
 
+The lag is reduced, not removed. With 200 images at load 70, main finished in 145 s and archive in 177 s, and archive
+ran at about half of main's rate until main had finished. The busiest relay used a full core.
+
+## Alert latency
+
+An empty system and one with 3.65 million images and a 4,000-image backlog ran side by side on the backup link, with
+ten images each. The load was 33 to 110.
+
+| Pair | Median, empty | Median, full | Maximum, empty | Maximum, full |
+| --- | --- | --- | --- | --- |
+| 1 | 3.17 s | 2.00 s | 5.40 s | 4.31 s |
+| 2 | 1.11 s | 1.86 s | 3.22 s | 4.74 s |
+| 3 | 2.09 s | 2.20 s | 4.27 s | 6.21 s |
+| 4 | 1.75 s | 1.77 s | 3.59 s | 3.58 s |
+
+In the first three pairs the images were not simultaneous, and the figures follow the machine's load. In the fourth
+the clusters started together and their latencies rose and fell together. The full system was 0.12 s (6%) slower on
+average. That is one pair, and the comparison has not been made on a quiet machine.
+
 ## Many files
 
 With links up, time was already linear: 16 s for 5,000 files and 69 s for 20,000 (load 54 and 83), because pushes keep
