@@ -85,4 +85,5 @@ class Workload:
 
 
 def _list_detections(result: DetectorResult) -> list[tuple[float, float, float]]:
-    return list(np.frombuffer(result.detections, DETECTION_FIELDS)[["x", "y", "psfFluxErr"]].tolist())
+    rows = np.frombuffer(result.detections, DETECTION_FIELDS)
+    return [(float(row["x"]), float(row["y"]), float(row["psfFluxErr"])) for row in rows]
