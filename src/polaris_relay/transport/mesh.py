@@ -62,6 +62,7 @@ class Mesh:
         self._on_message, self._on_view = on_message, on_view
         self._handler = chunk_handler
         self._tasks = TaskSet()
+        self._next_estimate_time = 0.0
         self._table = ChannelTable(config, node_name, uses_bbr=is_bbr_available())
         self._link_state = LinkStateTable(config, node_name)
         self._router = MessageRouter(config, node_name, self._table, self._link_state, random.Random())
@@ -268,16 +269,19 @@ class Mesh:
             self._on_view(self.view)
 
     async def _run_ticks(self) -> None:
-        next_estimate_time = 0.0
         while True:
             await asyncio.sleep(_TICK_INTERVAL_S)
-            now = time.monotonic()
-            for channel in self._table.channels:
-                if channel.session_id is not None:
-                    self._check_channel(channel, now)
-            if now >= next_estimate_time:
-                next_estimate_time = now + _ESTIMATE_INTERVAL_S
-                self._refresh_view()
+            # Each tick is its own task, so an exception in one does not end failure detection.
+            self._tasks.start_task(self._handle_tick())
+
+    async def _handle_tick(self) -> None:
+        now = time.monotonic()
+        for channel in self._table.channels:
+            if channel.session_id is not None:
+                self._check_channel(channel, now)
+        if now >= self._next_estimate_time:
+            self._next_estimate_time = now + _ESTIMATE_INTERVAL_S
+            self._refresh_view()
 
     def _check_channel(self, channel: Channel, now: float) -> None:
         if channel.monitor.check_timeout(now):
