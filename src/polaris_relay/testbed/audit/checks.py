@@ -56,7 +56,9 @@ def check_deadline(record: AuditRecord) -> Iterator[str]:
 def check_results(record: AuditRecord) -> Iterator[str]:
     """Each detector has the right alerts, unless the summit lost a disk before the image was saved."""
     for image_id, batch in record.batches.items():
-        may_be_lost = _has_summit_lost_disk(record, record.run.images[image_id])
+        image = record.run.images[image_id]
+        is_overdue = (image.saved_s or math.inf) - image.readout_s > Settings().seal_timeout_s
+        may_be_lost = is_overdue and _has_summit_lost_disk(record, image)
         allowed_statuses = {DetectorStatus.FAILED} if may_be_lost else set()
         if set(batch.wrong_detectors.values()) - allowed_statuses:
             yield f"{image_id} has wrong results: {batch.wrong_detectors}"

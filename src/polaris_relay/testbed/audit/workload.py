@@ -19,6 +19,7 @@ STANDIN_INTERVAL = 100
 """One image in this many is a 60 MB stand-in frame. The others are tiny frames of another field."""
 _REPLACEMENT_COUNT = 3
 _THREAD_COUNT = 4
+_MAX_SITE_FLUX_BIAS = 0.01
 
 
 class Reference(NamedTuple):
@@ -57,15 +58,16 @@ class Workload:
     async def find_wrong_detectors(
         self, batch: CommittedBatch, pool: WorkerPool
     ) -> dict[str, DetectorStatus]:
-        """Compare `batch` with the built-in pipeline's results for the camera's files, except for fluxes."""
+        """Compare `batch` with the built-in pipeline's results for the camera's files."""
         results = await asyncio.gather(*(self._run_task(task, pool) for task in batch.manifest.list_tasks()))
-        expected = {result.detector: _list_detections(result) for result in results}
+        expected = {result.detector: result for result in results}
         actual = batch.decode_batch().results
         wrong_detectors = {
             result.detector: result.status
             for result in actual
             if result.status is not DetectorStatus.OK
-            or _list_detections(result) != expected.get(result.detector)
+            or result.detector not in expected
+            or not _has_same_detections(result, expected[result.detector])
         }
         if len(actual) != len(self.originals[batch.manifest.object_key]):
             wrong_detectors[f"result_count={len(actual)}"] = DetectorStatus.OK
@@ -84,6 +86,7 @@ class Workload:
         return self._directory / file.object_key.object_id / file.name
 
 
-def _list_detections(result: DetectorResult) -> list[tuple[float, float, float]]:
-    rows = np.frombuffer(result.detections, DETECTION_FIELDS)
-    return [(float(row["x"]), float(row["y"]), float(row["psfFluxErr"])) for row in rows]
+def _has_same_detections(result: DetectorResult, expected_result: DetectorResult) -> bool:
+    actual, expected = (np.frombuffer(r.detections, DETECTION_FIELDS) for r in (result, expected_result))
+    is_equal = all(np.array_equal(actual[name], expected[name]) for name in ("x", "y", "psfFluxErr"))
+    return is_equal and np.allclose(actual["psfFlux"], expected["psfFlux"], rtol=_MAX_SITE_FLUX_BIAS)
