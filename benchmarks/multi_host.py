@@ -33,9 +33,14 @@ from polaris_relay.testbed.sky.scoring import score_results
 
 FRAME_POOL_SIZE = 3
 MIN_SCORE = 0.99
+DETECTOR_FILE_BYTES = 32_000_000
 
 app = typer.Typer(add_completion=False, help=__doc__)
 ConfigOption = Annotated[Path, typer.Option()]
+
+
+def list_host_detectors(detector_count, host_index, host_count):
+    return [index for index in range(detector_count) if rank_positions(index, host_count)[0] == host_index]
 
 
 async def fetch_batch(gateways, image_id):
@@ -45,6 +50,17 @@ async def fetch_batch(gateways, image_id):
             return decode_record(data, Batch)
         except NotFoundError:
             await asyncio.sleep(1)
+
+
+async def fetch_stage_ages(client, object_key):
+    """Return the seconds from readout by "SITE.STAGE", for the sites that answer."""
+    statuses = await client.query_sites(lambda site: client.get_object_status(site, object_key))
+    return {
+        f"{site}.{event.stage}": round(event.age_s, 2)
+        for site, status in statuses.items()
+        if isinstance(status, ObjectStatus)
+        for event in status.events
+    }
 
 
 @app.command("camera")
@@ -58,14 +74,13 @@ def run_camera(
     detector_count: int = 189,
     image_count: int = 10,
     cadence_s: float = 35.0,
+    profile: str = "full",
     seed: int = 0,
 ):
     """Submit the detectors that placement gives to summit relay --host-index, and check their alerts."""
     cluster = load_config(config)
-    sky = SyntheticSky(PROFILES["full"], seed)
-    detectors = [
-        index for index in range(detector_count) if rank_positions(index, host_count)[0] == host_index
-    ]
+    sky = SyntheticSky(PROFILES[profile], seed)
+    detectors = list_host_detectors(detector_count, host_index, host_count)
     options = {"detectors": detectors, "thread_count": os.cpu_count()}
     reference_paths = sky.write_reference(directory / "reference", **options)
     frames = [
@@ -108,12 +123,47 @@ def run_camera(
     raise typer.Exit(worst_score < MIN_SCORE)
 
 
+@app.command("throughput")
+def measure_throughput(
+    config: ConfigOption,
+    directory: Annotated[Path, typer.Option(help="Scratch space for this host's files.")],
+    image_id: Annotated[str, typer.Option()],
+    start_time: Annotated[float, typer.Option(help="Unix time of the readout.")],
+    host_index: int = 0,
+    host_count: int = 1,
+    files_per_host: int = 64,
+):
+    """Submit one calibration image of random files, and print the site's rate from readout to saved."""
+    files = [DeclaredFile(f"D{index:03}.bin", False) for index in range(files_per_host * host_count)]
+    paths = [
+        directory / files[index].name for index in list_host_detectors(len(files), host_index, host_count)
+    ]
+    directory.mkdir(parents=True, exist_ok=True)
+    for path in paths:
+        if not path.exists():
+            path.write_bytes(os.urandom(DETECTOR_FILE_BYTES))
+    key = ObjectKey(ObjectKind.IMAGE, image_id)
+    declaration = Declaration(key, Exposure(start_time, is_calibration=True), files)
+
+    async def submit_image():
+        async with AsyncIngestClient(load_config(config), directory / "journal") as client:
+            margin_s = start_time - time.time()
+            await asyncio.sleep(margin_s)
+            await client.submit_object(declaration, paths, Milestone.SAVED)
+            return margin_s, time.time() - start_time
+
+    margin_s, saved_s = uvloop.run(submit_image())
+    rate_gbps = len(files) * DETECTOR_FILE_BYTES * 8e-9 / saved_s
+    figures = {"ready_before_start_s": margin_s, "saved_s": saved_s, "rate_gbps": rate_gbps}
+    print(json.dumps({name: round(value, 2) for name, value in figures.items()}))
+
+
 @app.command("trace")
 def print_trace(config: ConfigOption, prefix: Annotated[str, typer.Option()]):
     """Print the seconds from readout to each stage, for every image whose ID starts with --prefix."""
     cluster = load_config(config)
-    columns = [(site, "last_file") for site in cluster.sites] + [("summit", "saved")]
-    columns += [(site, stage) for stage in ("processed", "committed") for site in ("base", "main")]
+    columns = [f"{site}.last_file" for site in cluster.sites] + ["summit.saved"]
+    columns += [f"{site}.{stage}" for stage in ("processed", "committed") for site in ("base", "main")]
 
     async def print_rows():
         async with AsyncOperatorClient(cluster) as client:
@@ -122,19 +172,11 @@ def print_trace(config: ConfigOption, prefix: Annotated[str, typer.Option()]):
             ):
                 key = summary.object_key
                 if key.object_id.startswith(prefix):
-                    statuses = await client.query_sites(
-                        lambda site, key=key: client.get_object_status(site, key)
-                    )
-                    ages = {
-                        (site, event.stage): f"{event.age_s:.2f}"
-                        for site, status in statuses.items()
-                        if isinstance(status, ObjectStatus)
-                        for event in status.events
-                    }
+                    ages = await fetch_stage_ages(client, key)
                     publisher = summary.batch.processing_site if summary.batch else "-"
                     print(key.object_id, *(ages.get(column, "-") for column in columns), publisher)
 
-    print("image", *(f"{site}.{stage}" for site, stage in columns), "publisher")
+    print("image", *columns, "publisher")
     uvloop.run(print_rows())
 
 
