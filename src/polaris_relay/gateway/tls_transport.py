@@ -14,6 +14,8 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
+from polaris_relay.transport.sockets import set_tcp_option
+
 HANDSHAKE_TIMEOUT_S = 30.0
 _HANDSHAKE_TIME_SLICE_S = 0.02
 _RECORD_BYTES = 16_384
@@ -206,5 +208,5 @@ def _wrap_socket(connection: socket.socket, context: ssl.SSLContext) -> ssl.SSLS
     with connection:  # wrap_socket takes over the descriptor unless it fails.
         connection.setblocking(False)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_KERNEL_BYTES)
+        set_tcp_option(connection, "TCP_NOTSENT_LOWAT", _UNSENT_KERNEL_BYTES)
         return context.wrap_socket(connection, server_side=True, do_handshake_on_connect=False)

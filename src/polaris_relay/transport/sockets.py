@@ -5,6 +5,7 @@ import contextlib
 import functools
 import socket
 import ssl
+import sys
 from collections.abc import Iterator
 
 from polaris_relay.model.errors import ConfigError
@@ -14,12 +15,15 @@ _KEEPALIVE_IDLE_S = 30
 _RECEIVE_BUFFER_BYTES = 4 * 1024**2
 _STALL_TIMEOUT_MS = 15_000
 """Fails a stream that makes no progress while heartbeats still pass on others."""
+_LINUX_TCP_OPTIONS = {"TCP_NOTSENT_LOWAT": 25} if sys.platform == "linux" else {}
+"""Values from linux/tcp.h that a Python built against old headers, such as conda's, does not define."""
 
 
 def set_tcp_option(connection: socket.socket, name: str, value: int | bytes) -> bool:
     """Set a tuning option. Returns False if this platform lacks or forbids it."""
     try:
-        connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+        option = _LINUX_TCP_OPTIONS.get(name) or getattr(socket, name)
+        connection.setsockopt(socket.IPPROTO_TCP, option, value)
     except (AttributeError, OSError):
         return False
     return True

@@ -5,11 +5,13 @@ processes open it through /proc. Without memfd_create (outside Linux) the cache 
 """
 
 import os
+import sys
 import threading
 import time
 from pathlib import Path
 
 from polaris_relay.model.identifiers import FileKey
+from polaris_relay.runtime.shared_memory import create_memory_file
 from polaris_relay.storage.files.locks import FileLocks
 from polaris_relay.storage.files.partial_file import PartialFile
 
@@ -36,13 +38,13 @@ class TransitCache:
 
     def create_partial(self, file: FileKey) -> PartialFile | None:
         """Add an empty file, evicting the least recently used. Returns None if there is no space."""
-        if not hasattr(os, "memfd_create") or file.size > MAX_TRANSIT_BYTES:
+        if sys.platform != "linux" or file.size > MAX_TRANSIT_BYTES:
             return None
         with self._allocation_mutex:
             while not self._has_space(file.size):
                 if not self._evict_oldest(MIN_RESIDENCE_S):
                     return None
-            descriptor = os.memfd_create("polaris-transit")
+            descriptor = create_memory_file()
             path = Path(f"/proc/{os.getpid()}/fd/{descriptor}")
             partial = PartialFile(file, path, self._locks.get_lock(file), is_durable=False)
             self._entries[file] = (partial, descriptor)
