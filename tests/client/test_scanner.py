@@ -4,7 +4,12 @@ import sys
 
 import pytest
 
-from polaris_relay.client.scanner import STRAGGLER_TIMEOUT_S, DirectoryScanner, WatchOptions
+from polaris_relay.client.scanner import (
+    STRAGGLER_TIMEOUT_S,
+    TRUNCATION_TIMEOUT_S,
+    DirectoryScanner,
+    WatchOptions,
+)
 from tests.client.fits_files import write_fits
 
 
@@ -59,15 +64,36 @@ def test_image_with_too_few_files_waits_for_the_straggler_timeout(tmp_path):
     assert list_ready_names(scanner, 3 + STRAGGLER_TIMEOUT_S) == {"one": ["a.fits"]}
 
 
-def test_half_written_fits_file_is_never_taken_and_does_not_block_the_others(tmp_path):
+def test_half_written_fits_file_is_not_taken_and_does_not_block_the_others(tmp_path):
     content = write_fits(tmp_path / "one/a.fits").read_bytes()
     (tmp_path / "one/b.fits").write_bytes(content[: 2 * 2880])
     scanner = create_scanner(tmp_path)
     assert list_ready_names(scanner, 2) == {}
-    assert list_ready_names(scanner, 100_000) == {"one": ["a.fits"]}
+    assert list_ready_names(scanner, TRUNCATION_TIMEOUT_S - 1) == {"one": ["a.fits"]}
     (tmp_path / "one/b.fits").write_bytes(content)
     scanner.find_ready_images(100_001)
     assert list_ready_names(scanner, 100_003) == {"one": ["a.fits", "b.fits"]}
+
+
+def test_truncated_fits_file_is_taken_after_the_truncation_timeout_since_its_last_change(tmp_path):
+    content = (path := write_fits(tmp_path / "a.fits")).read_bytes()
+    path.write_bytes(content[:4000])
+    scanner = create_scanner(tmp_path)
+    assert list_ready_names(scanner, 2) == {}
+    path.write_bytes(content[:5000])
+    change_time = 2 * TRUNCATION_TIMEOUT_S
+    assert list_ready_names(scanner, change_time) == {}
+    assert list_ready_names(scanner, change_time + TRUNCATION_TIMEOUT_S - 1) == {}
+    assert list_ready_names(scanner, change_time + TRUNCATION_TIMEOUT_S) == {"a": ["a.fits"]}
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="open files are found through /proc")
+def test_half_written_fits_file_is_never_taken_while_it_is_open_for_writing(tmp_path):
+    (path := write_fits(tmp_path / "a.fits")).write_bytes(path.read_bytes()[:4000])
+    scanner = create_scanner(tmp_path)
+    assert list_ready_names(scanner, 2) == {}
+    with path.open("ab"):
+        assert list_ready_names(scanner, 100_000) == {}
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="open files are found through /proc")

@@ -41,7 +41,7 @@ JournalDirectoryOption = Annotated[
 
 
 def print_submission(status: ObjectStatus, as_json: bool) -> None:
-    summary, manifest = status.summary, status.manifests[0]
+    summary, manifest = status.summary, min(status.manifests, key=lambda manifest: manifest.is_supplement)
     file_count = len({entry.file.name for manifest in status.manifests for entry in manifest.entries})
     object_key, exposure = summary.object_key, summary.exposure
     if as_json:

@@ -1,8 +1,9 @@
 """Finds the images in a camera's output directory, and decides when their files are completely written.
 
 A file is complete when it has not changed for `settle_s`, no visible process has it open for writing, and,
-if it is FITS, it ends at the end of an HDU. The directory is polled, because change notifications do not
-cover network file systems or the time when the watcher was not running.
+if it is FITS, it ends at the end of an HDU or has not changed for TRUNCATION_TIMEOUT_S. The directory is
+polled, because change notifications do not cover network file systems or the time when the watcher was not
+running.
 """
 
 import contextlib
@@ -25,6 +26,12 @@ logger = logging.getLogger(__name__)
 
 STRAGGLER_TIMEOUT_S = 10.0
 """Time after its last file became complete at which an image is submitted without its remaining files."""
+TRUNCATION_TIMEOUT_S = 120.0
+"""Time without a change after which a closed, truncated FITS file is submitted as it is.
+
+It exceeds the time for which NFS hides another host's writes by default: 30 s of write-back delay plus 60 s
+of attribute caching.
+"""
 _RESCAN_INTERVAL_S = 120.0
 """Upper bound on the time until a file that was rewritten in place in a saved subdirectory is noticed."""
 _TEMPORARY_NAME_PATTERN = re.compile(r"^\.|(\.(tmp|temp|part|partial|filepart|lock)|~)$", re.IGNORECASE)
@@ -174,12 +181,12 @@ class DirectoryScanner:
         return (image_id if image_id[:1].isalnum() else f"image{image_id}")[:_MAX_IMAGE_ID_LENGTH]
 
     def _mark_complete_files(self, now: float) -> None:
+        settle_s = self._options.settle_s
         candidates = [
             file
             for file in self._files.values()
             if file.completion_time is None
-            and not file.is_truncated
-            and now >= file.change_time + self._options.settle_s
+            and now - file.change_time >= (TRUNCATION_TIMEOUT_S if file.is_truncated else settle_s)
         ]
         open_paths = list_paths_open_for_writing() if candidates else set()
         for file in candidates:
@@ -188,10 +195,8 @@ class DirectoryScanner:
             # An unreadable file counts as complete, so that its submission reports the error.
             with contextlib.suppress(OSError):
                 file.is_truncated = is_truncated(file.path)
-            if file.is_truncated:
-                extra = {"image_id": file.image_id}
-                logger.warning(
-                    "%s is an incomplete FITS file; waiting for it to change", file.path, extra=extra
-                )
+            if file.is_truncated and now - file.change_time < TRUNCATION_TIMEOUT_S:
+                message = "%s is a truncated FITS file; it is submitted as it is after %g s without a change"
+                logger.warning(message, file.path, TRUNCATION_TIMEOUT_S, extra={"image_id": file.image_id})
             else:
                 file.completion_time = now
