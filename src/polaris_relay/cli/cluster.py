@@ -19,6 +19,7 @@ from polaris_relay.testbed.cluster_control import (
 )
 from polaris_relay.testbed.network.conditions import Direction, LinkChange, LinkState
 from polaris_relay.testbed.network.emulator import NetworkName
+from polaris_relay.testbed.precompilation import compile_pipeline
 
 app = create_app("Run a local cluster and inject faults into it.")
 
@@ -60,6 +61,8 @@ async def _serve_cluster(directory: Path, options: ClusterOptions) -> None:
     # The fault commands start faster without this module's HTTP and certificate libraries.
     from polaris_relay.testbed.cluster import LocalCluster
 
+    typer.echo("Starting the cluster. The first start also compiles the pipeline.", err=True)
+    await compile_pipeline()
     async with LocalCluster(directory, options) as cluster:
         if cluster.network_notice:
             typer.echo(cluster.network_notice, err=True)

@@ -18,6 +18,7 @@ from polaris_relay.model.errors import ConfigError, InvalidInputError, get_first
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.fault_controller import ClusterFaultController
+from polaris_relay.testbed.precompilation import compile_pipeline
 from polaris_relay.testbed.scenario.definition import Scenario, check_choice, check_names
 from polaris_relay.testbed.scenario.frames import generate_frames
 from polaris_relay.testbed.scenario.report import Metrics, Report, create_report
@@ -51,6 +52,7 @@ async def run_scenario(
         on_progress(f"Generating synthetic frames in {directory}")
         reference_paths, frames = await generate_frames(scenario, directory / "camera")
         on_progress("Starting the cluster")
+        await compile_pipeline()
         cluster = await stack.enter_async_context(LocalCluster(directory, options))
         config = cluster.config
         on_progress(f"{len(config.nodes)} nodes are ready on {cluster.network_name} links")
