@@ -1,0 +1,106 @@
+# Real-size frames on separate machines
+
+The targets for 6 GB frames every 35 s and 5,000 subscribers: alerts in 10 s (15 s with a fault), saved in 5 s.
+
+All runs used virtual machines (AMD EPYC, ext4) on shared hosts, MTU 9000, with 150 ms and 1% loss on the ocean. Their
+traffic passes through tunnels that use the machines' own cores, and speeds vary between machines and runs by a factor
+of two or more. Each summit machine ran the part of the camera that feeds its relay (`benchmarks/multi_host.py`), so
+ingest did not cross the network. The machines have one address each, so the "backup" is the one ocean link capped at
+1 Gb/s. A killed relay got SIGKILL. Every delivery was compared with the committed batch.
+
+## Results
+
+Seconds from readout to the last subscriber.
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Commit | 1fb4545 | 2224fda | 2224fda |
+| Relays at summit, base and main | 16 of 8 cores | 32 of 4 cores | the same machines |
+| `failover_threshold_s` | 10 | 10 | 3, the default |
+| Healthy | 10.9 to 15.4 | 7.9 to 11.9 | **6.3 to 9.0** |
+| Healthy: saved | 8.3 to 14.2 | 5.1 to 6.5 | 5.2 to 8.3 |
+| Base relay killed mid-image | 11.9 | 10.2 | 7.0 |
+| Main relay killed mid-image | 11.9 | 9.1 | 7.9 |
+| Ocean cut mid-image | 16.9 | the cut came too late | 5.7 |
+| 1 Gb/s | 9.7 to 10.4 | 5.7 (one image) | 6.6 to 8.4 |
+
+Run 3's ten healthy images took 9.0, 6.6, 8.8, 6.9, 6.6, 6.3, 7.3, 6.4, 7.1 and 6.5 s, and `polaris verify` then read
+102 GB at each site without a problem. No machine was left out. **Saved in 5 s is missed.** The largest relay, with its
+store process and without workers, had 723 MiB resident (one of the archive's eight; 614 MiB at main).
+
+Runs 1 and 2 differ in relay count, stream count and the data path at once, so the gain of each is not known. In run 1's
+ocean cut the first subscriber had the batch after 9.0 s, and the rest was subscriber failover. With standby
+connections that part took 1.3 s.
+
+In runs 2 and 3, two of the 32 camera hosts failed their 99% check of completeness and purity (98.1% and 98.9%). A host
+scores only its six detectors. The mean of the hosts' worst scores was 99.7%.
+
+## Stages against their rooflines
+
+A relay's share is six files, 190 MB. Stages overlap, so the last column is the time from readout, in run 2.
+
+| Stage | Hardware figure | Roofline | Ends at |
+| --- | --- | --- | --- |
+| Ingest and sync | Buffered write with fsync, 0.27 to 0.42 GB/s | 0.7 s | 2.2 to 3.3 s |
+| Summit to base | Raw TCP, 32 pairs at once: median 1.5 Gb/s, slowest 0.28 and 0.35 | 1.0 s; slowest pair 5.4 s | 4.7 to 6.2 s |
+| Last subtraction at base | One file on one core | about 0.2 s | 5.5 to 5.9 s (first image 8.0) |
+| Base to main | The same machines, plus half a round trip | 0.1 s after base | 6.4 to 7.9 s (first three 9.5 to 11.0) |
+| Commit | One ocean round trip | 0.15 s | 0.2 s after main's subtraction |
+| Fan-out | 0.24 GB from six gateways at 1.5 Gb/s | 0.2 s | 0.4 to 0.7 s after the commit (first image 1.3) |
+
+Saved is at the limit of the slowest machine. Main's extra seconds are not at any limit. They fell over the first three
+images, which fits a stream pool that grows only with the measured rate. With a threshold of 10 s, base held its
+finished batch for up to 5 s while it waited for main. With the default, base publishes every image: alerts come about
+2 s sooner, and main subtracts nothing that is used. That is the operator's choice.
+
+The first touch of memory on these machines ran at 0.35 to 0.7 GB/s, against about 10 GB/s for the second. That
+probably limits buffered writes, since `O_DIRECT` reached 1.1 to 3.1 GB/s. It was not tried in the store.
+
+## Sender, receiver or pair?
+
+In run 1 most summit-to-base pairs took 3 to 5 s for their 380 MB and a few took 8 s or more. Raw TCP on three pairs
+took 4.4, 5.1 and over 9 s. Yet with two relays a site and the same load on each, saved took 3.2 s.
+
+`iperf3` with eight BBR streams ran over all 64 pairs of eight senders and eight receivers, eight pairs at a time. The
+mean by sender was 0.9 to 2.2 Gb/s, and by receiver 1.1 to 1.4. A pair alone reached 1.0 to 1.8 Gb/s, so no shared
+link was the limit. **The slowness is mostly the sender's.** The two slowest senders of run 2 also had the most CPU
+steal time among the summit's machines.
+
+| Option | Outcome |
+| --- | --- |
+| Spill unstarted files to the second-ranked receiver | Not built. The bytes would leave through the same sender. |
+| More streams | Built. One stream carried 0.45 to 1.2 Gb/s and eight 0.9 to 2.4; 16 or 32 gained nothing. The link's budget of 32 streams gave each of 16 pairs two, and each of two pairs up to 16, which fits the 3.2 s. A fast short link now has eight on every channel. |
+| CUBIC | 1.0 to 1.7 Gb/s, like BBR. |
+| More, smaller relays | Used. It halves the slowest machine's share with the same number of cores. An idle relay among 104 used 17% of a core. |
+
+## Site throughput from 1 to 8 relays
+
+`multi_host.py throughput` times an image of 1.5 GB a relay from readout to saved. Eight summit and eight base machines
+of 8 cores were split into independent clusters of each size. Commit 09688c8 with the eight-stream change.
+
+| Relays a site | Gb/s, three runs of each cluster | Ratio to the mean of one relay |
+| --- | --- | --- |
+| 1 (seven clusters) | 0.66 to 1.32, mean 1.09 | 1 |
+| 2 (three clusters) | 1.55 to 2.79, mean 2.1 | 2.0 |
+| 4 (one cluster) | 3.8, 4.0, 3.9 | 3.6 |
+| 8 | 5.1, 6.2, 6.9 | **4.7, 5.6, 6.3** |
+
+The target of 6.5 is missed. Placement is even, so a site runs at eight times its slowest pair. Raw TCP on the same
+eight pairs gave 0.81 to 2.2 Gb/s, which is 6.5 Gb/s by that rule and 5.2 times its mean pair.
+
+The worse runs: the eighth pair slowed to 0.4 Gb/s and overran the schedule, so the smaller clusters that contained it
+have no figure. A later series (bed5b78, sizes alternating, 1.15 GB a relay) gave a mean of 1.07 Gb/s for one relay and
+4.3 for eight, and two runs of eight that were slower still were stopped. The slowest raw pair was then at 0.26 to
+0.5 Gb/s. The first attempt (905ac67, four streams) gave 1.8 to 2.1 Gb/s, with 17% steal time on the last sender and
+runs that overlapped.
+
+## 50,000 subscribers
+
+Commit 905ac67: stand-in frames through all four sites, the standard mix, eight gateway and eight subscriber machines of
+8 cores. All 500,000 deliveries were correct. From commit to the last subscriber, ten images took 2.7, 2.7, 2.6, **6.0**,
+3.5, 3.2, 4.0, 4.3, 3.3 and 4.5 s, against a target of 5 s.
+
+The roofline is 2.4 GB through eight machines at 1.2 Gb/s, or 2.0 s, and 99% of the subscribers had the last image
+after 1.8 s. The tail looks like retransmission timeouts: over this run and the night's rehearsal, one gateway's
+interface dropped 752,000 packets and its kernel counted 56,000 timeouts. These machines use BBR for all sockets by
+default. Runs 2 and 3 above and the [whole night](whole-night.md) set the gateway hosts to CUBIC, the usual default.
