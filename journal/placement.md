@@ -22,3 +22,7 @@ so the load of a dead relay is shared.
 
 Limit: the function depends on the order of relays in the configuration. Appending or draining the last relay is cheap.
 Draining one in the middle renumbers those after it and moves their files too.
+
+Limit, found in the [real-size runs](real-size.md): the function is even only while a relay has about as many files as
+the site has relays. With 189 detectors, the fullest of 24 or 32 relays still has 12 files, and eight of 32 have none.
+More than 16 relays a site therefore gain almost nothing for this camera.

@@ -28,27 +28,28 @@ Run 3's ten healthy images took 9.0, 6.6, 8.8, 6.9, 6.6, 6.3, 7.3, 6.4, 7.1 and 
 102 GB at each site without a problem. No machine was left out. **Saved in 5 s is missed.** The largest relay, with its
 store process and without workers, had 723 MiB resident (one of the archive's eight; 614 MiB at main).
 
-Runs 1 and 2 differ in relay count, stream count and the data path at once, so the gain of each is not known. In run 1's
+Runs 1 and 2 differ in machines, stream count and the data path at once, so the gain of each is not known. In run 1's
 ocean cut the first subscriber had the batch after 9.0 s, and the rest was subscriber failover. With standby
 connections that part took 1.3 s.
 
 In runs 2 and 3, two of the 32 camera hosts failed their 99% check of completeness and purity (98.1% and 98.9%). A host
-scores only its six detectors. The mean of the hosts' worst scores was 99.7%.
+scores only its own detectors: the first had one, and missed one change of 52. Weighted by detectors, the hosts' worst
+scores average 99.6%.
 
 ## Stages against their rooflines
 
-A relay's share is six files, 190 MB. Stages overlap, so the last column is the time from readout, in run 2.
+The fullest relay has 12 files, 380 MB. Stages overlap, so the last column is the time from readout, in run 2.
 
 | Stage | Hardware figure | Roofline | Ends at |
 | --- | --- | --- | --- |
-| Ingest and sync | Buffered write with fsync, 0.27 to 0.42 GB/s | 0.7 s | 2.2 to 3.3 s |
-| Summit to base | Raw TCP, 32 pairs at once: median 1.5 Gb/s, slowest 0.28 and 0.35 | 1.0 s; slowest pair 5.4 s | 4.7 to 6.2 s |
-| Last subtraction at base | One file on one core | about 0.2 s | 5.5 to 5.9 s (first image 8.0) |
+| Ingest and sync | Buffered write with fsync, 0.27 to 0.42 GB/s | 0.9 to 1.4 s | 2.2 to 3.3 s |
+| Summit to base | Raw TCP, 32 pairs at once: median 1.5 Gb/s, slowest 0.28 (one 3 s test) | 2.0 s; about 6 s for the slowest pair's seven files | 4.7 to 6.2 s |
+| Last subtraction at base | One file on one core | about 0.3 s | 5.5 to 5.9 s (first image 8.0) |
 | Base to main | The same machines, plus half a round trip | 0.1 s after base | 6.4 to 7.9 s (first three 9.5 to 11.0) |
 | Commit | One ocean round trip | 0.15 s | 0.2 s after main's subtraction |
 | Fan-out | 0.24 GB from six gateways at 1.5 Gb/s | 0.2 s | 0.4 to 0.7 s after the commit (first image 1.3) |
 
-Saved is at the limit of the slowest machine. Main's extra seconds are not at any limit. They fell over the first three
+Saved is about what the slowest machine allows. Main's extra seconds are not at any limit. They fell over the first three
 images, which fits a stream pool that grows only with the measured rate. With a threshold of 10 s, base held its
 finished batch for up to 5 s while it waited for main. With the default, base publishes every image: alerts come about
 2 s sooner, and main subtracts nothing that is used. That is the operator's choice.
@@ -71,7 +72,7 @@ steal time among the summit's machines.
 | Spill unstarted files to the second-ranked receiver | Not built. The bytes would leave through the same sender. |
 | More streams | Built. One stream carried 0.45 to 1.2 Gb/s and eight 0.9 to 2.4; 16 or 32 gained nothing. The link's budget of 32 streams gave each of 16 pairs two, and each of two pairs up to 16, which fits the 3.2 s. A fast short link now has eight on every channel. |
 | CUBIC | 1.0 to 1.7 Gb/s, like BBR. |
-| More, smaller relays | Used. It halves the slowest machine's share with the same number of cores. An idle relay among 104 used 17% of a core. |
+| More, smaller relays | Tried, and a wrong guess. It was meant to halve the largest share, but [placement](placement.md) is uneven above 16 relays: the fullest of 32 had 12 files instead of 6 (13 with 16 relays), and eight had none. That was noticed only after the runs. An idle relay among 104 used 17% of a core. |
 
 ## Site throughput from 1 to 8 relays
 
@@ -85,7 +86,7 @@ of 8 cores were split into independent clusters of each size. Commit 09688c8 wit
 | 4 (one cluster) | 3.8, 4.0, 3.9 | 3.6 |
 | 8 | 5.1, 6.2, 6.9 | **4.7, 5.6, 6.3** |
 
-The target of 6.5 is missed. Placement is even, so a site runs at eight times its slowest pair. Raw TCP on the same
+The target of 6.5 is missed. Placement is even at this size, so a site runs at eight times its slowest pair. Raw TCP on the same
 eight pairs gave 0.81 to 2.2 Gb/s, which is 6.5 Gb/s by that rule and 5.2 times its mean pair.
 
 The worse runs: the eighth pair slowed to 0.4 Gb/s and overran the schedule, so the smaller clusters that contained it
