@@ -65,6 +65,10 @@ An image's file list is fixed when it is declared. The first watcher answered a 
 under the next ID. If it crashed before it recorded them as saved, and a sidecar then appeared, the whole exposure would
 have been alerted twice. It now asks the summit file by file, and only the conflicting files get the next ID.
 
+The watcher first never took a truncated FITS file, since it cannot be told from a half-written one. A file from a
+crashed camera was then never archived. It is now taken after 120 s without a change, unless a visible process has it
+open for writing. If a writer on another host pauses for longer than that, the finished file becomes `ID+2`.
+
 ## Hashing threads delayed the declaration
 
 The earlier finding that the number of hashing threads did not matter was wrong: it looked only at the total time, on an
