@@ -31,7 +31,7 @@ whose absence had silently disabled the transit cache. Both now work without the
 | --- | --- | --- |
 | `proxy`, Python 3.11 | 4 to 31 | Passed |
 | `proxy`, Python 3.14 | 5 to 28 | Passed |
-| `netns`, Python 3.11 | 47 to 53 for the first three images | Stopped after 300 s |
+| `netns`, Python 3.11 | 47 to 146 | Failed: 5 of 8 batches late |
 | `netns`, Python 3.14 | 7 to 221, and one batch outstanding at the end | Failed |
 
 The forwarders run at niceness -10 and the pipeline workers at +10. In the failed run channels were reset repeatedly,
