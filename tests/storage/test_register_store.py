@@ -1,6 +1,11 @@
 import sqlite3
+from unittest import mock
 
+import pytest
+
+from polaris_relay.model.errors import StorageFullError
 from polaris_relay.model.publication_messages import Ballot, BatchHeader, Proposal, Register
+from polaris_relay.storage.database import Database
 from polaris_relay.storage.register_store import FileRegisterStore
 from tests.publication.samples import create_batch
 
@@ -26,6 +31,17 @@ def test_only_committed_writes_survive_a_restart(tmp_path):
     store.put_register(Register("image-2", BALLOT))
     store.close()
     assert FileRegisterStore(tmp_path).registers == {"image-0": ACCEPTED}
+
+
+@pytest.mark.parametrize("outcomes", [[StorageFullError("full")], [None, StorageFullError("full")]])
+def test_failed_commit_cancels_a_deletion(tmp_path, outcomes):
+    store = create_store(tmp_path)
+    store.delete_register("image-0")
+    with mock.patch.object(Database, "commit", side_effect=outcomes), pytest.raises(StorageFullError):
+        store.commit()
+    store.commit()
+    store.close()
+    assert FileRegisterStore(tmp_path).registers == {"image-0": ACCEPTED, "image-1": PROMISED}
 
 
 def test_corrupt_register_is_dropped_at_start(tmp_path):

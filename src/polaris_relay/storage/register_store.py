@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Protocol
 
-from polaris_relay.model.errors import CorruptDataError
+from polaris_relay.model.errors import CorruptDataError, RetryableError
 from polaris_relay.model.publication_messages import Register
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.storage.database import Database
@@ -30,7 +30,10 @@ class RegisterStore(Protocol):
     def delete_register(self, image_id: str) -> None: ...
 
     def commit(self) -> None:
-        """Make the writes durable. After a RetryableError they stay pending, and no vote may be sent."""
+        """Make the writes durable. After a RetryableError they stay pending, and no vote may be sent.
+
+        A failure cancels the deletions, because the batch that replaces a register can rot before a retry.
+        """
 
 
 class FileRegisterStore:
@@ -39,6 +42,7 @@ class FileRegisterStore:
     def __init__(self, directory: Path) -> None:
         self._database = Database(directory / "registers.sqlite", _SCHEMA, _SCHEMA_VERSION)
         self._changed_ids: set[str] = set()
+        self._deleted: dict[str, Register] = {}
         self.registers: dict[str, Register] = {}
         for row_id, record in self._database.query("SELECT rowid, CAST(record AS BLOB) FROM registers"):
             try:
@@ -53,10 +57,19 @@ class FileRegisterStore:
         self._changed_ids.add(register.image_id)
 
     def delete_register(self, image_id: str) -> None:
-        del self.registers[image_id]
+        self._deleted[image_id] = self.registers.pop(image_id)
         self._changed_ids.add(image_id)
 
     def commit(self) -> None:
+        deleted, self._deleted = self._deleted, {}
+        try:
+            self._write_changes()
+        except RetryableError:
+            for image_id, register in deleted.items():
+                self.put_register(self.registers.get(image_id, register))
+            raise
+
+    def _write_changes(self) -> None:
         # Retry a failed transaction first, so that a full disk does not accumulate copies of a register.
         self._database.commit()
         for image_id in self._changed_ids:

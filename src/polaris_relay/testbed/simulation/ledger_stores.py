@@ -116,6 +116,8 @@ class MemoryRegisterStore:
 
     def commit(self) -> None:
         if self.registers != self._disk.registers:
+            if self._disk.is_full:
+                self.registers = self._disk.registers | self.registers
             self._disk.check_space()
             self._disk.registers = dict(self.registers)
 
