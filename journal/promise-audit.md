@@ -65,7 +65,8 @@ random run. The other three came from reading the code, and no random run reache
    camera was still retrying. A relay now reports the failed upload, and that restarts the seal timeout.
 
 The audit had mistakes of its own. It first compared `snr`, which follows the site-dependent flux, so every batch failed;
-it now compares the flux error. It first allowed a missing detector after a long fault, which would have hidden bug 5.
+it now compares the flux error, and the flux within the site's bias.
+It first allowed a missing detector after a long fault, which would have hidden bug 5.
 The first node failure benchmark sometimes injected its fault after the batch had arrived; it now refuses such a run.
 
 ## Runs
@@ -78,11 +79,22 @@ The first node failure benchmark sometimes injected its fault after the batch ha
 | f63d4dc | 4 | 250 | 220 | Pass |
 | 2e9c5d9 | 2 | 500 | 220 | Pass |
 | 18288d6 | 3 | 300 | 200 | Pass |
+| e762fbc | 6 | 300 | 200 | Pass |
+| 09c71b5 | 101 | 500 | 220 | Pass: 5,000 deliveries (1,296 late), 7,853 copy reports |
+| 09c71b5 | 102 | 500 | 220 | Pass: 5,000 deliveries (1,492 late), 9,149 copy reports |
+
+At 09c71b5 the slowest of the 551 images with a path took 6.6 s, at a load average of 50 on 32 shared cores. Nodes exited
+12 times, each to rebuild a database that the audit had damaged.
+
+One of 2,000 new simulator schedules failed at 09c71b5 (seed 9001839). `base` had read a batch back and deleted its
+register, but a full disk delayed that commit. Both batch files then rotted, and the delayed deletion removed the last
+copy. Since c75e02a a failed commit cancels its deletions, and the same 2,000 schedules pass with an unchanged checker.
+Bit rot in both files after the deletion, before a third ledger has the batch, still loses it.
 
 ## What this does not show
 
 - Power loss: `kill -9` keeps the page cache, and so does the injected fsync failure. See `power-loss.md` and
   `tests/storage/`.
 - Real-size frames, or more than ten subscribers.
-- The deadline for every image: with this many faults, only 20% to 40% of the images had a path throughout.
+- The deadline for every image: with this many faults, only 20% to 56% of the images had a path throughout.
 - Bit rot in the only copy of a file, which `tests/node/test_recovery.py` covers.
