@@ -1,0 +1,78 @@
+# A whole night on separate machines
+
+Commit 2224fda with default settings, driven by `benchmarks/whole_night.py` and judged by `whole_night_report.py`.
+
+![Alert latency and backlog through the night](../docs/night.png)
+
+## Method
+
+1,000 stand-in images, one every 1.15 s (30 times the real cadence), from twelve frames in rotation. Of every 50, three
+in a row were crowded (40,000 changes), six were empty, and two had 4,000 changes on a few detectors. 5,000 subscribers
+used the standard mix and the client library's stream.
+
+There were 30 [virtual machines](real-size.md): four relays at each site, eight gateways, five subscriber hosts and the
+camera. MTU 9000, ext4, 150 ms and 1% loss on the ocean. The primary ran at what the machines carry, a few Gb/s, and not
+at the scaled 30 Gb/s. The "backup" was the same link capped at 300 Mb/s, so no route changed. The gateways had no link
+to each other. A real-size run shared the hosts for the first eight minutes.
+
+The faults were six flaps of 1 to 10 s, 344 s at the backup rate (2.9 hours unscaled), a 70 s ocean outage, eight kills
+of a node or a site (SIGKILL, each during the crowded images) and a paused ledger.
+
+## Results
+
+| Requirement | Result |
+| --- | --- |
+| 1,000 batches at every subscriber, once and identical | Met: 5,000,000 deliveries checked, of 10,281,437 alerts |
+| 4,000 verified copies | Met: each site read 60 GB again |
+| Alerts match the injected changes | Completeness at least 99.2% and purity 100% above signal-to-noise 8 |
+| 99% within 60 s | Met by all 1,000: p50 2.26 s, p99 15.95 s, maximum 28.08 s to the last subscriber |
+| Latency, memory and descriptors flat | **Not met** |
+
+| Mean of a node with its child processes | First hundred images | Last hundred |
+| --- | --- | --- |
+| Latency p50, p99 | 1.53 s, 4.44 s | 3.28 s, 11.95 s (p50 of the last fifty: 2.01 s) |
+| Summit relay: MiB, descriptors | 143, 143 | 285, 181 |
+| Base relay | 1,314, 267 | 1,486, 350 |
+| Main relay | 1,349, 244 | 1,548, 345 |
+| Archive relay | 201, 161 | 528, 253 |
+| Ledgers | 97 to 107, 53 to 93 | 115 to 189, 59 to 98 |
+| Gateways at base and at main | 1,175, 1,460 | 812 and 1,338, 1,480 |
+
+Sums of resident sizes count shared pages repeatedly. Descriptors rose in steps at faults, as stream pools would. A summit
+relay grew by about 4 MiB a minute, and by 70 MiB around its sibling's failure. Caches that are still filling would do
+that, but this run cannot tell them from a leak, and most nodes restarted during it.
+
+## The slowest images
+
+The ten slowest (17.1 to 28.1 s) are images 821 to 824 and 827 to 832. They were read out from 0.3 s before the whole base
+site was killed until 12 s after, when the summit had no path. Base was restarted after 10 s and had files again 2 s
+later. The slowest image was complete at base after 12.5 s, but subtracted only at 22.0 s: the workers had to start, and
+later images were finished before it. Subscribers then needed 6 to 9 s for some fifteen batches at once, two of them
+crowded. None of this was changed after the run.
+
+The rest of the plot:
+
+| Feature | Cause |
+| --- | --- |
+| A peak of 3 to 9 s every 50 images | Three crowded batches are about 2.9 GB for the subscribers in 3.5 s, which is more than the gateways' network carries. After an outage all subscribers stay on the four gateways of one site. |
+| 5 to 12 s for 80 s after the summit ledger's restart | Ingest. Once several images overlapped, each was declared up to 3.4 s late and uploaded in 2 to 3.6 s instead of 0.7. Later stages were normal. The one camera process is the suspect; it was not profiled. This spoils the last hundred. |
+| 3 s to the first subscriber for 25 s after the rate cap and after the outage | Base waited for `failover_threshold_s` before publishing. |
+| The archive stays about 75 images behind from minute 13 | It drained within 12 s of the last readout. Bulk pauses while a link has fresh data, which at this cadence is probably almost always. |
+| Spikes in the backlog | A site with a dead relay does not count that relay's images as held. |
+
+## Earlier attempts
+
+1. A rehearsal of 200 images (09688c8) found a bug. When a gateway's main process alone was killed, its workers wrote an
+   HTTP error response into each open stream, and aiohttp raised `RuntimeError` in the client: 4,993 of 5,000
+   subscriptions ended. The testbed kills the whole process group, which hid it. 2224fda fixes both ends. The rehearsal
+   also had a few subscribers 20 to 28 s late on crowded images, with BBR on the gateway hosts. With CUBIC on those
+   hosts, that tail did not return.
+2. The first full night (2224fda) **missed the deadline** and was stopped near image 480: 15 of 408 traced images were
+   committed after more than 60 s, the worst after 85 s. One base machine was losing 22 to 42% of its CPU to its host, and
+   had six times the steal time of any other. Its channels kept timing out and returning. It was replaced for the run above.
+   The weakness remains: **a relay that is slow but alive keeps its share of every image.**
+3. The second was started after its first readout time by mistake, and was stopped. The camera submitted the overdue
+   images all at once, and was still 60 s behind at image 168.
+
+In the final run the load generator logged 226 "Fatal error on SSL protocol" messages from uvloop, about connections that
+were already closed. No delivery was affected.
