@@ -193,6 +193,17 @@ async def test_invalid_change_names_the_value_and_changes_nothing(network):
     assert network.get_conditions(LINK_NAME, "forward") == LinkConditions(rate_mbps=1000)
 
 
+async def test_default_is_the_proxy_on_two_cores_unless_netns_is_requested(monkeypatch):
+    async def check_netns_support():
+        pass
+
+    monkeypatch.setattr(f"{select_emulator.__module__}.check_netns_support", check_netns_support)
+    monkeypatch.setattr(f"{select_emulator.__module__}.get_core_count", lambda: 2)
+    emulator_class, notice = await select_emulator(None)
+    assert emulator_class is ProxyEmulator and "core_count=2" in notice
+    assert (await select_emulator("netns"))[0].name == "netns"
+
+
 async def test_default_is_the_proxy_with_a_reason_when_netns_is_unavailable(monkeypatch):
     monkeypatch.setenv("PATH", "")
     emulator_class, notice = await select_emulator(None)
