@@ -106,6 +106,7 @@ class LedgerCore:
             case UploadFailed(object_key) if self.sealer is not None:
                 self.sealer.restart_timeout(object_key, now)
             case InventoryUpdate() as update:
+                self.publisher.record_incarnation(source_site, update.incarnation)
                 state.inventories.handle_update(source_site, update, now)
             case ManifestRequest() as request:
                 self._manifest_sync.handle_request(source_site, request, now)

@@ -161,6 +161,11 @@ class Publisher:
         self._stamps.record_stamp(image_id, stamp)
         self._advance_image(self._images[image_id], now)
 
+    def record_incarnation(self, site: str, incarnation: bytes) -> None:
+        """Name `incarnation`, which the ledger of `site` has just sent, in later stamps."""
+        if site in self._config.processing_sites:
+            self._stamps.record_incarnation(site, incarnation)
+
     def register_token(self, manifest: Manifest, token: bytes | None) -> None:
         """Record the ingest client's `token` for `manifest`, which this summit ledger has just sealed."""
         if manifest.needs_batch and not self._batches.find_header(manifest.object_id):
