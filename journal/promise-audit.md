@@ -84,6 +84,7 @@ The first node failure benchmark sometimes injected its fault after the batch ha
 | 09c71b5 | 102 | 500 | 220 | Pass: 5,000 deliveries (1,492 late), 9,149 copy reports |
 | c75e02a | 103 | 130 | 80 | Pass |
 | c75e02a | 104 | 500 | 220 | None: at two images a second, stopped for lack of time after every delivery and before the checks |
+| d43bdf6 | 103 | 500 | 220 | Pass: 5,000 deliveries (1,602 late), 7,621 copy reports |
 
 At 09c71b5 the slowest of the 551 images with a path took 6.6 s, at a load average of 50 on 32 shared cores. Nodes exited
 12 times, each to rebuild a database that the audit had damaged.
