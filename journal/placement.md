@@ -23,6 +23,19 @@ so the load of a dead relay is shared.
 Limit: the function depends on the order of relays in the configuration. Appending or draining the last relay is cheap.
 Draining one in the middle renumbers those after it and moves their files too.
 
-Limit, found in the [real-size runs](real-size.md): the function is even only while a relay has about as many files as
-the site has relays. With 189 detectors, the fullest of 24 or 32 relays still has 12 files, and eight of 32 have none.
-More than 16 relays a site therefore gain almost nothing for this camera.
+## Above 16 relays
+
+The [real-size runs](real-size.md) showed that taking every k-th file is even only while a relay has about k files. With
+189 detectors, the fullest of 24 or 32 relays still had 12 files, and eight of 32 had none.
+
+Relay 17 and later ones therefore follow a greedy rule. They walk the indexes in order, and take a file when its owner
+already has more than an even share of that prefix, and more than the new relay. The result is a table of 4,096 indexes.
+
+| Fullest relay | 20 relays | 24 | 32 | 48 | 64 |
+| --- | --- | --- | --- | --- | --- |
+| Even share, rounded up | 10 | 8 | 6 | 4 | 3 |
+| Greedy from the second relay | 11 | 9 | 7 | 6 | 4 |
+| Strided up to 16, then greedy (chosen) | 11 | 10 | 7 | 5 | 4 |
+
+The greedy rule alone would be less code and as even. But it gives other owners at every size, so an upgrade would move
+much of every existing site's archive.

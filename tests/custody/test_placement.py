@@ -1,3 +1,4 @@
+import hashlib
 from collections import Counter
 
 import pytest
@@ -7,7 +8,7 @@ from polaris_relay.custody.placement import rank_positions
 DETECTOR_COUNT = 189
 
 
-@pytest.mark.parametrize("relay_count", [1, 2, 3, 4, 8, 12, 16])
+@pytest.mark.parametrize("relay_count", [1, 2, 3, 4, 8, 12, 16, 17, 20, 32, 64])
 def test_detectors_spread_evenly_and_only_a_new_relay_gains_files(relay_count):
     rankings = [rank_positions(index, relay_count) for index in range(DETECTOR_COUNT)]
     assert all(sorted(ranking) == list(range(relay_count)) for ranking in rankings)
@@ -21,3 +22,11 @@ def test_files_of_a_dead_relay_spread_over_all_others():
     successors = Counter(ranking[1] for ranking in rankings if ranking[0] == 3)
     assert len(successors) == 7
     assert max(successors.values()) <= 4
+
+
+@pytest.mark.parametrize(
+    ("relay_count", "expected_digest"), [(2, "7ce6cd8dd6d9"), (7, "5035de918b9e"), (16, "313e11c478ac")]
+)
+def test_an_upgrade_moves_no_file_at_a_site_of_up_to_16_relays(relay_count, expected_digest):
+    rankings = [rank_positions(index, relay_count) for index in range(20_000)]
+    assert hashlib.sha256(repr(rankings).encode()).hexdigest()[:12] == expected_digest

@@ -4,6 +4,8 @@ Consecutive placement indexes spread evenly over the relays, and appending a rel
 the files that the new relay takes. See journal/placement.md.
 """
 
+import functools
+import hashlib
 from collections.abc import Container
 
 from polaris_relay.model.config import ClusterConfig, NodeRole
@@ -12,10 +14,24 @@ from polaris_relay.model.manifest import FileEntry
 
 REFERENCE_COPY_COUNT = 2
 """At a processing site, the relay that takes over a detector already has its reference."""
+_MAX_STRIDED_RELAYS = 16
+"""Beyond this, a relay has fewer of a camera's files than the stride, so striding is uneven."""
+_TABLE_SIZE = 4096
 
 
 def rank_positions(placement_index: int, relay_count: int) -> list[int]:
     """Return a permutation of range(relay_count), most preferred first."""
+    if relay_count <= _MAX_STRIDED_RELAYS:
+        owner, index_at_owner = _find_strided_owner(placement_index, relay_count)
+    else:
+        owner, index_at_owner = _build_owner_table(relay_count)[placement_index % _TABLE_SIZE]
+    others = [(owner + step) % relay_count for step in range(1, relay_count)]
+    rotation = index_at_owner % len(others) if others else 0
+    return [owner, *others[rotation:], *others[:rotation]]
+
+
+def _find_strided_owner(placement_index: int, relay_count: int) -> tuple[int, int]:
+    """Return the position of the file's relay, and the file's index among that relay's files."""
     owner, index_at_owner = 0, placement_index
     for size in range(2, relay_count + 1):
         # The relay that brings the site to `size` takes every size-th file of each earlier relay.
@@ -25,9 +41,20 @@ def rank_positions(placement_index: int, relay_count: int) -> list[int]:
             owner, index_at_owner = size - 1, cycle * (size - 1) + owner
         else:
             index_at_owner -= cycle + (phase > taken_phase)
-    others = [(owner + step) % relay_count for step in range(1, relay_count)]
-    rotation = index_at_owner % len(others) if others else 0
-    return [owner, *others[rotation:], *others[:rotation]]
+    return owner, index_at_owner
+
+
+@functools.cache
+def _build_owner_table(relay_count: int) -> list[tuple[int, int]]:
+    """Extend `_find_strided_owner`: each further relay takes the files that exceed an even share."""
+    table = [_find_strided_owner(index, _MAX_STRIDED_RELAYS) for index in range(_TABLE_SIZE)]
+    for size in range(_MAX_STRIDED_RELAYS + 1, relay_count + 1):
+        file_counts = [0] * size
+        for index, (old_owner, _) in enumerate(table):
+            owner = size - 1 if file_counts[old_owner] > max(file_counts[-1], index // size) else old_owner
+            table[index] = (owner, file_counts[owner])
+            file_counts[owner] += 1
+    return table
 
 
 class Placement:
@@ -43,6 +70,12 @@ class Placement:
     def list_relays(self, site: str) -> list[str]:
         """Return the relays of `site` that take files."""
         return self._relays[site]
+
+    def compute_layout_id(self, site: str) -> str:
+        """Return a stored identifier that changes whenever a file of `site` may have a new owner."""
+        relays = self._relays[site]
+        layout = [*relays, "/table"] if len(relays) > _MAX_STRIDED_RELAYS else relays
+        return hashlib.sha256(" ".join(layout).encode()).hexdigest()[:16]
 
     def rank_relays(self, site: str, placement_index: int) -> list[str]:
         relays = self._relays[site]

@@ -5,7 +5,6 @@ is answering and has reported no loss since. An empty or rolled-back relay disk,
 lost relay catalog all show as a smaller `intact` set, and all withdraw the receipt in the same way.
 """
 
-import hashlib
 from functools import reduce
 from operator import or_
 
@@ -41,9 +40,8 @@ class SiteHoldings:
         self._absence_times = dict.fromkeys(self._relays, now)
         self._live_peers: frozenset[str] = frozenset()
         self._receipts: SequenceSet | None = None
-        # The set of correctly placed objects is named after the relay list, so a resize empties it.
-        layout = hashlib.sha256(" ".join(self._placement.list_relays(site)).encode()).hexdigest()[:16]
-        self._placed_name = _PLACED_PREFIX + layout
+        # The set of correctly placed objects is named after the layout, so a resize empties it.
+        self._placed_name = _PLACED_PREFIX + self._placement.compute_layout_id(site)
         for name in sets.list_names(_PLACED_PREFIX):
             if name != self._placed_name:
                 sets[name] = EMPTY_SEQUENCES
