@@ -1,6 +1,6 @@
 """The manifests that a ledger holds."""
 
-from cachetools import FIFOCache
+from cachetools import LRUCache
 
 from polaris_relay.custody.ledger.durable_sets import DurableSets
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -9,7 +9,8 @@ from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.storage.catalog import Catalog
 
 MAX_CACHED_ENTRIES = 65_536
-_MIN_ENTRIES_PER_MANIFEST = 256
+_MIN_ENTRIES_PER_MANIFEST = 2048
+"""At most 32 manifests are cached. An acquisition or a survey holds its own manifest."""
 
 
 def _count_cache_entries(manifest: Manifest) -> int:
@@ -20,7 +21,7 @@ class ManifestIndex:
     def __init__(self, catalog: Catalog, sets: DurableSets) -> None:
         self._catalog = catalog
         self._sets = sets
-        self._cache: FIFOCache[SequenceNumber, Manifest] = FIFOCache(MAX_CACHED_ENTRIES, _count_cache_entries)
+        self._cache: LRUCache[SequenceNumber, Manifest] = LRUCache(MAX_CACHED_ENTRIES, _count_cache_entries)
         self._new_manifests: list[Manifest] = []
 
     @property

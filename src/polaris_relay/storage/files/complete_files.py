@@ -28,6 +28,8 @@ logger = logging.getLogger(__name__)
 _DIGEST_CACHE_BYTES = 32 * 1024**2
 _DIGEST_CACHE_ENTRY_BYTES = 600
 """Approximate memory of one cache entry, without its digests."""
+_DIGEST_CACHE_FILES = 2048
+"""Limits the cache for small files, whose digests are cheap to compute again."""
 _MAX_KNOWN_DIRECTORIES = 4096
 
 
@@ -45,7 +47,7 @@ class _BlockDigestCache:
             if file not in self._entries:
                 self._size += len(block_digests) + _DIGEST_CACHE_ENTRY_BYTES
             self._entries[file] = block_digests
-            while self._size > _DIGEST_CACHE_BYTES:
+            while self._size > _DIGEST_CACHE_BYTES or len(self._entries) > _DIGEST_CACHE_FILES:
                 self._size -= len(self._entries.popitem(last=False)[1]) + _DIGEST_CACHE_ENTRY_BYTES
 
 

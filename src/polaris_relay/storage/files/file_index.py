@@ -35,7 +35,7 @@ _SCHEMA = """
 CREATE TABLE objects (key TEXT PRIMARY KEY, record BLOB NOT NULL);
 CREATE TABLE summary (id INTEGER PRIMARY KEY, record BLOB NOT NULL)
 """
-_MAX_CACHED_ROWS = 256
+_MAX_CACHED_ROWS = 64
 _MAX_CACHED_ENTRIES = 200_000
 """About 60 MB, and ten objects of the largest size."""
 
