@@ -20,14 +20,14 @@ async def run_relay(config: ClusterConfig, node_name: str) -> None:
     node = config.nodes[node_name]
     capacity_bytes = None if node.capacity_gb is None else int(node.capacity_gb * 1e9)
     async with contextlib.AsyncExitStack() as stack:
-        store = await stack.enter_async_context(
-            run_store_process(node_name, Path(node.data_directory), capacity_bytes)
-        )
         pool = None
         if node.site in config.processing_sites:
             pool = WorkerPool(node.worker_count or get_core_count(), config.pipelines)
-            await pool.start()
+            await pool.start()  # First, because the workers take longest to become ready.
             stack.push_async_callback(pool.close)
+        store = await stack.enter_async_context(
+            run_store_process(node_name, Path(node.data_directory), capacity_bytes)
+        )
         driver = RelayDriver(
             config, node_name, store, pool, await stack.enter_async_context(asyncio.TaskGroup())
         )

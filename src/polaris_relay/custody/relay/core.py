@@ -85,6 +85,7 @@ class RelayCore:
                 if other_peer != peer:
                     self._unsent_signals.setdefault(other_peer, []).append(custody)
         if custody.is_complete and custody.is_durable:
+            self._querying_peers.pop(chunk.file, None)
             self._unreported_files[chunk.file] = None
         if custody.refusal is not None or chunk.forwarding is None:
             return
@@ -166,6 +167,9 @@ class RelayCore:
 
     def _answer_query(self, peer: str, query: CustodyQuery) -> None:
         def send_signal(held: list[FileCustody], now: float) -> None:
+            for custody in held:
+                if custody.is_complete and custody.is_durable:
+                    self._querying_peers.pop(custody.file, None)
             self._outbox.send(peer, CustodySignal(held, query.query_id), query.priority)
 
         for file in query.files:

@@ -5,6 +5,7 @@ because the ledger of a site that lacks a file requests it.
 """
 
 import random
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -30,6 +31,11 @@ MAX_PUSHED_FILES = 16_384
 PUSH_LIFETIME_S = 600.0
 SUBSTITUTION_DELAY_S = 5.0
 """How long the topology must be stable before a request for an unreachable relay goes to its sibling."""
+RECONNECTION_GRACE_S = 1.0
+"""The relays of a site reconnect one by one. For this long after the first, a push waits for its own relay.
+
+Otherwise the first relay would get every waiting file, and lack most references (journal/site-recovery.md).
+"""
 
 
 @dataclass(slots=True)
@@ -64,6 +70,11 @@ class FileSender:
         self.queues: dict[str, TransferQueue] = {}
         """One queue for each live peer relay."""
         self._pushes: dict[FileKey, _Push] = {}
+        # An archive forwards only on a detour, so its pushes usually end by expiry.
+        is_archive = config.sites[self._site].role is SiteRole.ARCHIVE
+        self._push_lifetime_s = config.cluster.deadline_s if is_archive else PUSH_LIFETIME_S
+        self._grace_end_times: dict[str, float] = {}
+        """Sites whose first relay has just connected."""
         self._downstream_sites: list[str] = []
         self._topology_time = 0.0
         self._suspect_files: dict[FileKey, None] = {}
@@ -81,7 +92,7 @@ class FileSender:
         push = self._pushes.get(custody.file)
         is_new = push is None
         if push is None:
-            push = _Push(forwarding, urgency, readout, now + PUSH_LIFETIME_S, {origin_site})
+            push = _Push(forwarding, urgency, readout, now + self._push_lifetime_s, {origin_site})
             self._pushes[custody.file] = push
         push.available |= custody.blocks
         self._route_push(custody.file, push, now, is_new=is_new)
@@ -116,13 +127,18 @@ class FileSender:
         downstream_sites = self._list_downstream_sites(view)
         if peers == list(self.queues) and downstream_sites == self._downstream_sites:
             return
+        for site in self._find_sites(peers) - self._find_sites(self.queues):
+            self._grace_end_times[site] = now + RECONNECTION_GRACE_S
         self.queues = {peer: self.queues.get(peer) or TransferQueue(self._create_query_id) for peer in peers}
         self._downstream_sites = downstream_sites
         self._topology_time = now
-        for file, push in self._pushes.items():
-            self._route_push(file, push, now, is_new=False)
+        self._route_pushes(now)
 
     def handle_tick(self, now: float) -> None:
+        for site in [site for site, end_time in self._grace_end_times.items() if end_time <= now]:
+            del self._grace_end_times[site]
+            if not self.queues.keys() >= set(self._placement.list_relays(site)):
+                self._route_pushes(now)
         for object_key in self._urgencies.take_expired(now):
             self.demote_object(object_key, Urgency.UNPROCESSED)
         for queue in self.queues.values():
@@ -148,6 +164,13 @@ class FileSender:
         neighbors = list_tree_neighbors(self._config, view.live_links, self._site)
         return [site for site in neighbors if site not in upstream_sites]
 
+    def _find_sites(self, peers: Iterable[str]) -> set[str]:
+        return {self._config.nodes[peer].site for peer in peers}
+
+    def _route_pushes(self, now: float) -> None:
+        for file, push in self._pushes.items():
+            self._route_push(file, push, now, is_new=False)
+
     def _route_push(self, file: FileKey, push: _Push, now: float, *, is_new: bool) -> None:
         previous_peers = push.peers_by_site
         push.peers_by_site = {}
@@ -171,7 +194,9 @@ class FileSender:
             transfer = self.queues[current_peer].get_transfer(file)
             if transfer is not None and transfer.has_started:
                 return current_peer
-        return self._placement.choose_relay(site, push.forwarding.placement_index, self.queues)
+        candidates = self._placement.list_relays(site) if site in self._grace_end_times else self.queues
+        peer = self._placement.choose_relay(site, push.forwarding.placement_index, candidates)
+        return peer if peer in self.queues else None
 
     def _finish_push(self, file: FileKey, site: str) -> None:
         if (push := self._pushes.get(file)) is not None:

@@ -82,6 +82,8 @@ class TaskScheduler:
         if isinstance(outcome, DetectorResult):
             self._results[task] = self._unsent[task] = outcome
         elif outcome == task.reference:
-            request = FileRequest({self._node_name: [task.reference]}, Urgency.REFERENCE, now - readout)
+            urgency, _ = self._urgencies.rank_object(task.science.object_key, Urgency.FRESH, readout, now)
+            files_by_target = {self._node_name: [task.reference]}
+            request = FileRequest(files_by_target, min(urgency, Urgency.REFERENCE), now - readout)
             for sibling in self._siblings:
                 self._outbox.send(sibling, request)

@@ -3,7 +3,7 @@
 from cachetools import FIFOCache
 
 from polaris_relay.model.custody_messages import Urgency
-from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 
 MAX_TRACKED_OBJECTS = 16_384
 
@@ -21,7 +21,10 @@ class UrgencyTracker:
         """Return the urgency and readout time to use, given those that a message claims.
 
         The first readout time stands, so that the files of one object keep their order of arrival.
+        A reference has no deadline of its own: it is as urgent as the image that waits for it.
         """
+        if key.kind is ObjectKind.REFERENCE and claimed is Urgency.FRESH:
+            return claimed, readout
         readout = self._readouts.setdefault(key, readout)
         if key in self._resolved:
             return max(claimed, Urgency.BACKLOG), readout

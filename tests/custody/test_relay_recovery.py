@@ -1,0 +1,102 @@
+"""What a relay does when its peers return, and what it remembers afterwards."""
+
+import gc
+import random
+import sys
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.custody.placement import Placement
+from polaris_relay.custody.relay.core import RelayCore
+from polaris_relay.custody.relay.sender import RECONNECTION_GRACE_S
+from polaris_relay.model.custody_messages import (
+    CustodyQuery,
+    CustodySignal,
+    FileCustody,
+    FileRequest,
+    Forwarding,
+    Urgency,
+)
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import DetectorTask, Exposure
+from polaris_relay.model.network import Envelope, LinkEstimate, NetworkView, Outbox, Priority
+from polaris_relay.model.ranges import EMPTY_RANGES
+from polaris_relay.model.sequence import EMPTY_SEQUENCES
+from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
+from tests.storage.samples import SampleFile
+
+CONFIG = plan_cluster(ClusterOptions()).config
+OWNER, SIBLING = Placement(CONFIG).rank_relays("base", 0)
+
+
+def create_core(node_name):
+    outbox = Outbox()
+    store = SimpleNamespace(intact=EMPTY_SEQUENCES, manifests=EMPTY_SEQUENCES, free_bytes=1, capacity_bytes=1)
+    return RelayCore(CONFIG, node_name, store, [], outbox, random.Random(0)), outbox
+
+
+def create_view(*peers):
+    return NetworkView(live_peers=frozenset(peers), live_links={"summit-base": LinkEstimate(None, 0.002)})
+
+
+def take_messages(core, outbox, message_type, now):
+    core.take_instructions(now)
+    messages = outbox.take_messages()
+    return {item.destination: item.message for item in messages if isinstance(item.message, message_type)}
+
+
+@pytest.mark.parametrize(("later_peers", "expected_peer"), [([SIBLING, OWNER], OWNER), ([SIBLING], SIBLING)])
+def test_first_relay_of_a_returning_site_gets_only_the_files_of_relays_that_stay_down(
+    later_peers, expected_peer
+):
+    core, outbox = create_core("summit-relay-0")
+    core.handle_file_ingested(SampleFile().key, Forwarding(0, None), 0.0, 0.0)
+    core.handle_view(create_view(SIBLING), 10.0)
+    assert not take_messages(core, outbox, CustodyQuery, 10.0)
+    core.handle_view(create_view(*later_peers), 10.1)
+    now = 10.0 + RECONNECTION_GRACE_S
+    core.handle_tick(now)
+    assert list(take_messages(core, outbox, CustodyQuery, now)) == [expected_peer]
+
+
+def test_reference_that_a_fresh_image_waits_for_is_sent_as_fresh():
+    (owner, owner_outbox), (sibling, sibling_outbox) = create_core(OWNER), create_core(SIBLING)
+    owner.handle_view(create_view(SIBLING), 0.0)
+    chunk, _ = SampleFile().create_chunk(urgency=Urgency.FRESH)
+    reference = replace(chunk.file, object_key=ObjectKey(ObjectKind.REFERENCE, "sky"))
+    task = DetectorTask(chunk.file, reference, "D0", "builtin-1", Exposure(0.0))
+    chunk = replace(chunk, forwarding=Forwarding(0, task))
+    reference_chunk = replace(
+        chunk, file=reference, urgency=Urgency.REFERENCE, forwarding=Forwarding(0, None)
+    )
+    owner.handle_chunk_stored(
+        "summit-relay-0", reference_chunk, FileCustody(reference, chunk.blocks), 0.0, 0.0
+    )
+
+    now = 1000.0
+    sibling.handle_chunk_stored("summit-relay-0", chunk, FileCustody(chunk.file, chunk.blocks), now, now)
+    (run,) = sibling.take_instructions(now)
+    run.callback(reference, now)
+    request = take_messages(sibling, sibling_outbox, FileRequest, now)[OWNER]
+    owner.handle_message(Envelope(SIBLING, request, now), now)
+    (lookup,) = owner.take_instructions(now)
+    lookup.callback([FileCustody(reference, reference.all_blocks)], now)
+    query = take_messages(owner, owner_outbox, CustodyQuery, now)[SIBLING]
+    signal = CustodySignal([FileCustody(reference, EMPTY_RANGES)], query.query_id)
+    owner.handle_message(Envelope(SIBLING, signal, now), now)
+    assert owner.get_pending_priority(SIBLING) is Priority.FRESH
+
+
+def test_archive_relay_forgets_a_stored_file_after_the_deadline():
+    core, outbox = create_core("archive-relay-0")
+    chunk = replace(SampleFile().create_chunk()[0], forwarding=Forwarding(0, None))
+    initial_reference_count = sys.getrefcount(chunk.file)
+    core.handle_message(Envelope("main-relay-0", CustodyQuery(1, [chunk.file], False), 0.0), 0.0)
+    core.handle_chunk_stored("main-relay-0", chunk, FileCustody(chunk.file, chunk.blocks), 0.0, 0.0)
+    core.handle_tick(CONFIG.cluster.deadline_s)
+    take_messages(core, outbox, CustodySignal, CONFIG.cluster.deadline_s)
+    gc.collect()
+    reference_count = sys.getrefcount(chunk.file)
+    assert reference_count == initial_reference_count
