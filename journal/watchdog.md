@@ -22,3 +22,14 @@ was never monitored. The monitor now starts first.
 
 **The data-directory lock** is a POSIX record lock. A forked child inherits `flock`, so an orphaned worker could block
 the restart of its own node.
+
+## Failed background tasks
+
+An exception in a `TaskSet` task was only logged. A node could therefore answer `/healthz` without its accept loop, a
+dial loop, store maintenance or a pipeline worker. Making every exception fatal was rejected, because one connection or
+request could then restart a node at will. A set is now either essential, and its failure exits the process, or not.
+
+Reading every task, callback and thread for this found three faults of the opposite kind. One exception in a gateway's
+handshake queue left it non-empty and unscheduled, so that worker never completed another handshake. An unexpected
+exception in one call from a stream worker ended the whole gateway, and one in a status query ended the ledger. Each now
+fails only its own connection or request. `InvariantError`, and any defect in a ledger write, still ends the node.

@@ -22,6 +22,7 @@ import asyncio, logging, pathlib, threading, time
 from polaris_relay.node.logs import configure_logging
 from polaris_relay.node.main import lock_data_directory, run_under_watchdog
 from polaris_relay.node.watchdog import monitor_progress
+from polaris_relay.runtime.tasks import TaskSet
 
 async def run_role():
     print("started", flush=True)
@@ -78,11 +79,25 @@ def test_process_survives_a_pause_longer_than_the_watchdog_timeout(start_role):
     assert process.wait(60) == 0
 
 
-@pytest.mark.parametrize("body", ["1 / 0", "threading.Thread(target=lambda: 1 / 0).start()"])
-def test_unhandled_exception_in_any_thread_ends_the_process(start_role, body):
+@pytest.mark.parametrize(
+    "body",
+    [
+        "1 / 0",
+        "threading.Thread(target=lambda: 1 / 0).start()",
+        "TaskSet(is_essential=True).start_task(asyncio.to_thread(lambda: 1 / 0))",
+    ],
+)
+def test_unhandled_exception_in_a_thread_or_an_essential_task_ends_the_process(start_role, body):
     process = start_role(body)
     assert process.wait(60) == 1
     assert "ZeroDivisionError" in json.loads(process.stderr.readline())["exception"]
+
+
+def test_exception_in_a_request_task_is_logged_and_the_process_continues(start_role):
+    process = start_role("TaskSet().start_task(asyncio.to_thread(lambda: 1 / 0))")
+    assert "ZeroDivisionError" in json.loads(process.stderr.readline())["exception"]
+    process.terminate()
+    assert process.wait(60) == 0
 
 
 def test_systemd_is_notified_of_start_and_of_progress(start_role):

@@ -12,6 +12,7 @@ from polaris_relay.cli.signals import run_until_signal
 from polaris_relay.dashboard.server import serve_dashboard
 from polaris_relay.model.config_file import load_config
 from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.node.logs import handle_loop_exception
 
 app = create_app()
 
@@ -29,6 +30,7 @@ def run_dashboard(
     tls_context = _create_tls_context(certificate, key) if certificate else None
 
     async def serve_forever() -> None:
+        asyncio.get_running_loop().set_exception_handler(handle_loop_exception)
         async with serve_dashboard(config, host=host, port=port, tls_context=tls_context) as url:
             typer.echo(f"Dashboard: {url}")
             await asyncio.Event().wait()

@@ -55,7 +55,7 @@ async def serve_dashboard(
         app = web.Application(middlewares=[_create_authentication_middleware(token)])
         _Handlers(config, collector, feed, faults).add_routes(app)
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0)
-        tasks = TaskSet()
+        tasks = TaskSet(is_essential=True)
         tasks.start_task(collector.run_polling())
         tasks.start_task(feed.run_subscription())
         try:

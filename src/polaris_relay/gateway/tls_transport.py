@@ -44,10 +44,12 @@ class HandshakeQueue:
 
     def _run_steps(self) -> None:
         deadline = time.monotonic() + _HANDSHAKE_TIME_SLICE_S
-        while self._steps and time.monotonic() < deadline:
-            self._steps.popleft()()
-        if self._steps:
-            asyncio.get_running_loop().call_soon(self._run_steps)
+        try:
+            while self._steps and time.monotonic() < deadline:
+                self._steps.popleft()()
+        finally:
+            if self._steps:
+                asyncio.get_running_loop().call_soon(self._run_steps)
 
 
 def _has_peer_closed(descriptor: int) -> bool:

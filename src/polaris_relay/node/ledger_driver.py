@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.errors import PolarisError, RetryableError
+from polaris_relay.model.errors import InvariantError, PolarisError, RetryableError
 from polaris_relay.model.network import Outbox, Outgoing
 from polaris_relay.node.ledger_core import LedgerCore
 from polaris_relay.node.metrics import record_commit_latency
@@ -105,7 +105,12 @@ class LedgerDriver:
             if future.set_running_or_notify_cancel():
                 try:
                     self._replies.append(partial(send_reply, function(core, now)))
-                except PolarisError as error:
+                except Exception as error:
+                    # A defect in a query fails its request only. One in a write may have left it half done.
+                    if isinstance(error, InvariantError) or (
+                        is_write and not isinstance(error, PolarisError)
+                    ):
+                        raise
                     future.set_exception(error)
 
         self.post_event(run_function)

@@ -1,10 +1,13 @@
 """Structured logs: one JSON object per line on stderr, with every `extra` field, such as image_id."""
 
+import asyncio
 import json
 import logging
 import os
 from datetime import UTC, datetime
-from typing import NoReturn
+from typing import Any, NoReturn
+
+from polaris_relay.runtime.tasks import FATAL_CONTEXT_KEY
 
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime"}
 
@@ -40,3 +43,10 @@ def exit_after_crash(error: BaseException | None) -> NoReturn:
     """Exit without joining threads, which may wait for the failed one. Recovery is as after kill -9."""
     logging.getLogger(__name__).critical("node crashed", exc_info=error)
     os._exit(1)
+
+
+def handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """Exit if an essential task has failed. Log any other exception, such as that of one connection."""
+    if context.get(FATAL_CONTEXT_KEY):
+        exit_after_crash(context["exception"])
+    loop.default_exception_handler(context)

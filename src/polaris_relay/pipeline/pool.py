@@ -52,7 +52,7 @@ class WorkerPool:
         """A stack: under light load, the same few workers stay in the processor's caches."""
         self._queue: list[tuple[Order, int, Job, asyncio.Future[Reply]]] = []
         self._arrival_counter = itertools.count()
-        self._tasks = TaskSet()
+        self._tasks = TaskSet(is_essential=True)
         self._is_closed = False
         self.is_ready = False
         """True once a worker has started."""

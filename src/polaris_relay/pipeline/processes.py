@@ -122,6 +122,8 @@ class WorkerProcess:
             reason = f"no result within timeout_s={timeout_s:g}"
         except (OSError, EOFError):
             reason = "the worker process died"
+        except msgspec.DecodeError as error:
+            reason = f"invalid reply from the worker process: {error}"
         self.disconnect()
         # Replacing the worker now kills one that hangs. If that fails, the next job tries again.
         with contextlib.suppress(RetryableError):

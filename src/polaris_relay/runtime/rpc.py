@@ -6,17 +6,20 @@ Calls start in the order in which they were made.
 
 import asyncio
 import itertools
+import logging
 import pickle
 import socket
 from collections.abc import Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-from polaris_relay.model.errors import PolarisError, RetryableError
+from polaris_relay.model.errors import InvariantError, PolarisError, RetryableError
 
 P = ParamSpec("P")
 R = TypeVar("R")
 _LENGTH_BYTES = 4
 _CLOSED_MESSAGE = "the process that serves this call has stopped"
+
+logger = logging.getLogger(__name__)
 
 
 class RpcChannel:
@@ -72,6 +75,11 @@ class RpcChannel:
             result = await method(*args, **kwargs)
         except PolarisError as error:
             result = error
+        except InvariantError:
+            raise
+        except Exception:
+            logger.exception("call failed: method=%s", method.__name__)
+            result = RetryableError(f"internal error: method={method.__name__}")
         if not self._writer.is_closing():
             self._write_frame(call_id, None, result)
 

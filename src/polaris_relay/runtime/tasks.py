@@ -4,11 +4,16 @@ import asyncio
 from collections.abc import Coroutine
 from typing import Any
 
+FATAL_CONTEXT_KEY = "is_fatal"
+"""In the context that an exception handler receives: whether the process must exit."""
+
 
 class TaskSet:
     """Holds running tasks. A task's exception goes to the event loop's exception handler."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, is_essential: bool = False) -> None:
+        """With `is_essential`, an exception is fatal. Set it for loops that the process depends on."""
+        self._is_essential = is_essential
         self._tasks: set[asyncio.Task[None]] = set()
 
     def __len__(self) -> int:
@@ -28,4 +33,10 @@ class TaskSet:
     def _finish_task(self, task: asyncio.Task[None]) -> None:
         self._tasks.discard(task)
         if not task.cancelled() and (error := task.exception()):
-            task.get_loop().call_exception_handler({"message": "background task failed", "exception": error})
+            task.get_loop().call_exception_handler(
+                {
+                    "message": "background task failed",
+                    "exception": error,
+                    FATAL_CONTEXT_KEY: self._is_essential,
+                }
+            )

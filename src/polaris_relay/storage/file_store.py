@@ -18,6 +18,7 @@ from polaris_relay.model.errors import CorruptDataError, PolarisError, Retryable
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.files.disk_space import DiskSpace
 from polaris_relay.storage.files.forwarding_cache import ForwardingCache
 from polaris_relay.storage.files.shares import Share
@@ -44,7 +45,8 @@ class FileStore:
         self._writer = GroupWriter(client)
         self._cache = ForwardingCache()
         self._upload_ids = itertools.count()
-        self._maintenance_task = asyncio.create_task(self._run_maintenance())
+        self._tasks = TaskSet(is_essential=True)
+        self._tasks.start_task(self._run_maintenance())
 
     @classmethod
     async def open(cls, control: socket.socket, directory: Path, capacity_bytes: int | None) -> "FileStore":
@@ -64,7 +66,7 @@ class FileStore:
         return cls(client, directory, capacity_bytes)
 
     async def close(self) -> None:
-        self._maintenance_task.cancel()
+        await self._tasks.close()
         while self._client.has_running_calls:
             await asyncio.sleep(_CLOSE_POLL_INTERVAL_S)
         if not self._client.is_stopped.is_set():

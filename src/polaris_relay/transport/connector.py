@@ -48,7 +48,7 @@ class Connector:
         self._client_context = create_client_context(config, node_name)
         self._server_context = create_server_context(config, node_name)
         self._server_context.num_tickets = 0
-        self._tasks = TaskSet()
+        self._tasks = TaskSet(is_essential=True)
         self._handshakes = TaskSet()
         self._next_warning_time = 0.0
 

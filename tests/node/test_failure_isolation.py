@@ -1,0 +1,94 @@
+"""A failed loop is fatal to its node, and a failed request or connection is not."""
+
+import asyncio
+import contextlib
+import socket
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.deployment.certificates import create_credentials
+from polaris_relay.gateway.tls_transport import HandshakeQueue
+from polaris_relay.model.config import Settings
+from polaris_relay.model.errors import InvariantError, RetryableError
+from polaris_relay.node.ledger_driver import LedgerDriver, open_ledger_stores
+from polaris_relay.node.relay import run_relay
+from polaris_relay.runtime.rpc import RpcChannel
+from polaris_relay.runtime.tasks import FATAL_CONTEXT_KEY, TaskSet
+from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
+from polaris_relay.testbed.network.addresses import reserve_address_block
+from polaris_relay.testbed.network.proxy import ProxyEmulator
+from tests.polling import wait_until
+
+CONFIG = plan_cluster(ClusterOptions(profile="tiny")).config
+
+
+@pytest.fixture
+async def error_contexts():
+    contexts = []
+    asyncio.get_running_loop().set_exception_handler(lambda loop, context: contexts.append(context))
+    return contexts
+
+
+@pytest.mark.parametrize(
+    "function_name",
+    [
+        "transport.sockets.accept_socket",
+        "transport.connector.Connector._dial_sessions",
+        "transport.mesh.Mesh._run_ticks",
+        "storage.file_store.FileStore._run_maintenance",
+        "pipeline.processes.WorkerProcess.connect",
+    ],
+)
+async def test_failed_loop_of_a_relay_is_fatal(function_name, error_contexts, tmp_path, monkeypatch):
+    async def raise_error(*arguments):
+        raise ZeroDivisionError
+
+    monkeypatch.setattr(f"polaris_relay.{function_name}", raise_error)
+    monkeypatch.setattr("polaris_relay.node.relay.retain_freed_buffers", lambda: None)
+    monkeypatch.chdir(tmp_path)
+    config = replace(CONFIG, cluster=Settings(credentials_directory=str(tmp_path / "credentials")))
+    with contextlib.closing(reserve_address_block(str(tmp_path))) as addresses:
+        create_credentials(config := ProxyEmulator(config, addresses).config)
+        (tasks := TaskSet()).start_task(run_relay(config, "base-relay-0"))
+        await wait_until(lambda: error_contexts)
+        await tasks.close()
+    assert isinstance(error_contexts[0]["exception"], ZeroDivisionError)
+    assert error_contexts[0][FATAL_CONTEXT_KEY]
+
+
+async def test_handshakes_continue_after_one_has_raised(error_contexts):
+    handshakes, has_run = HandshakeQueue(), asyncio.Event()
+    handshakes.add_step(lambda: 1 / 0)
+    handshakes.add_step(has_run.set)
+    await wait_until(has_run.is_set)
+    assert len(error_contexts) == 1
+
+
+class FailingService:
+    async def raise_error(self, error):
+        raise error
+
+
+async def test_failed_call_ends_its_server_only_if_an_invariant_is_violated():
+    client, server = [await RpcChannel.open(end) for end in socket.socketpair()]
+    serving = asyncio.gather(
+        server.serve_object(FailingService()), client.serve_object(None), return_exceptions=True
+    )
+    with pytest.raises(RetryableError, match="internal error"):
+        await client.call_method(FailingService.raise_error, KeyError())
+    with pytest.raises(RetryableError, match="has stopped"):
+        await client.call_method(FailingService.raise_error, InvariantError())
+    assert (await serving)[0].subgroup(InvariantError)
+
+
+async def test_ledger_answers_after_a_query_has_raised(tmp_path):
+    driver = LedgerDriver(CONFIG, "base-ledger", await open_ledger_stores(tmp_path), lambda messages: None)
+    driver.start()
+    try:
+        async with asyncio.timeout(60):
+            with pytest.raises(ZeroDivisionError):
+                await driver.call_core(lambda core, now: 1 / 0)
+            assert await driver.call_core(lambda core, now: core.state.site) == "base"
+    finally:
+        await driver.close()
