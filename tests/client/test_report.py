@@ -9,9 +9,12 @@ from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.network import LinkEstimate, NetworkView
 from polaris_relay.model.outages import LinkOutage
+from polaris_relay.model.publication_messages import AcceptReply
 from polaris_relay.model.times import format_time, parse_time
 from polaris_relay.node.outage_log import OutageLog
 from polaris_relay.storage.catalog import SqliteCatalog
+from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN
+from tests.publication.recording import RecordingCluster
 
 SITES = ["summit", "base", "main", "archive"]
 
@@ -31,6 +34,34 @@ def test_overdue_image_lowers_the_on_time_share_and_a_fresh_one_does_not(config)
     assert report.on_time_share == pytest.approx(1 / 3)
     assert (report.late_image_ids, report.pending_image_ids) == (["late"], ["overdue", "fresh"])
     assert report.latency_s == {"p50": 2, "p99": 61, "max": 61}
+
+
+def test_batch_that_waited_for_a_quorum_is_late_whatever_the_clock_of_its_site():
+    cluster = RecordingCluster()
+    for ledger in (BASE, MAIN):
+        cluster.ledgers[ledger].clock_error_s = -3600
+    replies = cluster.network.add_filter(AcceptReply)
+    image_id = cluster.submit_object().key.object_id
+    cluster.scheduler.advance_clock(70)
+    cluster.network.filters.remove(replies)
+    cluster.wait_for_convergence()
+    cluster.scheduler.advance_clock(60)
+    cluster.lose_disk(ARCHIVE)
+    cluster.wait_for_convergence()
+    summary = create_summary(image_id, cluster.checker.published[image_id].readout_time, None)
+    for holder in cluster.batch_holders:
+        summary.batch = holder.batches.get_summary(image_id)
+        report = create_report(
+            cluster.config, Listing([summary], {}), [], since=0, until=1e10, wall_time=1e10
+        )
+        assert report.late_image_ids == [image_id] and 70 <= report.latency_s["max"] < 100
+
+
+def test_earliest_known_commit_time_counts():
+    summaries = {site: create_summary("a", 0, None) for site in SITES[:3]}
+    for summary, commit_time in zip(summaries.values(), (None, 90, 3), strict=True):
+        summary.batch = BatchSummary("00", 10, "main", 1, commit_time)
+    assert merge_summaries(summaries, SITES, {}).batch.availability_time == 3
 
 
 def test_outage_seen_from_both_ends_is_reported_once(config):

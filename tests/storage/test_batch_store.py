@@ -4,6 +4,7 @@ import sqlite3
 
 import pytest
 
+from polaris_relay.model.publication_messages import BatchHeader
 from polaris_relay.storage import batch_store
 from polaris_relay.storage.batch_store import FileBatchStore, get_batch_path
 from polaris_relay.storage.database import DatabaseLostError
@@ -106,3 +107,13 @@ def test_full_disk_keeps_only_the_newest_batches_in_memory(store, monkeypatch):
         store.put_batch(create_batch(index))
         store.commit()
     assert [sequence.counter for sequence in store.sequences] == [0, 1, 2, 6, 7]
+
+
+def test_commit_time_survives_a_restart_and_is_not_part_of_the_header(store, tmp_path):
+    store.put_batch(batch := create_batch(3), 270.0)
+    store.commit()
+    store.close()
+    reopened = FileBatchStore(tmp_path)
+    assert [header.summary.availability_time for header in reopened.list_headers(None, None, 2)] == [270, 200]
+    expected = BatchHeader.from_batch(batch)
+    assert reopened.find_header("image-3") == reopened.get_header(expected.sequence) == expected

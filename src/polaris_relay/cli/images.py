@@ -18,8 +18,8 @@ app = create_app()
 def _format_latency(image: ImageListing) -> str | None:
     if image.publication_time is None:
         return None
-    publication_time = parse_time(image.publication_time, "publication_time")
-    return f"{publication_time - parse_time(image.readout_time, 'readout_time'):.1f} s"
+    commit_time = parse_time(image.commit_time or image.publication_time, "commit_time")
+    return f"{commit_time - parse_time(image.readout_time, 'readout_time'):.1f} s"
 
 
 @app.command()

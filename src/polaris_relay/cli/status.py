@@ -107,7 +107,7 @@ def _describe_batch(summary: ObjectSummary) -> str:
         return "not published yet"
     return (
         f"{batch.alert_count:,} alerts, published by {batch.processing_site} "
-        f"{batch.publication_time - summary.exposure.readout_time:.2f} s after readout, "
+        f"{batch.availability_time - summary.exposure.readout_time:.2f} s after readout, "
         f"digest {batch.digest[:16]}"
     )
 

@@ -1,5 +1,7 @@
 """Merges the ledgers' views of images and references into one listing."""
 
+import math
+
 import msgspec
 
 from polaris_relay.client.operator import (
@@ -33,11 +35,13 @@ def merge_summaries(
             return summaries[site].copies.get(site, CopyState.UNKNOWN)
         return CopyState.UNKNOWN if site in unreachable_sites else CopyState.MISSING
 
+    # Both proposers can declare a commit, and subscribers can have the batch from the earlier time.
+    batches = [summary.batch for summary in summaries.values() if summary.batch]
     return msgspec.structs.replace(
         max(summaries.values(), key=lambda summary: summary.total_bytes),
         copies={site: get_copy_state(site) for site in sites},
         saved=any(summary.saved for summary in summaries.values()),
-        batch=next((summary.batch for summary in summaries.values() if summary.batch), None),
+        batch=min(batches, key=lambda batch: batch.commit_time or math.inf, default=None),
     )
 
 

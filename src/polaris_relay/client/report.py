@@ -28,9 +28,9 @@ class NightReport(msgspec.Struct, kw_only=True):
     batch_counts_by_site: dict[str, int]
     deadline_s: float
     on_time_share: float | None
-    """Of the images that have a batch or are past the deadline, the share published within it."""
+    """Of the images that have a batch or are past the deadline, the share committed within it."""
     latency_s: dict[str, float]
-    """p50, p99 and max of the time from readout to publication. Empty without a batch."""
+    """p50, p99 and max of the time from readout to commit. Empty without a batch."""
     late_image_ids: list[str]
     pending_image_ids: list[str]
     """Images without a batch."""
@@ -59,7 +59,7 @@ def create_report(
     images, deadline_s = listing.objects, config.cluster.deadline_s
     batches = [image.batch for image in images if image.batch]
     latencies_s = {
-        image.object_key.object_id: image.batch.publication_time - image.exposure.readout_time
+        image.object_key.object_id: image.batch.availability_time - image.exposure.readout_time
         for image in images
         if image.batch
     }

@@ -61,4 +61,5 @@ def _describe_published(header: BatchHeader) -> ImageListing:
         alert_count=header.summary.alert_count,
         processing_site=header.summary.processing_site,
         publication_time=format_time(header.summary.publication_time),
+        commit_time=format_time(header.summary.commit_time) if header.summary.commit_time else None,
     )

@@ -87,11 +87,19 @@ class CopyState(enum.StrEnum):
     """The site, or a relay with part of the object, is not answering."""
 
 
-class BatchSummary(msgspec.Struct, frozen=True):
+class BatchSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     digest: str
     alert_count: int
     processing_site: str
     publication_time: float
+    """When the batch was proposed, by the processing site's clock."""
+    commit_time: float | None = None
+    """When a quorum had accepted it, by the camera's clock. It is not part of the committed value."""
+
+    @property
+    def availability_time(self) -> float:
+        """`commit_time`, or its lower bound for a batch that was stored without one."""
+        return self.commit_time or self.publication_time
 
 
 class ObjectSummary(msgspec.Struct):

@@ -3,6 +3,7 @@
 from typing import Annotated
 
 import msgspec
+from msgspec.structs import replace
 
 from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import CommittedBatch
@@ -28,6 +29,10 @@ class BatchHeader(msgspec.Struct, frozen=True, array_like=True):
         alert_count = batch.decode_batch().alert_count
         summary = BatchSummary(batch.digest, alert_count, batch.processing_site, batch.publication_time)
         return cls(manifest.sequence, manifest.object_id, manifest.exposure.readout_time, summary)
+
+    def with_commit_time(self, commit_time: float | None) -> "BatchHeader":
+        """Only listings have a `commit_time`. Headers that the commit protocol compares have none."""
+        return replace(self, summary=replace(self.summary, commit_time=commit_time))
 
 
 class Ballot(msgspec.Struct, frozen=True, order=True, array_like=True):
@@ -128,6 +133,7 @@ class CommitNotice(Message, frozen=True):
 
     header: BatchHeader
     age_s: float | None
+    commit_time: float | None = None
 
 
 class BatchAdvertisement(Message, frozen=True):
@@ -153,3 +159,4 @@ class BatchTransfer(Message, frozen=True):
     batch: CommittedBatch
     age_s: float | None
     """None when the sender has no monotonic age, as after a restart."""
+    commit_time: float | None = None

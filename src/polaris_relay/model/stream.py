@@ -119,3 +119,4 @@ class ImageListing(msgspec.Struct, frozen=True):
     alert_count: int | None = None
     processing_site: str | None = None
     publication_time: str | None = None
+    commit_time: str | None = None

@@ -139,7 +139,7 @@ class BatchReplicator:
             self._handle_request(source, message, now)
         elif self._is_gateway or source in self._ledgers:
             readout_monotonic = None if message.age_s is None else envelope.sent_time - message.age_s
-            self.add_batch(message.batch, readout_monotonic, now)
+            self.add_batch(message.batch, readout_monotonic, now, message.commit_time)
             self._fetch_missing(now)
 
     def handle_tick(self, now: float) -> None:
@@ -172,7 +172,13 @@ class BatchReplicator:
             return None
         return min(now - self._readout_times[sequence], self._config.cluster.deadline_s)
 
-    def add_batch(self, batch: CommittedBatch, readout_monotonic: float | None, now: float) -> None:
+    def add_batch(
+        self,
+        batch: CommittedBatch,
+        readout_monotonic: float | None,
+        now: float,
+        commit_time: float | None = None,
+    ) -> None:
         """Store the committed `batch`, and push it to the gateways that follow this node."""
         sequence = batch.manifest.sequence
         if sequence in self._batches.sequences:
@@ -180,7 +186,7 @@ class BatchReplicator:
             return
         if not self._check_consistency(batch):
             return
-        self._batches.put_batch(batch)
+        self._batches.put_batch(batch, self._batches.get_commit_time(batch.manifest.object_id) or commit_time)
         self._new_batches.append(NewBatch(batch, readout_monotonic))
         if readout_monotonic is not None:
             self._readout_times[sequence] = readout_monotonic
@@ -222,7 +228,8 @@ class BatchReplicator:
 
     def _send_batch(self, peer_name: str, batch: CommittedBatch, now: float) -> None:
         age_s = self.get_age_s(batch.manifest.sequence, now)
-        self._outbox.send(peer_name, BatchTransfer(batch, age_s), select_priority(self._config, age_s))
+        transfer = BatchTransfer(batch, age_s, self._batches.get_commit_time(batch.manifest.object_id))
+        self._outbox.send(peer_name, transfer, select_priority(self._config, age_s))
 
     def _handle_request(self, source: str, request: BatchRequest, now: float) -> None:
         push_deadlines = self._peers[source].push_deadlines if source in self._peers else {}

@@ -93,7 +93,7 @@ class Voter:
                 return message.image_id
             case CommitNotice():
                 readout_monotonic = None if message.age_s is None else envelope.sent_time - message.age_s
-                self._learn_commit(message.header, readout_monotonic, now)
+                self._learn_commit(message.header, readout_monotonic, message.commit_time, now)
             case RegisterRequest():
                 self._handle_register_request(source, message, now)
             case RegisterReply():
@@ -116,7 +116,8 @@ class Voter:
             self._resolve_decisions(now)
 
     def _create_notice(self, header: BatchHeader, now: float) -> CommitNotice:
-        return CommitNotice(header, self._replicator.get_age_s(header.sequence, now))
+        age_s = self._replicator.get_age_s(header.sequence, now)
+        return CommitNotice(header, age_s, self._batches.get_commit_time(header.image_id))
 
     def _handle_vote_request(self, source: str, request: Prepare | Accept, now: float) -> str:
         image_id = request.image_id if isinstance(request, Prepare) else request.proposal.header.image_id
@@ -152,19 +153,23 @@ class Voter:
         value = self.acceptor.find_value(header)
         if value is None:
             raise InvariantError(f"the committed value is not in the proposer's register: header={header}")
-        self._replicator.add_batch(value, self._get_readout_monotonic(header.image_id), now)
+        readout_monotonic = self._get_readout_monotonic(header.image_id)
+        commit_time = None if readout_monotonic is None else header.readout_time + now - readout_monotonic
+        self._replicator.add_batch(value, readout_monotonic, now, commit_time)
         for peer in self._peers:
             if peer == accepting_voter or self._config.nodes[peer].site == value.processing_site:
                 self._outbox.send(peer, self._create_notice(header, now))
             elif peer != self._summit_ledger:
                 self._replicator.push_batch(peer, value, now)
 
-    def _learn_commit(self, header: BatchHeader, readout_monotonic: float | None, now: float) -> bool:
+    def _learn_commit(
+        self, header: BatchHeader, readout_monotonic: float | None, commit_time: float | None, now: float
+    ) -> bool:
         """Publish the accepted bytes if `header` identifies them. Returns whether the batch is now held."""
         if header.sequence not in self._batches.sequences and (value := self.acceptor.find_value(header)):
             if readout_monotonic is None:
                 readout_monotonic = self._get_readout_monotonic(header.image_id)
-            self._replicator.add_batch(value, readout_monotonic, now)
+            self._replicator.add_batch(value, readout_monotonic, now, commit_time)
         return header.sequence in self._batches.sequences
 
     def _resolve_decisions(self, now: float) -> None:
@@ -174,7 +179,7 @@ class Voter:
         """
         unresolved = self.acceptor.list_quarantined(MAX_BATCHES_PER_REQUEST)
         for header in self.acceptor.list_open_decisions():
-            if self._learn_commit(header, None, now):
+            if self._learn_commit(header, None, None, now):
                 self.acceptor.release_register(header)
             else:
                 unresolved.append(header)

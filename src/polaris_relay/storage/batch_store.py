@@ -3,6 +3,7 @@
 Invariants:
 - A file is durable before its index row is.
 - Quarantine removes the file and keeps the row, so the image stays decided and replication fetches it again.
+- Commit times are in the index only, because they differ between nodes and the files must not.
 - A failed write is not an error. The batch is served from memory until a later `commit` stores it.
 """
 
@@ -51,7 +52,7 @@ class BatchStore(Protocol):
     is_writable: bool
     """False while the last `commit` left batches in memory only."""
 
-    def put_batch(self, batch: CommittedBatch) -> None:
+    def put_batch(self, batch: CommittedBatch, commit_time: float | None = None) -> None:
         """Make `batch` readable at once. A successful `commit` makes it durable."""
 
     def get_batch(self, sequence: SequenceNumber) -> CommittedBatch | None:
@@ -62,17 +63,23 @@ class BatchStore(Protocol):
 
     def get_header(self, sequence: SequenceNumber) -> BatchHeader | None: ...
 
+    def find_listed_header(self, image_id: str) -> BatchHeader | None:
+        """Return the header of the image's batch with its commit time, even if the batch is quarantined."""
+
     def find_header(self, image_id: str) -> BatchHeader | None:
-        """Return the header of the image's batch, even if the batch is quarantined."""
+        return header.with_commit_time(None) if (header := self.find_listed_header(image_id)) else None
 
     def find_sequence(self, image_id: str) -> SequenceNumber | None:
         return header.sequence if (header := self.find_header(image_id)) else None
 
     def get_summary(self, image_id: str) -> BatchSummary | None:
-        return header.summary if (header := self.find_header(image_id)) else None
+        return header.summary if (header := self.find_listed_header(image_id)) else None
+
+    def get_commit_time(self, image_id: str) -> float | None:
+        return summary.commit_time if (summary := self.get_summary(image_id)) else None
 
     def list_headers(self, since: float | None, until: float | None, limit: int) -> list[BatchHeader]:
-        """Return the batches read out in [`since`, `until`), newest first."""
+        """Return the batches read out in [`since`, `until`), newest first, with their commit times."""
 
     def commit(self) -> None: ...
 
@@ -108,10 +115,10 @@ class FileBatchStore(BatchStore):
         self.decided = self._indexed
         self.commit()
 
-    def put_batch(self, batch: CommittedBatch) -> None:
+    def put_batch(self, batch: CommittedBatch, commit_time: float | None = None) -> None:
         sequence = batch.manifest.sequence
         if sequence not in self.sequences:
-            self._unwritten[sequence] = BatchHeader.from_batch(batch), batch
+            self._unwritten[sequence] = BatchHeader.from_batch(batch).with_commit_time(commit_time), batch
             self.sequences = self.sequences.with_number(sequence)
 
     def get_batch(self, sequence: SequenceNumber) -> CommittedBatch | None:
@@ -122,12 +129,11 @@ class FileBatchStore(BatchStore):
 
     def get_header(self, sequence: SequenceNumber) -> BatchHeader | None:
         if sequence in self._unwritten:
-            return self._unwritten[sequence][0]
-        return next(
-            iter(self._select_headers("epoch = ? AND counter = ?", sequence.epoch, sequence.counter)), None
-        )
+            return self._unwritten[sequence][0].with_commit_time(None)
+        headers = self._select_headers("epoch = ? AND counter = ?", sequence.epoch, sequence.counter)
+        return headers[0].with_commit_time(None) if headers else None
 
-    def find_header(self, image_id: str) -> BatchHeader | None:
+    def find_listed_header(self, image_id: str) -> BatchHeader | None:
         unwritten = [header for header, _ in self._unwritten.values() if header.image_id == image_id]
         return next(iter(unwritten or self._select_headers("image_id = ?", image_id)), None)
 

@@ -24,7 +24,7 @@ function renderRectangle(attributes, tooltip) {
   return createElement("rect", { rx: 2, ...attributes }, createElement("title", {}, tooltip));
 }
 
-/** A batch that preceded the dashboard's subscription has only its publication time. */
+/** A batch that preceded the dashboard's subscription has only its commit time. */
 function getLatency({ summary: { batch, exposure }, delivery }, { sites, time }) {
   const siteName = (delivery ?? batch)?.processing_site;
   const role = sites.find(({ name }) => name === siteName)?.role;
@@ -34,7 +34,8 @@ function getLatency({ summary: { batch, exposure }, delivery }, { sites, time })
   }
   if (batch) {
     const label = `processed at ${siteName}, published after`;
-    return { seconds: batch.publication_time - exposure.readout_time, className: `${role} earlier`, label };
+    const seconds = (batch.commit_time ?? batch.publication_time) - exposure.readout_time;
+    return { seconds, className: `${role} earlier`, label };
   }
   return { seconds: time - exposure.readout_time, className: "pending", label: "no batch after" };
 }

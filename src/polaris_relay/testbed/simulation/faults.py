@@ -184,9 +184,8 @@ class FaultInjector:
         if not holder.disk.batches:
             return None
         sequence = self._rng.choice(list(holder.disk.batches))
-        other_holders = self._cluster.checker.find_batch_holders(holder.disk.headers[sequence]) - {
-            holder.name
-        }
+        header = holder.disk.headers[sequence].with_commit_time(None)
+        other_holders = self._cluster.checker.find_batch_holders(header) - {holder.name}
         if len(other_holders) < REQUIRED_SITE_COUNT and not self._may_damage(holder.site):
             return None
         holder.corrupt_batch(sequence)

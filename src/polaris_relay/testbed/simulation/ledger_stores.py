@@ -132,9 +132,9 @@ class MemoryBatchStore(BatchStore):
         self.decided = SequenceSet.from_numbers(disk.headers)
         self.is_writable = True
 
-    def put_batch(self, batch: CommittedBatch) -> None:
+    def put_batch(self, batch: CommittedBatch, commit_time: float | None = None) -> None:
         self._on_put(batch)
-        header = BatchHeader.from_batch(batch)
+        header = BatchHeader.from_batch(batch).with_commit_time(commit_time)
         self._headers[header.sequence], self._unwritten[header.sequence] = header, batch
         self.sequences = self.sequences.with_number(header.sequence)
 
@@ -150,9 +150,9 @@ class MemoryBatchStore(BatchStore):
         return self.get_batch(sequence) is not None
 
     def get_header(self, sequence: SequenceNumber) -> BatchHeader | None:
-        return self._headers.get(sequence)
+        return self._headers[sequence].with_commit_time(None) if sequence in self._headers else None
 
-    def find_header(self, image_id: str) -> BatchHeader | None:
+    def find_listed_header(self, image_id: str) -> BatchHeader | None:
         return next((header for header in self._headers.values() if header.image_id == image_id), None)
 
     def list_headers(self, since: float | None, until: float | None, limit: int) -> list[BatchHeader]:

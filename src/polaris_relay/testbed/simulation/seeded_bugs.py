@@ -126,9 +126,9 @@ def _use_local_sequence(original: Original, publisher: Publisher, *arguments: ob
     original(publisher, *arguments)
     add_batch = publisher._replicator.add_batch
 
-    def add_renumbered_batch(batch: CommittedBatch, readout_monotonic: float | None, now: float) -> None:
+    def add_renumbered_batch(batch: CommittedBatch, *times: Any) -> None:
         image = publisher._images.get(batch.manifest.object_id)
-        add_batch(replace(batch, manifest=image.manifest) if image else batch, readout_monotonic, now)
+        add_batch(replace(batch, manifest=image.manifest) if image else batch, *times)
 
     vars(publisher._replicator)["add_batch"] = add_renumbered_batch
 
