@@ -1,6 +1,8 @@
 """The ingest client against a scripted summit."""
 
 import asyncio
+import time
+from collections import Counter
 from pathlib import Path
 
 import msgspec
@@ -12,6 +14,7 @@ from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient, IngestClient
 from polaris_relay.client.journal import get_journal_path
+from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.model import api
 from polaris_relay.model.config import Settings
@@ -209,3 +212,33 @@ async def test_cancellation_closes_a_connection_that_is_stuck_in_its_handshake(c
         assert reader.at_eof()
         writer.close()
     pool.close()
+
+
+@pytest.mark.parametrize(("second_age_s", "expected_group_count"), [(0, 1), (3600, 2)])
+async def test_overlapping_images_share_upload_slots_and_one_health_check(
+    client, summit, serve_node, tmp_path, second_age_s, expected_group_count
+):
+    request_counts, is_released = Counter(), asyncio.Event()
+
+    async def block_request(request):
+        await request.read()
+        request_counts[request.method] += 1
+        await is_released.wait()
+        return web.Response(status=204)
+
+    await serve_node(
+        "summit-relay-0", [web.put("/v1/files", block_request), web.get("/healthz", block_request)]
+    )
+    paths = [write_fits(tmp_path / f"{index}.fits") for index in range(MAX_UPLOADS_PER_RELAY)]
+    declarations = [
+        create_declaration(KEY, paths, readout_time=time.time() - age_s) for age_s in (0, second_age_s)
+    ]
+    uploads = asyncio.gather(*(client.upload_files(declaration, paths) for declaration in declarations))
+    expected_counts = Counter(PUT=expected_group_count * MAX_UPLOADS_PER_RELAY, GET=1)
+    async with asyncio.timeout(30):
+        while not request_counts >= expected_counts:
+            await asyncio.sleep(0.01)
+    await asyncio.sleep(0.1)
+    assert request_counts == expected_counts
+    is_released.set()
+    await uploads

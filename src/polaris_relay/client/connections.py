@@ -121,8 +121,11 @@ class ConnectionPool:
         self._context = create_client_context(config, credential_name)
         self._executor = ThreadPoolExecutor(_MAX_CONCURRENT_REQUESTS, thread_name_prefix="polaris-request")
         self._idle: dict[str, list[_Connection]] = {name: [] for name in config.nodes}
+        self._health_checks: dict[str, asyncio.Task[None]] = {}
 
     def close(self) -> None:
+        for health_check in self._health_checks.values():
+            health_check.cancel()
         self._executor.shutdown(wait=False, cancel_futures=True)
         for connections in self._idle.values():
             while connections:
@@ -195,8 +198,14 @@ class ConnectionPool:
         return task.result()
 
     async def _check_health_after(self, node_name: str, delay_s: float) -> None:
+        """Callers share one check, which outlives them: cancelling it would close its connection."""
         await asyncio.sleep(delay_s)
-        await self.check_health(node_name)
+        health_check = self._health_checks.get(node_name)
+        if health_check is None or health_check.done():
+            health_check = self._health_checks[node_name] = asyncio.create_task(self.check_health(node_name))
+            # Marks the exception as retrieved, in case every caller has been cancelled.
+            health_check.add_done_callback(lambda task: task.cancelled() or task.exception())
+        await asyncio.shield(health_check)
 
     def _take_connection(self, node_name: str) -> _Connection:
         with contextlib.suppress(IndexError):

@@ -20,7 +20,7 @@ from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.client.declaration import InputPaths, create_declaration, list_input_files
 from polaris_relay.client.journal import IngestJournal, get_journal_path
 from polaris_relay.client.progress import ProgressCallback
-from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY, FileUploader
+from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY, FileUploader, RelayQueues
 from polaris_relay.model.api import (
     ClockComparison,
     Declaration,
@@ -91,6 +91,8 @@ class AsyncIngestClient(AsyncClient):
         available_names = (name for name in ("ingest", "admin") if get_key_path(config, name).exists())
         self._connections = ConnectionPool(config, next(available_names, "ingest"))
         self.journal = IngestJournal(get_journal_path(config, journal_directory))
+        self._deadline_s = config.cluster.deadline_s
+        self._fresh_queues, self._bulk_queues = RelayQueues(), RelayQueues()
 
     async def close(self) -> None:
         self._connections.close()
@@ -177,9 +179,7 @@ class AsyncIngestClient(AsyncClient):
         async def attempt_upload() -> None:
             await uploader.upload_files((await self._request_plan(declaration)).uploads)
 
-        with contextlib.closing(
-            FileUploader(self._connections, declaration.object_key, files, None)
-        ) as uploader:
+        with contextlib.closing(self._create_uploader(declaration, files, None)) as uploader:
             await _retry_operation(attempt_upload, declaration.object_key, timeout_s)
 
     async def wait_for_milestone(
@@ -212,8 +212,17 @@ class AsyncIngestClient(AsyncClient):
                 raise _MilestonePendingError(f"no manifest lists the file {min(unsealed)!r} yet")
             return status
 
-        with contextlib.closing(FileUploader(self._connections, object_key, files, on_progress)) as uploader:
+        with contextlib.closing(self._create_uploader(declaration, files, on_progress)) as uploader:
             return await _retry_operation(attempt_submission, object_key, timeout_s)
+
+    def _create_uploader(
+        self, declaration: Declaration, files: list[Path], on_progress: ProgressCallback | None
+    ) -> FileUploader:
+        """An image that can meet its deadline never queues behind a reference or a late image."""
+        age_s = time.time() - declaration.exposure.readout_time
+        is_fresh = declaration.object_key.kind is ObjectKind.IMAGE and age_s < self._deadline_s
+        queues = self._fresh_queues if is_fresh else self._bulk_queues
+        return FileUploader(self._connections, queues, declaration.object_key, files, on_progress)
 
     async def _attach_token(self, declaration: Declaration, resubmit: bool) -> Declaration:
         """Return `declaration` with the image's token, which is durable by then, and a clock comparison."""

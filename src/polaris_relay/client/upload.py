@@ -3,10 +3,11 @@
 import asyncio
 import logging
 import os
-from collections import defaultdict
 from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.client.local_files import compute_file_key, read_blocks
@@ -40,12 +41,27 @@ def _choose_concurrency(paths: list[Path]) -> tuple[int, int]:
     return thread_count, min(max(upload_count, _MIN_UPLOADS_PER_RELAY), MAX_UPLOADS_PER_RELAY)
 
 
+@dataclass
+class _RelayQueue:
+    semaphore: asyncio.Semaphore
+    error: RetryableError | None = None
+    """Sends every waiting file to its next relay, so that each image does not wait for a timeout in turn."""
+
+
+RelayQueues = WeakValueDictionary[tuple[str, int], _RelayQueue]
+"""By relay name and number of concurrent uploads."""
+
+
 class FileUploader:
-    """The local files of one image or reference. Hashing starts on construction, in the order of `paths`."""
+    """The local files of one image or reference. Hashing starts on construction, in the order of `paths`.
+
+    Uploaders that share `queues` take turns, so overlapping images add no threads or connections.
+    """
 
     def __init__(
         self,
         connections: ConnectionPool,
+        queues: RelayQueues,
         object_key: ObjectKey,
         paths: Iterable[Path],
         on_progress: ProgressCallback | None,
@@ -53,13 +69,13 @@ class FileUploader:
         self.paths_by_name = {path.name: path for path in paths}
         self._connections = connections
         self._on_progress = on_progress
-        thread_count, upload_count = _choose_concurrency(list(self.paths_by_name.values()))
+        thread_count, self._upload_count = _choose_concurrency(list(self.paths_by_name.values()))
         self._hash_executor = ThreadPoolExecutor(thread_count, thread_name_prefix="polaris-hash")
         self._file_keys: dict[str, Future[FileKey]] = {
             name: self._hash_executor.submit(compute_file_key, object_key, path)
             for name, path in self.paths_by_name.items()
         }
-        self._semaphores: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(upload_count))
+        self._queues = queues
         self._relay_errors: dict[str, RetryableError] = {}
         """Relays that the current call of `upload_files` skips."""
 
@@ -101,8 +117,14 @@ class FileUploader:
     async def _upload_file(self, upload: Upload) -> bool:
         """Return whether one of `upload.relays` stored the file."""
         for relay_name in upload.relays:
-            async with self._semaphores[relay_name]:
+            key = relay_name, self._upload_count
+            queue = self._queues.get(key)
+            if queue is None or queue.error:
+                queue = self._queues[key] = _RelayQueue(asyncio.Semaphore(self._upload_count))
+            async with queue.semaphore:
                 file = await self._get_file_key(upload.name)
+                if queue.error:
+                    self._relay_errors[relay_name] = queue.error
                 if relay_name in self._relay_errors:
                     continue
                 try:
@@ -110,7 +132,7 @@ class FileUploader:
                     return True
                 except RetryableError as error:
                     logger.info("upload failed: %s", error, extra={"image_id": file.object_key.object_id})
-                    self._relay_errors[relay_name] = error
+                    self._relay_errors[relay_name] = queue.error = error
         return False
 
     async def _send_file(self, relay_name: str, file: FileKey, ticket: str) -> None:
