@@ -1,6 +1,7 @@
 """What a relay does when its peers return, and what it remembers afterwards."""
 
 import gc
+import itertools
 import random
 import sys
 from types import SimpleNamespace
@@ -17,6 +18,7 @@ from polaris_relay.model.custody_messages import (
     FileCustody,
     FileRequest,
     Forwarding,
+    ImageResolved,
     Urgency,
 )
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -100,3 +102,23 @@ def test_archive_relay_forgets_a_stored_file_after_the_deadline():
     gc.collect()
     reference_count = sys.getrefcount(chunk.file)
     assert reference_count == initial_reference_count
+
+
+def test_backlog_of_tasks_runs_oldest_first_without_resolved_images():
+    core, _ = create_core(OWNER)
+    template, _ = SampleFile().create_chunk(urgency=Urgency.FRESH)
+    for image_id, age_s in {"new": 1.0, "resolved": 9.0, "old": 5.0}.items():
+        for index in range(100):
+            file = replace(template.file, object_key=ObjectKey(ObjectKind.IMAGE, image_id), name=f"D{index}")
+            task = DetectorTask(file, file, file.name, "builtin-1", Exposure(0.0))
+            chunk = replace(template, file=file, age_s=age_s, forwarding=Forwarding(index, task))
+            core.handle_chunk_stored("summit-relay-0", chunk, FileCustody(file, chunk.blocks), 10.0, 10.0)
+    resolution = ImageResolved(ObjectKey(ObjectKind.IMAGE, "resolved"))
+    core.handle_message(Envelope("base-ledger", resolution, 10.0), 10.0)
+    image_ids = []
+    while runs := core.take_instructions(10.0):
+        for run in runs:
+            image_ids.append(run.task.science.object_key.object_id)
+            run.callback(None, 10.0)
+    assert [image_id for image_id, _ in itertools.groupby(image_ids)] == ["new", "old", "new"]
+    assert len(image_ids) == 200

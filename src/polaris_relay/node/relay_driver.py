@@ -4,7 +4,8 @@ import asyncio
 import logging
 import random
 import time
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Hashable
 
 from polaris_relay.custody.relay.core import RelayCore
 from polaris_relay.custody.relay.instructions import (
@@ -19,7 +20,14 @@ from polaris_relay.custody.relay.instructions import (
 from polaris_relay.model.api import NodeStatus
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.custody_messages import Chunk, ChunkData, Forwarding, RelayTelemetry, UploadFailed
+from polaris_relay.model.custody_messages import (
+    Chunk,
+    ChunkData,
+    FileCustody,
+    Forwarding,
+    RelayTelemetry,
+    UploadFailed,
+)
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.network import Envelope, NetworkView, Outbox, Priority
@@ -59,6 +67,7 @@ class RelayDriver:
         )
         self._cutouts = CutoutService(store, pool, self.mesh.send) if pool else None
         self._has_output = asyncio.Event()
+        self._unfinished_lookups: dict[Hashable, set[FileKey]] = defaultdict(set)
 
     def start(self) -> None:
         for loop in (self._dispatch_outputs, self._send_ticks, self._send_telemetry):
@@ -139,9 +148,8 @@ class RelayDriver:
     async def _run_instruction(self, instruction: Instruction) -> None:
         try:
             match instruction:
-                case LookUpCustody(files):
-                    held = await self._store.get_custody(files, accepts_transit=instruction.accepts_transit)
-                    instruction.callback(held, time.monotonic())
+                case LookUpCustody():
+                    instruction.callback(await self._look_up_custody(instruction), time.monotonic())
                 case VerifyFile(file):
                     instruction.callback(await self._store.verify_file(file), time.monotonic())
                 case ConfirmShare(manifest, verify):
@@ -156,6 +164,17 @@ class RelayDriver:
         except (PolarisError, OSError) as error:
             logger.warning("%s failed: %s", type(instruction).__name__, error)
         self._has_output.set()
+
+    async def _look_up_custody(self, instruction: LookUpCustody) -> list[FileCustody]:
+        if instruction.request_key is None:
+            return await self._store.get_custody(instruction.files, instruction.accepts_transit)
+        unfinished = self._unfinished_lookups[instruction.request_key]
+        files = [file for file in instruction.files if file not in unfinished]
+        unfinished.update(files)
+        try:
+            return await self._store.get_custody(files, instruction.accepts_transit) if files else []
+        finally:
+            unfinished.difference_update(files)
 
     async def _run_task(self, instruction: RunTask) -> DetectorResult | FileKey | None:
         task = instruction.task

@@ -23,13 +23,14 @@ from polaris_relay.storage.files.disk_space import DiskSpace
 from polaris_relay.storage.files.forwarding_cache import ForwardingCache
 from polaris_relay.storage.files.shares import Share
 from polaris_relay.storage.process.channel import PoolName
-from polaris_relay.storage.process.client import StoreClient
+from polaris_relay.storage.process.client import Call, StoreClient
 from polaris_relay.storage.process.group_writer import GroupWriter
 from polaris_relay.storage.process.server import StoreOperations, share_payload
 
 MAINTENANCE_INTERVAL_S = 1.0
 _CLOSE_POLL_INTERVAL_S = 0.005
 _UPLOAD_PART_BYTES = 32 * BLOCK_BYTES
+_MAX_PATHS_PER_CALL = 32
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -45,6 +46,8 @@ class FileStore:
         self._writer = GroupWriter(client)
         self._cache = ForwardingCache()
         self._upload_ids = itertools.count()
+        self._path_call: Call[list[Path | None]] | None = None
+        self._path_files: list[FileKey] = []
         self._tasks = TaskSet(is_essential=True)
         self._tasks.start_task(self._run_maintenance())
 
@@ -155,8 +158,19 @@ class FileStore:
         )
 
     async def get_path(self, file: FileKey) -> Path | None:
-        """Return a path that worker processes can open, if `file` is complete on disk or in transit."""
-        return await self._run_in_pool(PoolName.URGENT_READ, StoreOperations.get_path, file)
+        """Return a path that worker processes can open, if `file` is complete on disk or in transit.
+
+        Look-ups that wait for a thread share one call.
+        """
+        if self._path_call and not self._path_call.is_started and len(self._path_files) < _MAX_PATHS_PER_CALL:
+            self._path_files.append(file)
+        else:
+            self._path_files = [file]
+            self._path_call = self._client.submit_call(
+                PoolName.URGENT_READ, StoreOperations.get_paths, self._path_files
+            )
+        index = len(self._path_files) - 1
+        return (await asyncio.shield(self._path_call.result))[index]
 
     async def verify_file(self, file: FileKey) -> bool:
         """Read `file` from the device. Returns False if it is absent, quarantined, or lost corrupt blocks."""

@@ -157,6 +157,7 @@ class RelayCore:
                 self._tasks.handle_request(request, envelope.sent_time)
             case ImageResolved(object_key):
                 self._urgencies.mark_resolved(object_key)
+                self._tasks.cancel_queued_tasks(object_key)
                 self._sender.demote_object(object_key, Urgency.BACKLOG)
             case ShareQuery() as query:
                 self._reporter.handle_query(query, now)

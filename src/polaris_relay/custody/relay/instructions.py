@@ -4,7 +4,7 @@ The driver may run instructions concurrently and finish them in any order. It pa
 instruction's `callback`, with the current time. An instruction that fails gets no callback, except RunTask.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 
 from polaris_relay.model.batch import DetectorResult
@@ -20,6 +20,12 @@ class LookUpCustody:
     callback: Callable[[list[FileCustody], float], None]
     accepts_transit: bool = True
     """Whether blocks in the transit cache count."""
+    request_key: Hashable = None
+    """Identifies a request that is repeated until it succeeds.
+
+    The driver may omit the files that an unfinished look-up with the same key covers, so that the repeats
+    do not accumulate in an overloaded relay.
+    """
 
 
 @dataclass(frozen=True)

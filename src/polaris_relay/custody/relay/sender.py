@@ -111,7 +111,9 @@ class FileSender:
         for target, files in request.files_by_target.items():
             if target in self._config.nodes:
                 callback = partial(self._send_requested, target, request.urgency, sent_time - request.age_s)
-                self._instructions.append(LookUpCustody(files, callback))
+                self._instructions.append(
+                    LookUpCustody(files, callback, request_key=(target, request.urgency))
+                )
 
     def handle_signal(self, peer: str, signal: CustodySignal, now: float) -> None:
         if (queue := self.queues.get(peer)) is None:

@@ -1,5 +1,7 @@
 """Starts pipeline runs for the science files that a relay holds, and reports results to its ledger."""
 
+import heapq
+import itertools
 from collections.abc import Iterable
 from functools import partial
 
@@ -16,15 +18,21 @@ from polaris_relay.model.custody_messages import (
     ProcessResults,
     Urgency,
 )
-from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.model.network import Outbox
+from polaris_relay.runtime.host import get_core_count
 
 MAX_CACHED_RESULTS = 2048
+MAX_PREPARED_RUNS = 32
+"""Runs issued in addition to one per worker, so that no worker waits for the store to find its files."""
 
 
 class TaskScheduler:
-    """A run that fails is not retried here: the ledger repeats its ProcessRequest until it has a result."""
+    """Issues runs earliest deadline first.
+
+    A run that fails is not retried here: the ledger repeats its ProcessRequest until it has a result.
+    """
 
     def __init__(
         self,
@@ -41,32 +49,47 @@ class TaskScheduler:
         self._urgencies = urgencies
         self._outbox = outbox
         self._instructions = instructions
-        self._running: set[DetectorTask] = set()
+        self._unfinished: set[DetectorTask] = set()
+        self._queue: list[tuple[tuple[int, float], int, RunTask]] = []
+        self._arrival_indexes = itertools.count()
+        self._free_run_count = (config.nodes[node_name].worker_count or get_core_count()) + MAX_PREPARED_RUNS
         self._results: FIFOCache[DetectorTask, DetectorResult] = FIFOCache(MAX_CACHED_RESULTS)
         self._unsent: dict[DetectorTask, DetectorResult] = {}
 
     def start_task(self, task: DetectorTask, readout: float, now: float) -> None:
         urgency, readout = self._urgencies.rank_object(task.science.object_key, Urgency.FRESH, readout, now)
-        if task not in self._running and task not in self._results:
-            self._running.add(task)
-            callback = partial(self._handle_outcome, task, readout)
-            self._instructions.append(RunTask(task, (urgency, readout), callback))
+        if task not in self._unfinished and task not in self._results:
+            self._unfinished.add(task)
+            run = RunTask(task, (urgency, readout), partial(self._handle_outcome, task, readout))
+            heapq.heappush(self._queue, (run.order, next(self._arrival_indexes), run))
+            self._issue_runs()
+
+    def cancel_queued_tasks(self, object_key: ObjectKey) -> None:
+        """Drop the tasks of an image that has a batch. A later ProcessRequest would start them again."""
+        self._unfinished -= {run.task for *_, run in self._queue if run.task.science.object_key == object_key}
+        self._queue = [entry for entry in self._queue if entry[-1].task in self._unfinished]
+        heapq.heapify(self._queue)
 
     def handle_request(self, request: ProcessRequest, sent_time: float) -> None:
         unstarted: dict[FileKey, DetectorTask] = {}
         for task in request.tasks:
             if task in self._results:
                 self._unsent[task] = self._results[task]
-            elif task not in self._running:
+            elif task not in self._unfinished:
                 unstarted[task.science] = task
         if unstarted:
             callback = partial(self._start_held_tasks, unstarted, sent_time - request.age_s)
-            self._instructions.append(LookUpCustody(list(unstarted), callback))
+            self._instructions.append(LookUpCustody(list(unstarted), callback, request_key=self._ledger))
 
     def send_results(self) -> None:
         if self._unsent:
             self._outbox.send(self._ledger, ProcessResults(list(self._unsent.items())))
             self._unsent.clear()
+
+    def _issue_runs(self) -> None:
+        while self._queue and self._free_run_count:
+            self._free_run_count -= 1
+            self._instructions.append(heapq.heappop(self._queue)[-1])
 
     def _start_held_tasks(
         self, tasks: dict[FileKey, DetectorTask], readout: float, held: Iterable[FileCustody], now: float
@@ -78,7 +101,9 @@ class TaskScheduler:
     def _handle_outcome(
         self, task: DetectorTask, readout: float, outcome: DetectorResult | FileKey | None, now: float
     ) -> None:
-        self._running.discard(task)
+        self._unfinished.discard(task)
+        self._free_run_count += 1
+        self._issue_runs()
         if isinstance(outcome, DetectorResult):
             self._results[task] = self._unsent[task] = outcome
         elif outcome == task.reference:

@@ -97,8 +97,8 @@ class StoreOperations:
     def get_custody(self, files: list[FileKey], accepts_transit: bool) -> list[FileCustody]:
         return self._store.get_custody(files, accepts_transit)
 
-    def get_path(self, file: FileKey) -> Path | None:
-        return self._store.get_path(file)
+    def get_paths(self, files: list[FileKey]) -> list[Path | None]:
+        return list(map(self._store.get_path, files))
 
     def verify_file(self, file: FileKey) -> bool:
         return self._store.verify_file(file)
