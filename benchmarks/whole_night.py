@@ -10,7 +10,9 @@ import contextlib
 import json
 import math
 import os
+import re
 import time
+from collections import defaultdict
 from pathlib import Path
 from typing import Annotated
 
@@ -41,6 +43,7 @@ TRACE_DELAY_S = 20.0
 """A ledger loses its stage times when it restarts, so they are read this long after each image is saved."""
 STATUS_INTERVAL_S = 2.0
 DRAIN_TIMEOUT_S = 300.0
+PROC_DIRECTORY = Path("/proc")
 
 app = typer.Typer(add_completion=False, help=__doc__)
 
@@ -121,10 +124,13 @@ def run_camera(
         ):
             await client.add_reference(reference_paths, f"sky-{seed}", timeout_s=math.inf)
             await client.open_connections()
+            if (lateness_s := time.time() - start_time) > 0:
+                raise typer.BadParameter(f"the camera was ready {lateness_s:.1f} s after --start-time")
             print_record("night", start_time=start_time, image_count=image_count, cadence_s=cadence_s)
             status_task = asyncio.create_task(record_statuses(operator, image_count))
             await asyncio.gather(*(submit_image(client, operator, *image) for image in images))
-            await asyncio.wait_for(status_task, DRAIN_TIMEOUT_S)
+            with contextlib.suppress(TimeoutError):  # The verification then reports the missing copies.
+                await asyncio.wait_for(status_task, DRAIN_TIMEOUT_S)
             await asyncio.gather(
                 record_batches(cluster, {image_id: frame for image_id, _, frame, _ in images}),
                 *(record_verification(operator, site) for site in cluster.sites),
@@ -133,34 +139,55 @@ def run_camera(
     uvloop.run(run_night())
 
 
-def measure_process_tree(process_directory):
-    """Return (resident MiB, open file descriptors) of a process, followed by those of its descendants."""
-    page_count = int((process_directory / "statm").read_text().split()[1])
-    usages = [(page_count * os.sysconf("SC_PAGE_SIZE") // 1024**2, len(os.listdir(process_directory / "fd")))]
-    for stat_path in Path("/proc").glob("[0-9]*/stat"):
+def group_processes_by_parent():
+    children_by_parent = defaultdict(list)
+    for directory in PROC_DIRECTORY.glob("[0-9]*"):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            if stat_path.read_text().rpartition(")")[2].split()[1] == process_directory.name:
-                usages += measure_process_tree(stat_path.parent)
-    return usages
+            children_by_parent[(directory / "stat").read_text().rpartition(")")[2].split()[1]].append(
+                directory
+            )
+    return children_by_parent
+
+
+def list_process_tree(process_directory, children_by_parent):
+    """Return the /proc directory of a process, followed by those of its descendants."""
+    directories = [process_directory]
+    for child_directory in children_by_parent.get(process_directory.name, []):
+        directories += list_process_tree(child_directory, children_by_parent)
+    return directories
+
+
+def measure_pss_mib(process_directory):
+    """Return the proportional set size, which divides each shared page among the processes that map it."""
+    match = re.search(r"^Pss: +(\d+) kB", (process_directory / "smaps_rollup").read_text(), re.MULTILINE)
+    return round(int(match[1]) / 1024, 1)
+
+
+def record_node_resources(process_directory, children_by_parent, config_path):
+    match (process_directory / "cmdline").read_text(errors="replace").split("\0"):
+        case [*_, "node", node_name, "--config", node_config, ""]:
+            if config_path is None or config_path.samefile(process_directory / "cwd" / node_config):
+                directories = list_process_tree(process_directory, children_by_parent)
+                print_record(
+                    "resources",
+                    node=node_name,
+                    pid=int(process_directory.name),
+                    pss_mib=list(map(measure_pss_mib, directories)),
+                    descriptor_counts=[len(os.listdir(directory / "fd")) for directory in directories],
+                )
 
 
 @app.command("resources")
-def record_resources(interval_s: float = 5.0):
-    """Sample the memory and file descriptors of this host's nodes, until interrupted."""
+def record_resources(
+    config: Annotated[Path | None, typer.Option(help="Sample only the nodes that use this file.")] = None,
+    interval_s: float = 5.0,
+):
+    """Sample the memory and descriptors of each `polaris node NAME --config PATH`, until interrupted."""
     while True:
-        for process_directory in Path("/proc").glob("[0-9]*"):
+        children_by_parent = group_processes_by_parent()
+        for process_directory in PROC_DIRECTORY.glob("[0-9]*"):
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                match (process_directory / "cmdline").read_text().split("\0"):
-                    case [*_, "node", node_name, "--config", _, ""]:
-                        resident_mib, descriptor_counts = zip(
-                            *measure_process_tree(process_directory), strict=True
-                        )
-                        print_record(
-                            "resources",
-                            node=node_name,
-                            resident_mib=resident_mib,
-                            descriptor_counts=descriptor_counts,
-                        )
+                record_node_resources(process_directory, children_by_parent, config)
         time.sleep(interval_s)
 
 

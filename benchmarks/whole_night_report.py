@@ -1,26 +1,53 @@
-"""Judges and plots the JSON lines of a whole_night.py run. Requires matplotlib.
+"""Judges and plots the JSON lines of a whole_night.py run. --plot requires matplotlib.
 
 Describe each injected fault with one more line, in any of the files:
 {"kind": "fault", "time": UNIX_TIME, "duration_s": 20, "label": "main relay killed", "is_link": false}
 """
 
+import itertools
 import json
-import re
 from collections import defaultdict
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import numpy as np
 import typer
-from matplotlib.figure import Figure
 
 from polaris_relay.deployment.topology import STANDARD_SITES
 from polaris_relay.model.config import Settings
 
 DEADLINE_S = Settings().deadline_s
-WINDOW_IMAGE_COUNT = 100
+WINDOWS = {"first": slice(100), "last": slice(-100, None)}
+SLOWEST_IMAGE_COUNT = 10
+RECOVERY_S = 10.0
+"""A slow image is listed with the faults that ended at most this long before its readout."""
+RESOURCE_KEYS = {"memory": "pss_mib", "descriptors": "descriptor_counts"}
+STAGE_COLUMNS = {
+    "declared": ("declared", ["summit"]),
+    "uploaded": ("last_file", ["summit"]),
+    "arrived": ("last_file", ["base", "main"]),
+    "processed": ("processed", ["base", "main"]),
+    "proposed": ("proposed", ["base", "main"]),
+    "committed": ("committed", ["base", "main"]),
+}
 MIN_SHARE = 0.99
 """Lower bound on the on-time share, and on each batch's completeness and purity."""
+
+
+class Tolerance(NamedTuple):
+    """Growth from the first window to the last that counts as flat: the larger of the two values."""
+
+    ratio: float
+    minimum: float
+
+
+TOLERANCES = {
+    "p50 latency": Tolerance(0.1, 0.1),
+    # The p99 of 100 images is nearly the time of the one slowest.
+    "p99 latency": Tolerance(0.25, 0.5),
+    "memory": Tolerance(0.1, 16),
+    "descriptors": Tolerance(0.1, 8),
+}
 
 
 class Night:
@@ -71,42 +98,103 @@ def evaluate_checks(night, subscriber_count):
     }
 
 
-def print_latencies(night):
+def is_flat(first, last, tolerance):
+    """Return False also if a value is NaN or `last` is infinite, which means that samples are missing."""
+    return bool(last - first <= max(first * tolerance.ratio, tolerance.minimum))
+
+
+def report_latencies(night):
+    """Print the percentiles of the time from readout to the last subscriber, and return their checks."""
     print("alert_count", sum(batch["alert_count"] for batch in night.records["batch"]))
-    windows = {
-        "all": slice(None),
-        "first": slice(WINDOW_IMAGE_COUNT),
-        "last": slice(-WINDOW_IMAGE_COUNT, None),
+    print(f"\n{'images':8}{'p50 s':>8}{'p99 s':>8}{'max s':>8}")
+    rows = {}
+    for name, window in ({"all": slice(None)} | WINDOWS).items():
+        rows[name] = np.percentile(night.last_s[window], [50, 99, 100])
+        print(f"{name:8}" + "".join(f"{value:8.2f}" for value in rows[name]))
+    return {
+        f"{name} flat": is_flat(rows["first"][index], rows["last"][index], TOLERANCES[name])
+        for index, name in enumerate(("p50 latency", "p99 latency"))
     }
-    for name, window in windows.items():
-        print(f"{name} images: p50, p99, max", np.percentile(night.last_s[window], [50, 99, 100]).round(2))
+
+
+def list_stage_ages(ages_s):
+    """Return the seconds from readout to each of STAGE_COLUMNS, at the site that reached it first."""
+    return [
+        min((ages_s[key] for site in sites if (key := f"{site}.{stage}") in ages_s), default=np.nan)
+        for stage, sites in STAGE_COLUMNS.values()
+    ]
+
+
+def print_slowest_images(night):
     traces = {trace["image_id"]: trace["ages_s"] for trace in night.records["trace"]}
-    for index in np.argsort(-night.last_s)[:10]:
-        image = night.images[index]
+    columns = ["minute", *STAGE_COLUMNS, "first_sub", "last_sub"]
+    print("\nThe slowest images, in seconds from readout (nan: the ledger restarted before the trace)")
+    print(f"{'image':11}{'field':12}" + "".join(f"{column:>10}" for column in columns), " faults")
+    for index in np.argsort(-night.last_s)[:SLOWEST_IMAGE_COUNT]:
+        image, readout_time = night.images[index], night.readout_times[index]
+        values = [(readout_time - night.start_time) / 60, *list_stage_ages(traces.get(image["image_id"], {}))]
+        values += [night.first_s[index], night.last_s[index]]
+        labels = {
+            fault["label"]
+            for fault in night.records["fault"]
+            if -night.last_s[index] <= readout_time - fault["time"] <= fault["duration_s"] + RECOVERY_S
+        }
+        cells = "".join(f"{value:10.2f}" for value in values)
+        print(f"{image['image_id']:11}{image['field']:12}{cells} ", ", ".join(sorted(labels)) or "-")
+
+
+def summarize_samples(night, samples, key):
+    """Return the medians of a node's total over the first and the last images, and its maximum."""
+    times = np.array([sample["time"] for sample in samples])
+    totals = np.array([sum(sample[key]) for sample in samples])
+    medians = []
+    for window in WINDOWS.values():
+        readout_times = night.readout_times[window]
+        selected = totals[(readout_times[0] <= times) & (times <= readout_times[-1])]
+        medians.append(np.median(selected) if selected.size else np.nan)
+    return [*medians, totals.max()]
+
+
+def describe_restarts(night, samples):
+    minutes = [
+        f"{(sample['time'] - night.start_time) / 60:.1f}"
+        for previous, sample in itertools.pairwise(samples)
+        if sample["pid"] != previous["pid"] and sample["time"] > night.start_time
+    ]
+    return ", ".join(minutes) or "never"
+
+
+def report_resources(night):
+    """Print a row for each node with its child processes, and return the checks.
+
+    Subscribers move between gateways with their sockets and buffers, so only the gateways' sum is judged.
+    """
+    samples_by_node = night.group_records("resources", "node")
+    rows = {
+        node: np.array([summarize_samples(night, samples, key) for key in RESOURCE_KEYS.values()])
+        for node, samples in sorted(samples_by_node.items())
+    }
+    if gateways := [node for node in rows if "gateway" in node]:
+        rows["all gateways"] = sum(rows[node] for node in gateways)
+    checks = {f"{name} flat": bool(rows) for name in RESOURCE_KEYS}
+    print(f"\n{'':18}{'PSS, MiB':>21}{'descriptors':>27}")
+    print(f"{'node':18}" + f"{'first':>7}{'last':>7}{'max':>7}{'':6}" * 2, "restarted at minute")
+    for node, summaries in rows.items():
+        cells = ""
+        for name, (first, last, maximum) in zip(RESOURCE_KEYS, summaries, strict=True):
+            has_failed = node not in gateways and not is_flat(first, last, TOLERANCES[name])
+            checks[f"{name} flat"] &= not has_failed
+            cells += f"{first:7.0f}{last:7.0f}{maximum:7.0f}{' FAIL' if has_failed else '':6}"
         print(
-            f"{image['image_id']} {image['field']} readout_s={image['readout_time'] - night.start_time:.1f}",
-            f"first_s={night.first_s[index]} last_s={night.last_s[index]}",
-            traces.get(image["image_id"]),
+            f"{node:18}{cells}",
+            describe_restarts(night, samples_by_node[node]) if node in samples_by_node else "",
         )
-
-
-def print_resources(night):
-    """Print, for each site and role, the mean over the first and the last images, and the maximum."""
-    samples_by_role = defaultdict(list)
-    for sample in night.records["resources"]:
-        samples_by_role[re.sub(r"-\d+$", "", sample["node"])].append(sample)
-    windows = night.readout_times[:WINDOW_IMAGE_COUNT], night.readout_times[-WINDOW_IMAGE_COUNT:]
-    for role, samples in sorted(samples_by_role.items()):
-        times = np.array([sample["time"] for sample in samples])
-        columns = []
-        for key in ("resident_mib", "descriptor_counts"):
-            totals = np.array([sum(sample[key]) for sample in samples])
-            first, last = (totals[(window[0] <= times) & (times <= window[-1])].mean() for window in windows)
-            columns.append(f"{key}: first={first:.0f} last={last:.0f} max={totals.max()}")
-        print(role, *columns)
+    return checks
 
 
 def plot_night(night, output_path):
+    from matplotlib.figure import Figure
+
     def convert_to_minutes(times):
         return (np.asarray(times) - night.start_time) / 60
 
@@ -141,14 +229,16 @@ def plot_night(night, output_path):
 
 def report_night(
     paths: list[Path],
-    plot: Annotated[Path, typer.Option(help="Output PNG file.")],
+    plot: Annotated[Path | None, typer.Option(help="Output PNG file.")] = None,
     subscriber_count: int = 5000,
 ):
     night = Night(paths)
-    print_latencies(night)
-    print_resources(night)
-    plot_night(night, plot)
-    checks = evaluate_checks(night, subscriber_count)
+    checks = evaluate_checks(night, subscriber_count) | report_latencies(night) | report_resources(night)
+    print_slowest_images(night)
+    if plot is not None:
+        plot_night(night, plot)
+    limits = (f"{name} {ratio:.0%} or {minimum:g}" for name, (ratio, minimum) in TOLERANCES.items())
+    print("\nFlat means growth of at most:", "; ".join(limits))
     for name, has_passed in checks.items():
         print("PASS" if has_passed else "FAIL", name)
     raise typer.Exit(not all(checks.values()))
