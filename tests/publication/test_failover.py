@@ -1,6 +1,7 @@
 import pytest
 
 from polaris_relay.model.custody_messages import ProcessResults
+from polaris_relay.model.network import LinkEstimate, NetworkView
 from polaris_relay.model.publication_messages import Prepare
 from polaris_relay.publication.failover import FailoverPolicy, FailoverReason
 from polaris_relay.publication.peers import PeerMonitor
@@ -42,6 +43,15 @@ def test_base_commits_without_an_ocean_round_trip_when_the_route_is_down_or_slow
     site, latency_s = cluster.publish_image([BASE_GATEWAY])
     assert site == "base" and latency_s < OCEAN_DELAY_S
     assert cluster.get_counters(BASE)[f"failovers_{reason}"] == 1
+
+
+def test_stalled_ocean_starts_failover_before_the_link_timeout():
+    cluster = RecordingCluster()
+    monitor, link = PeerMonitor(cluster.config, BASE), LinkEstimate(None, 0.15, is_stalled=True)
+    monitor.record_message(MAIN, now=10.0)
+    monitor.update_view(NetworkView(live_links=dict.fromkeys(OCEAN_LINKS, link)))
+    assert not monitor.is_live(MAIN, now=10.7)
+    assert FailoverPolicy(cluster.config, monitor).find_reason(0, 13.0, 10.7) is FailoverReason.UNREACHABLE
 
 
 @pytest.mark.parametrize("ledger", [BASE, MAIN])

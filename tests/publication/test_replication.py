@@ -41,6 +41,16 @@ def test_gateway_returns_to_its_own_ledger_after_a_pause():
     ]
 
 
+def test_batch_crosses_a_slow_link_once_for_main_and_archive():
+    cluster = RecordingCluster()
+    cluster.cut_links(OCEAN_LINKS[0], "public-internet")
+    transfers = cluster.network.add_filter(BatchTransfer, destination=MAIN)
+    cluster.scheduler.call_later(1.2, cluster.network.release_filter, transfers)
+    cluster.publish_image()
+    cluster.wait_for_convergence()
+    assert [source for source, destination in cluster.list_transfers() if destination == ARCHIVE] == [MAIN]
+
+
 def test_gateway_with_a_full_disk_receives_each_new_batch_once():
     cluster = RecordingCluster()
     cluster.gateways[MAIN_GATEWAY].set_disk_full(True)

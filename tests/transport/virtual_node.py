@@ -82,6 +82,16 @@ class VirtualNode:
         self.link_state.put_report(self.get_channel(sibling).spec, report)
         self.router.clear_routes()
 
+    def stall_links(self, *links: str) -> None:
+        """Let the channels of `links` miss three heartbeats."""
+        for channel in (channel for link in links for channel in self.table.by_link[link]):
+            for count in range(1, 4):
+                assert not channel.monitor.check_timeout(
+                    self.now + count * channel.monitor.heartbeat_interval_s
+                )
+        self.router.clear_routes()
+        self.scheduler.reroute_stalled_fragments()
+
     def take_frames(self, channel: Channel) -> list[Frame]:
         """Run the scheduler, and return the new frames of `channel`, without tail padding."""
         self.scheduler.schedule_peer(channel.spec.peer, self.now)

@@ -55,6 +55,8 @@ class LinkEstimate(msgspec.Struct, frozen=True):
     rate_bytes_per_s: float | None
     """Measured capacity of the whole link, summed over relays. None until traffic has measured it."""
     rtt_s: float
+    is_stalled: bool = False
+    """The link has missed two heartbeats, but has not timed out. Messages avoid it, and files do not."""
 
 
 class NetworkView(msgspec.Struct, frozen=True):
@@ -64,3 +66,7 @@ class NetworkView(msgspec.Struct, frozen=True):
     """Nodes that answer on a direct connection: this site's other nodes, and peers across a link."""
     live_links: dict[str, LinkEstimate] = {}
     """Every relay link of the cluster that works in both directions, as far as this node can learn."""
+
+    def exclude_stalled_links(self) -> "NetworkView":
+        links = {name: link for name, link in self.live_links.items() if not link.is_stalled}
+        return NetworkView(self.live_peers, links)

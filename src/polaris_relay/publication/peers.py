@@ -4,6 +4,7 @@ These estimates select recipients and set timeouts. Safety never depends on them
 """
 
 import math
+from functools import lru_cache
 
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig, SiteRole
@@ -36,39 +37,42 @@ def select_priority(config: ClusterConfig, age_s: float | None) -> Priority:
 
 
 class PeerMonitor:
-    """A peer is live while its messages arrive, so a paused process and a cut route look the same."""
+    """A peer is live while its messages arrive and a route without a stalled link leads to it."""
 
     def __init__(self, config: ClusterConfig, node_name: str) -> None:
         self.view = NetworkView()
+        """Has no stalled links."""
         self._config = config
         self._site = config.nodes[node_name].site
         self._receive_times: dict[str, float] = {}
-        self._delays_s: dict[str, float | None] = {}
+        self._estimate_site_transfer_s = lru_cache(maxsize=64)(self._compute_transfer_s)
 
     def update_view(self, view: NetworkView) -> None:
+        view = view.exclude_stalled_links()
         if view.live_links != self.view.live_links:
-            self._delays_s.clear()
+            self._estimate_site_transfer_s.cache_clear()
         self.view = view
 
     def record_message(self, peer: str, now: float) -> None:
         self._receive_times[peer] = now
 
     def is_live(self, peer: str, now: float) -> bool:
-        return now - self._receive_times.get(peer, -math.inf) < self._config.cluster.link_timeout_s
+        silence_s = now - self._receive_times.get(peer, -math.inf)
+        has_route = peer in self.view.live_peers or self.estimate_transfer_s(peer, 0) is not None
+        return has_route and silence_s < self._config.cluster.link_timeout_s
 
-    def get_delay_s(self, peer: str) -> float | None:
-        """Return the one-way delay to `peer`, or None if no relay link leads there."""
-        site = self._config.nodes[peer].site
-        if site not in self._delays_s:
-            self._delays_s[site] = estimate_transfer_s(self._config, self.view, self._site, site, 0)
-        return self._delays_s[site]
+    def estimate_transfer_s(self, peer: str, size_bytes: int) -> float | None:
+        """Return the time to move `size_bytes` to or from `peer`, or None if no relay link leads there."""
+        return self._estimate_site_transfer_s(self._config.nodes[peer].site, size_bytes)
 
     def get_reply_timeout_s(self, peer: str) -> float:
         """Return the timeout for a small request: two round trips, which covers one lost packet."""
-        return _REPLY_MARGIN_S + 4 * (self.get_delay_s(peer) or 0.0)
+        return _REPLY_MARGIN_S + 4 * (self.estimate_transfer_s(peer, 0) or 0.0)
 
     def get_transfer_timeout_s(self, peer: str, size_bytes: int) -> float:
         """Return the time after which `size_bytes` sent to `peer` are presumed lost."""
-        site = self._config.nodes[peer].site
-        transfer_s = estimate_transfer_s(self._config, self.view, self._site, site, size_bytes) or 0.0
+        transfer_s = self.estimate_transfer_s(peer, size_bytes) or 0.0
         return _TRANSFER_MARGIN_S + min(3 * transfer_s, self._config.cluster.deadline_s / 2)
+
+    def _compute_transfer_s(self, site: str, size_bytes: int) -> float | None:
+        return estimate_transfer_s(self._config, self.view, self._site, site, size_bytes)

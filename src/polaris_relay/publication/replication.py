@@ -116,7 +116,7 @@ class BatchReplicator:
         self._advertised = self._missing = self._overdue = EMPTY_SEQUENCES
         self._fingerprint = b""
         self._advertised_sets: FIFOCache[bytes, SequenceSet] = FIFOCache(_MAX_ADVERTISED_SETS)
-        self._heartbeat_time = -math.inf
+        self._heartbeat_time = self._overdue_time = -math.inf
         self._readout_times: FIFOCache[SequenceNumber, float] = FIFOCache(_MAX_READOUT_TIMES)
         self._new_batches: list[NewBatch] = []
 
@@ -146,8 +146,9 @@ class BatchReplicator:
         has_changed = self._select_sources(now) or self._advertised is not self._batches.sequences
         if now >= self._heartbeat_time:
             self._heartbeat_time = now + self._config.cluster.link_timeout_s / HEARTBEATS_PER_TIMEOUT
-            self._update_overdue()
             has_changed = True
+        if now >= self._overdue_time:
+            self._update_overdue(now)
         if has_changed:
             for peer in self._list_recipients(now):
                 self._send_advertisement(peer, now)
@@ -276,7 +277,9 @@ class BatchReplicator:
     def _select_sources(self, now: float) -> bool:
         """Rank the live peers to fetch from, and return whether the ranking or `is_current` changed."""
         sources = [name for name in self._ledgers if name in self._peers and self.monitor.is_live(name, now)]
-        sources.sort(key=lambda name: self.monitor.get_delay_s(name) or 0.0)
+        # A gateway follows the source with the least delay. A ledger avoids a second copy on a slow link.
+        size_bytes = 0 if self._is_gateway else TYPICAL_BATCH_BYTES
+        sources.sort(key=lambda name: self.monitor.estimate_transfer_s(name, size_bytes) or 0.0)
         if self._is_gateway:
             gateways = sorted(self._peers.keys() - self._ledgers)
             sources += [name for name in gateways if self.monitor.is_live(name, now)]
@@ -298,18 +301,20 @@ class BatchReplicator:
             return EMPTY_SEQUENCES
         return offered - self._batches.sequences - self.refused
 
-    def _update_overdue(self) -> None:
-        missing = EMPTY_SEQUENCES
-        for offered in filter(None, map(self._get_missing, self._sources)):
-            missing |= offered
+    def _update_overdue(self, now: float) -> None:
+        """A missing batch is overdue once it has had time to reach the nearest source from any other."""
+        times = (self.monitor.estimate_transfer_s(name, TYPICAL_BATCH_BYTES) or 0.0 for name in self._sources)
+        timeout_s = self._config.cluster.link_timeout_s
+        self._overdue_time = now + min(timeout_s / HEARTBEATS_PER_TIMEOUT + max(times, default=0), timeout_s)
+        missing = reduce(or_, filter(None, map(self._get_missing, self._sources)), EMPTY_SEQUENCES)
         self._overdue, self._missing = self._missing, missing
 
     def _fetch_missing(self, now: float) -> None:
         """Request the newest batches and, separately, the oldest, so that a backlog delays no fresh batch."""
-        for source in self._sources:
+        for index, source in enumerate(self._sources):
             missing = self._get_missing(source)
-            if missing and source != self._sources[0]:
-                missing &= self._overdue  # The nearest source may offer them by the next heartbeat.
+            if missing and any(self._is_gateway or name in self._voters for name in self._sources[:index]):
+                missing &= self._overdue  # A nearer source may be about to offer them.
             if not missing:
                 continue
             newest = itertools.islice(reversed(self._peers[source].sequences), _RECENT_BATCH_COUNT)

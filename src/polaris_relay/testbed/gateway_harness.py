@@ -22,7 +22,7 @@ from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import NodeRole, Settings
 from polaris_relay.model.config_file import load_config, write_config
 from polaris_relay.model.credentials import get_ca_path
-from polaris_relay.model.network import Envelope, NetworkView, Outbox
+from polaris_relay.model.network import Envelope, LinkEstimate, NetworkView, Outbox
 from polaris_relay.model.publication_messages import BatchAdvertisement
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.storage.batch_store import FileBatchStore
@@ -128,7 +128,8 @@ class GatewayHarness:
         self._flush_outbox()
 
     def _handle_view(self, view: NetworkView) -> None:
-        self._replicator.handle_view(view, time.monotonic())
+        links = dict.fromkeys(self.config.links, LinkEstimate(None, 0.0))  # The route to the mock voter.
+        self._replicator.handle_view(replace(view, live_links=links), time.monotonic())
 
     async def _run_ticks(self) -> None:
         advertisement = BatchAdvertisement(b"", None, b"", is_current=True, is_following=False)

@@ -42,8 +42,10 @@ class ChannelTable:
         for link, channels in self.by_link.items():
             live = [channel for channel in channels if channel.monitor.is_up]
             if measured := [channel for channel in live if channel.spec.is_partner] or live[:1]:
+                is_stalled = all(channel.monitor.is_stalled for channel in live)
                 shares = [
-                    LinkEstimate(channel.downstream_capacity, round(channel.rtt_s, 3)) for channel in measured
+                    LinkEstimate(channel.downstream_capacity, round(channel.rtt_s, 3), is_stalled)
+                    for channel in measured
                 ]
                 estimates[link] = merge_estimates(shares)
         return estimates

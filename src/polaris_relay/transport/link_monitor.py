@@ -8,6 +8,8 @@ import math
 from collections import deque
 
 _HEARTBEATS_PER_TIMEOUT = 8
+_STALL_HEARTBEAT_COUNT = 2.5
+"""Silence, in heartbeat intervals, that one lost heartbeat cannot explain."""
 _FILTER_WINDOW_S = 20.0
 _MAX_EXCESS_DELAY_S = 0.5
 _MIN_REDIAL_DELAY_S = 0.05
@@ -42,6 +44,11 @@ class LinkMonitor:
         self._timeout_s = timeout_s
         self._rtt_filter = _WindowedMinimum()
         self.start_session(0.0)
+
+    @property
+    def is_stalled(self) -> bool:
+        """Whether the channel is up, but has probably failed. The next byte ends the stall."""
+        return self.is_up and self._silence_s >= _STALL_HEARTBEAT_COUNT * self.heartbeat_interval_s
 
     def start_session(self, now: float) -> None:
         self._start_time = self._receive_time = self._check_time = now

@@ -5,7 +5,11 @@ Invariants:
 - A report is valid exactly as long as the channel that carried it, so nothing ages out or needs a version.
 - A route is never reported to a site on its path, so the report of a dead link cannot circulate.
 - Only a site's own relays decide whether a link of that site is live.
+- A link is stalled if either end says so, because only one end notices a one-way failure promptly. Each end
+  reports its own observation alone, so a stall cannot sustain itself.
 """
+
+from msgspec.structs import replace
 
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.network import LinkEstimate
@@ -18,7 +22,8 @@ def merge_estimates(estimates: list[LinkEstimate]) -> LinkEstimate:
     """Combine the estimates of channels that share a link. An unmeasured channel counts as an average one."""
     rates = [estimate.rate_bytes_per_s for estimate in estimates if estimate.rate_bytes_per_s]
     total_rate = sum(rates) * len(estimates) / len(rates) if rates else None
-    return LinkEstimate(total_rate, min(estimate.rtt_s for estimate in estimates))
+    is_stalled = all(estimate.is_stalled for estimate in estimates)
+    return LinkEstimate(total_rate, min(estimate.rtt_s for estimate in estimates), is_stalled)
 
 
 class LinkStateTable:
@@ -42,7 +47,7 @@ class LinkStateTable:
 
     def create_report(self, receiving_site: str) -> LinkReport:
         """Nodes of this site get this relay's share of each link, and other sites get the site's total."""
-        estimates = self.own_links if receiving_site == self._site else self.compute_live_links()
+        estimates = self.own_links if receiving_site == self._site else self._merge_shares()
         routes = {link: LinkRoute(estimates[link], ()) for link in self.own_links}
         for channel, link, route in self._list_routes():
             path = (*route.path, self._config.nodes[channel.peer].site)
@@ -51,6 +56,13 @@ class LinkStateTable:
         return LinkReport(routes)
 
     def compute_live_links(self) -> dict[str, LinkEstimate]:
+        links = self._merge_shares()
+        for channel, link, route in self._list_routes():
+            if channel.link is not None and route.estimate.is_stalled and link in links:
+                links[link] = replace(links[link], is_stalled=True)
+        return links
+
+    def _merge_shares(self) -> dict[str, LinkEstimate]:
         shares = {link: [estimate] for link, estimate in self.own_links.items()}
         for channel, link, route in self._list_routes():
             if not self._is_adjacent(link):

@@ -62,6 +62,7 @@ class Mesh:
         self._on_message, self._on_view = on_message, on_view
         self._handler = chunk_handler
         self._tasks = TaskSet()
+        self._ticker = TaskSet(is_essential=True)
         self._next_estimate_time = 0.0
         self._table = ChannelTable(config, node_name, uses_bbr=is_bbr_available())
         self._link_state = LinkStateTable(config, node_name)
@@ -76,6 +77,7 @@ class Mesh:
         self._peers_to_schedule: dict[str, None] = {}
         self._channels_to_acknowledge: set[Channel] = set()
         self._urgent_links: list[str] = []
+        self._stalled_channels: set[Channel] = set()
         self._is_view_pending = False
 
     async def start(self) -> None:
@@ -88,10 +90,11 @@ class Mesh:
         self._loop = asyncio.get_running_loop()
         self._connector.start()
         self._is_running = True
-        self._tasks.start_task(self._run_ticks())
+        self._ticker.start_task(self._run_ticks())
 
     async def close(self) -> None:
         self._is_running = False
+        await self._ticker.close()
         await self._connector.close()
         for channel in self._table.channels:
             channel.end_session()
@@ -256,10 +259,11 @@ class Mesh:
         if not self._is_view_pending:
             self._is_view_pending = True
             self._loop.call_soon(self._publish_view)
-            self._request_scheduling(self._table.by_peer)
 
     def _publish_view(self) -> None:
         self._is_view_pending = False
+        self._scheduler.reroute_stalled_fragments()
+        self._request_scheduling(self._table.by_peer)
         if self._is_relay(self._node_name):
             reports = {site: self._link_state.create_report(site) for site in self._config.sites}
             for channel in self._table.channels:
@@ -271,15 +275,17 @@ class Mesh:
     async def _run_ticks(self) -> None:
         while True:
             await asyncio.sleep(_TICK_INTERVAL_S)
-            # Each tick is its own task, so an exception in one does not end failure detection.
-            self._tasks.start_task(self._handle_tick())
+            self._handle_tick()
 
-    async def _handle_tick(self) -> None:
+    def _handle_tick(self) -> None:
         now = time.monotonic()
         for channel in self._table.channels:
             if channel.session_id is not None:
                 self._check_channel(channel, now)
-        if now >= self._next_estimate_time:
+        stalled_channels = {channel for channel in self._table.channels if channel.monitor.is_stalled}
+        if now >= self._next_estimate_time or stalled_channels != self._stalled_channels:
+            self._router.counters["channel_stalls"] += len(stalled_channels - self._stalled_channels)
+            self._stalled_channels = stalled_channels
             self._next_estimate_time = now + _ESTIMATE_INTERVAL_S
             self._refresh_view()
 

@@ -2,7 +2,8 @@
 
 Relays forward fragments one by one, and only the destination reassembles them. An urgent message of one
 fragment travels as unacknowledged copies on control streams. Any other fragment is a transfer: it is
-acknowledged on each hop, and routed again if its channel fails.
+acknowledged on each hop, and routed again if its channel fails. A stalled channel or link is used only if
+there is no other route.
 
 Invariants:
 - Only a relay can pass on a fragment whose source is another node.
@@ -20,6 +21,7 @@ from polaris_relay.model.errors import InvalidInputError, ProtocolError
 from polaris_relay.model.network import Envelope, Message, NetworkView, Priority
 from polaris_relay.model.wire import MAX_MESSAGE_BYTES, decode_message, encode_message
 from polaris_relay.transport import fragments
+from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelTable
 from polaris_relay.transport.frames import Buffer, Fragment, Frame
 from polaris_relay.transport.link_state import LinkStateTable
@@ -67,6 +69,18 @@ class MessageRouter:
             self._link_state.own_links = self._table.estimate_links()
         self._next_hops.clear()
         self._view = None
+
+    def is_stalled(self, channel: Channel) -> bool:
+        link = self.view.live_links.get(channel.spec.link or "")
+        return channel.monitor.is_stalled or (link is not None and link.is_stalled)
+
+    def list_channels(self, peer: str) -> list[Channel]:
+        """Return the live channels to `peer`, starting with the one that messages take."""
+        return sorted(self._table.list_live_channels(peer), key=self.is_stalled)
+
+    def has_responsive_hop(self, destination: str) -> bool:
+        """Return whether a message to `destination` would leave on a channel that is not stalled."""
+        return any(map(self._is_responsive, self._get_next_hops(destination)))
 
     def send_message(self, destination: str, message: Message, priority: Priority, now: float) -> None:
         data = encode_message(message)
@@ -147,7 +161,7 @@ class MessageRouter:
     def _write_copies(self, peer: str, fragment: Fragment, payload: Buffer) -> bool:
         """Write two copies on the best link and one on each other. False if the best link is congested."""
         results = []
-        for index, channel in enumerate(self._table.list_live_channels(peer)):
+        for index, channel in enumerate(self.list_channels(peer)):
             results.append(channel.write_control(Frame(fragment, payload), 2 if index == 0 else 1))
             channel.sent_bytes[fragment.priority.name] += len(payload) if results[-1] else 0
         return results[0]
@@ -162,21 +176,32 @@ class MessageRouter:
         site = self._config.nodes[destination].site
         if site == self._site or not fragments.SMALL_MESSAGE_BYTES < size <= fragments.MAX_CODED_BYTES:
             return 0.0
+        view = self._select_view(site)
         total_s, delay_s = (
-            estimate_transfer_s(self._config, self.view, self._site, site, count) for count in (size, 0)
+            estimate_transfer_s(self._config, view, self._site, site, count) for count in (size, 0)
         )
         is_fast = total_s is not None and delay_s is not None and total_s - delay_s < _MAX_PARITY_DURATION_S
         return 1.0 if is_fast else _SLOW_ROUTE_PARITY_RATIO
 
+    def _select_view(self, site: str) -> NetworkView:
+        """Return the view without its stalled links, unless `site` is reachable only through one."""
+        view = self.view.exclude_stalled_links()
+        return view if find_tree_path(self._config, view.live_links, self._site, site) else self.view
+
+    def _is_responsive(self, peer: str) -> bool:
+        return not all(map(self.is_stalled, self._table.list_live_channels(peer)))
+
     def _get_next_hops(self, destination: str) -> list[str]:
         if destination not in self._next_hops and destination in self._config.nodes:
-            self._next_hops[destination] = self._find_next_hops(destination)
+            hops = self._find_next_hops(destination)
+            self._next_hops[destination] = list(filter(self._is_responsive, hops)) or hops
         return self._next_hops.get(destination, [])
 
     def _find_next_hops(self, destination: str) -> list[str]:
         """Return the live peers that lead to `destination`, most preferred first."""
-        config, view = self._config, self.view
-        path = find_tree_path(config, view.live_links, self._site, config.nodes[destination].site)
+        config, site = self._config, self._config.nodes[destination].site
+        view = self._select_view(site)
+        path = find_tree_path(config, view.live_links, self._site, site)
         is_relay = config.nodes[self._node_name].role is NodeRole.RELAY
         if destination in view.live_peers:
             return [destination]

@@ -3,6 +3,7 @@
 Invariants:
 - Classes are served in strict order. Within a class, messages precede chunks, and chunks precede duplicates.
 - Messages and fresh chunks take the peer's best channel. Bulk chunks take every live channel.
+- Only messages leave a stalled channel, so that a batch has the alternative route to itself.
 - No bulk transfer starts on a link while this relay or a sibling has urgent transfers on it.
 - A chunk is taken from the handler only when a channel can send it.
 """
@@ -43,12 +44,17 @@ class Scheduler:
 
     def schedule_peer(self, peer: str, now: float) -> None:
         """Start every transfer to `peer` that the channels have capacity for."""
-        for index, channel in enumerate(self._table.list_live_channels(peer)):
+        channels = self._table.list_live_channels(peer)
+        message_channel = min(channels, key=self._router.is_stalled, default=None)
+        for channel in channels:
             channel.write_transfers(now)
-            for priority in _PRIORITIES if index == 0 else (Priority.BULK,):
+            for priority in _PRIORITIES:
                 while channel.has_capacity(priority) and self._is_allowed(channel, priority):
-                    transfer = self._router.queue.take_transfer(peer, priority) if index == 0 else None
-                    transfer = transfer or self._take_transfer(channel, priority, now)
+                    transfer = None
+                    if channel is message_channel:
+                        transfer = self._router.queue.take_transfer(peer, priority)
+                    if transfer is None and (channel is channels[0] or priority is Priority.BULK):
+                        transfer = self._take_transfer(channel, priority, now)
                     if transfer is None:
                         break
                     self._start_transfer(channel, transfer, now)
@@ -85,10 +91,27 @@ class Scheduler:
         """Close `channel`, route its fragments again, and report its chunks as lost."""
         peer, transfers = channel.spec.peer, channel.end_session()
         self._router.clear_routes()
-        for priority in Priority:
+        self._return_transfers(peer, transfers + self._take_queued(peer, Priority.BULK))
+
+    def reroute_stalled_fragments(self) -> None:
+        """Route the urgent fragments of each stalled channel again, if they have another route."""
+        for channel in filter(self._router.is_stalled, self._table.channels):
+            transfer_ids = [
+                transfer_id
+                for transfer_id, transfer in channel.transfers.items()
+                if isinstance(transfer.header, Fragment)
+                and transfer.priority <= Priority.ALERT
+                and self._router.has_responsive_hop(transfer.header.destination)
+            ]
+            peer, transfers = channel.spec.peer, _remove_written(channel, transfer_ids)
+            self._return_transfers(peer, transfers + self._take_queued(peer, Priority.ALERT))
+
+    def _take_queued(self, peer: str, lowest_priority: Priority) -> list[Transfer]:
+        transfers = []
+        for priority in _PRIORITIES[: lowest_priority + 1]:
             while transfer := self._router.queue.take_transfer(peer, priority):
                 transfers.append(transfer)
-        self._return_transfers(peer, transfers)
+        return transfers
 
     def _return_transfers(self, peer: str, transfers: list[Transfer]) -> None:
         for transfer in transfers:

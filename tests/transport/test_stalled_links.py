@@ -1,0 +1,72 @@
+"""Messages leave a link after two missed heartbeats, long before it times out."""
+
+import pytest
+
+from polaris_relay.model.network import LinkEstimate, Priority
+from polaris_relay.transport.frames import LinkReport, LinkRoute
+from tests.transport.harness import BACKUP, PRIMARY, create_message
+from tests.transport.test_router import deliver_frames
+from tests.transport.virtual_node import RTT_S, VirtualNode
+
+MESSAGE = create_message(100_000)
+
+
+@pytest.fixture
+def relay() -> VirtualNode:
+    node = VirtualNode("base-relay-0")
+    receive_route(node, "base-archive", "main-archive", is_stalled=False)
+    return node
+
+
+def receive_route(node: VirtualNode, carrier_link: str, link: str, *, is_stalled: bool) -> None:
+    report = LinkReport({link: LinkRoute(LinkEstimate(None, RTT_S, is_stalled), ())})
+    node.link_state.put_report(node.table.by_link[carrier_link][0].spec, report)
+    node.router.clear_routes()
+
+
+def list_delivering_links(node: VirtualNode) -> list[str]:
+    """Return the links whose new frames restore MESSAGE."""
+    return [
+        link
+        for link, channels in node.table.by_link.items()
+        if deliver_frames(
+            VirtualNode("main-ledger"), [frame for channel in channels for frame in node.take_frames(channel)]
+        )
+    ]
+
+
+def send_message(node: VirtualNode) -> list[str]:
+    node.router.send_message("main-ledger", MESSAGE, Priority.ALERT, 0.0)
+    return list_delivering_links(node)
+
+
+@pytest.mark.parametrize(
+    ("stalled_links", "expected"),
+    [([PRIMARY], [BACKUP]), ([PRIMARY, BACKUP], ["base-archive"]), ([PRIMARY, BACKUP, "base-archive"], [])],
+)
+def test_message_in_flight_is_sent_again_only_on_another_route(
+    relay: VirtualNode, stalled_links: list[str], expected: list[str]
+) -> None:
+    assert send_message(relay) == [PRIMARY]
+    relay.stall_links(*stalled_links)
+    assert list_delivering_links(relay) == expected
+    assert PRIMARY in relay.router.view.live_links
+
+
+def test_stalled_link_is_used_if_there_is_no_other_route(relay: VirtualNode) -> None:
+    relay.stall_links(PRIMARY, BACKUP, "base-archive")
+    assert send_message(relay) == [PRIMARY]
+
+
+def test_one_byte_ends_a_stall(relay: VirtualNode) -> None:
+    relay.stall_links(PRIMARY)
+    for channel in relay.table.by_link[PRIMARY]:
+        channel.handle_bytes(1, 1.0)
+    relay.router.clear_routes()
+    assert send_message(relay) == [PRIMARY]
+
+
+def test_stall_that_the_other_end_reports_is_avoided_and_not_reported_back(relay: VirtualNode) -> None:
+    receive_route(relay, BACKUP, PRIMARY, is_stalled=True)
+    assert send_message(relay) == [BACKUP]
+    assert not relay.link_state.create_report("main").routes[PRIMARY].estimate.is_stalled
