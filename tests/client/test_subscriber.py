@@ -151,6 +151,23 @@ async def test_failover_uses_the_standby_connection(access, gateways, monkeypatc
     assert (second.stream_count, len(second.transports)) == (1, 1)
 
 
+async def test_subscriber_returns_to_its_first_gateway_without_gap_or_duplicate(
+    access, gateways, monkeypatch
+):
+    monkeypatch.setattr("polaris_relay.client.gateways._FAILBACK_INTERVAL_RANGE_S", (0.05, 0.05))
+    first, second = gateways
+    first.is_current, first.batch_count = False, 0
+    deliveries = []
+    async with AsyncSubscriber(*access, start="earliest") as subscriber, asyncio.timeout(20):
+        async for batch in subscriber:
+            deliveries.append((batch.image_id, subscriber.gateway_url))
+            if len(deliveries) == 3:
+                assert first.stream_count == 1
+                first.is_current, first.batch_count = True, 5
+            subscriber.follow = len(deliveries) < 5
+    assert deliveries == [(f"image-{index}", second.url if index < 3 else first.url) for index in range(5)]
+
+
 async def test_packets_are_not_repeated_after_a_cut_inside_a_batch(access, gateways):
     gateways[0].fault = "cut"
     async with AsyncSubscriber(*access, start="earliest", follow=False) as subscriber:

@@ -4,6 +4,7 @@ Invariants:
 - Each connection resumes from the cursor of the last event yielded, so there is no gap and no duplicate.
 - A gateway that is silent or not current is left only for one that reports itself current. Until then its
   stream stays open, because it may be the first to recover.
+- After a failover the stream returns to its first gateway, at a moment when no batch is pending.
 - A failure is raised, or logged as a warning and retried. It is never yielded.
 """
 
@@ -33,7 +34,6 @@ logger = logging.getLogger(__name__)
 
 _DEAD_CONNECTION_TIMEOUT_S = 10.0
 """Silence after which a connection is closed even if no other gateway is current."""
-_SEARCH_POLL_INTERVAL_S = 0.1
 _MIN_RETRY_DELAY_S = 0.05
 _MAX_RETRY_DELAY_S = 1.5
 _WARNING_INTERVAL_S = 30.0
@@ -58,6 +58,9 @@ class EventStream:
         self._query = query
         self._cursor = cursor
         self._create_decoder = create_decoder
+        self._search: asyncio.Task[str] | None = None
+        """Looks for a current gateway, while this one is silent or not current."""
+        self._read_timeout: asyncio.Timeout | None = None
         self._warning_times: dict[str, float] = {}
         """When each kind of warning was last logged."""
 
@@ -86,49 +89,65 @@ class EventStream:
     async def _read_connection(self, response: aiohttp.ClientResponse) -> AsyncGenerator[Event, None]:
         """Yield the events of `response`. Returns when a better gateway has been found and promoted."""
         decoder = self._create_decoder()
-        search: asyncio.Task[str] | None = None
+        failback = asyncio.create_task(self._gateways.wait_for_failback(self.gateway_url))
         standby: asyncio.Task[None] | None = None
         silence_s = 0.0
         self.is_current = True
         try:
-            while search is None or not search.done():
-                timeout_s = SILENCE_TIMEOUT_S if search is None else _SEARCH_POLL_INTERVAL_S
-                data = await self._read_data(response, timeout_s)
-                silence_s = 0.0 if data else silence_s + timeout_s
-                if silence_s > _DEAD_CONNECTION_TIMEOUT_S:
+            while self._search is None or not self._search.done():
+                if silence_s >= _DEAD_CONNECTION_TIMEOUT_S:
                     raise RetryableError(f"{self.gateway_url}: no data for {silence_s:.0f} s")
+                data = await self._read_data(response)
+                silence_s = 0.0 if data else silence_s + SILENCE_TIMEOUT_S
                 for event in decoder.decode_events(data):
                     if standby is None and isinstance(event, Heartbeat):
                         standby = asyncio.create_task(
                             self._gateways.maintain_standby(self.gateway_url, event.standby_urls)
                         )
                     yield self._record_event(event)
+                    if failback.done() and isinstance(event, Heartbeat) and not event.pending_count:
+                        self._gateways.promote_url(failback.result())
+                        return
                 if silence_s or not self.is_current:
-                    self._log_warning(
-                        "%s is silent or not current; polling the other gateways", self.gateway_url
-                    )
-                    search = search or asyncio.create_task(
-                        self._gateways.find_current_gateway(self.gateway_url)
-                    )
-                elif search is not None:
-                    search.cancel()
-                    search = None
-            self._gateways.promote_url(search.result())
+                    self._start_search()
+                else:
+                    self._cancel_search()
+            self._gateways.promote_url(self._search.result())
         finally:
             response.close()
-            for task in filter(None, (search, standby)):
+            self._cancel_search()
+            for task in filter(None, (failback, standby)):
                 task.cancel()
 
-    async def _read_data(self, response: aiohttp.ClientResponse, timeout_s: float) -> bytes:
-        """Return the next bytes of `response`, or b"" after `timeout_s`."""
+    def _start_search(self) -> None:
+        self._log_warning("%s is silent or not current; polling the other gateways", self.gateway_url)
+        if self._search is None:
+            self._search = asyncio.create_task(self._search_gateways())
+
+    def _cancel_search(self) -> None:
+        if self._search is not None:
+            self._search.cancel()
+            self._search = None
+
+    async def _search_gateways(self) -> str:
+        """Return the URL of another gateway that is current, and interrupt the read in progress."""
+        url = await self._gateways.find_current_gateway(self.gateway_url)
+        if self._read_timeout is not None and not self._read_timeout.expired():
+            self._read_timeout.reschedule(0)
+        return url
+
+    async def _read_data(self, response: aiohttp.ClientResponse) -> bytes:
+        """Return the next bytes of `response`, or b"" after SILENCE_TIMEOUT_S or a successful search."""
         with self._gateways.convert_errors(self.gateway_url):
             try:
-                async with asyncio.timeout(timeout_s):
+                async with asyncio.timeout(SILENCE_TIMEOUT_S) as self._read_timeout:
                     data = await response.content.readany()
             except TimeoutError:
                 return b""
             except RuntimeError as error:  # aiohttp has closed the connection after invalid chunk framing.
                 raise RetryableError(f"{self.gateway_url}: {error}") from error
+            finally:
+                self._read_timeout = None
         if not data:
             raise RetryableError(f"{self.gateway_url}: the stream ended")
         return data

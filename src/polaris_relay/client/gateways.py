@@ -24,6 +24,8 @@ _PROBE_INTERVAL_S = 1.0
 _STANDBY_DELAY_RANGE_S = (2.0, 10.0)
 """Spreads out the standby handshakes of subscribers that connected at the same moment."""
 _STANDBY_INTERVAL_S = 25.0
+_FAILBACK_INTERVAL_RANGE_S = (20.0, 60.0)
+"""Spreads out the subscribers that return to one gateway, and outlasts a short flap."""
 _KEEPALIVE_TIMEOUT_S = 55.0
 """Gateways close a connection that has been idle for 60 s."""
 _TIMEOUT = aiohttp.ClientTimeout(connect=10.0, sock_read=60.0)
@@ -66,6 +68,7 @@ class GatewayPool:
         if not urls:
             raise InvalidInputError("expected at least one gateway URL")
         self.urls = list(dict.fromkeys(map(parse_gateway_url, urls)))
+        self._preferred_url = self.urls[0]
         self._headers = {"Authorization": f"Bearer {parse_header_value(token, 'token')}"}
         self._context = _create_tls_context(ca_certificate)
         self._session: aiohttp.ClientSession | None = None
@@ -108,6 +111,14 @@ class GatewayPool:
         current_url, _ = await _race_requests(urls, self._wait_until_current)
         return current_url
 
+    async def wait_for_failback(self, active_url: str) -> str:
+        """Return the first configured URL once its gateway is current, unless it is `active_url`."""
+        while True:
+            await asyncio.sleep(random.uniform(*_FAILBACK_INTERVAL_RANGE_S))
+            if active_url != self._preferred_url and await self._is_current(self._preferred_url):
+                await self._is_current(active_url)  # Opens the next standby connection in advance.
+                return self._preferred_url
+
     async def maintain_standby(self, active_url: str, standby_urls: Sequence[str]) -> None:
         """Keep an idle connection to one of `standby_urls`, so that failover needs no TLS handshake."""
         await asyncio.sleep(random.uniform(*_STANDBY_DELAY_RANGE_S))
@@ -135,13 +146,16 @@ class GatewayPool:
 
     async def _wait_until_current(self, url: str) -> None:
         """Each gateway has its own polling loop, so that a silent one does not delay the others."""
-        while True:
-            with contextlib.suppress(PolarisError, TimeoutError, msgspec.DecodeError):
-                async with asyncio.timeout(_PROBE_TIMEOUT_S):
-                    body = await self._read_body(url, STATUS_PATH, {})
-                if msgspec.json.decode(body, type=Heartbeat).is_current:
-                    return
+        while not await self._is_current(url):
             await asyncio.sleep(_PROBE_INTERVAL_S * random.uniform(0.5, 1.5))
+
+    async def _is_current(self, url: str) -> bool:
+        try:
+            async with asyncio.timeout(_PROBE_TIMEOUT_S):
+                body = await self._read_body(url, STATUS_PATH, {})
+            return msgspec.json.decode(body, type=Heartbeat).is_current
+        except (PolarisError, TimeoutError, msgspec.DecodeError):
+            return False
 
     async def _read_body(self, url: str, path: str, query: Mapping[str, str]) -> bytes:
         with self.convert_errors(url):
