@@ -2,7 +2,9 @@
 
 import sys
 
+import numpy as np
 import pytest
+from astropy.io import fits
 
 from polaris_relay.client.scanner import (
     STRAGGLER_TIMEOUT_S,
@@ -75,7 +77,7 @@ def test_half_written_fits_file_is_not_taken_and_does_not_block_the_others(tmp_p
     assert list_ready_names(scanner, 100_003) == {"one": ["a.fits", "b.fits"]}
 
 
-def test_truncated_fits_file_is_taken_after_the_truncation_timeout_since_its_last_change(tmp_path):
+def test_file_that_stays_truncated_is_archived_separately_and_its_completion_keeps_the_image_id(tmp_path):
     content = (path := write_fits(tmp_path / "a.fits")).read_bytes()
     path.write_bytes(content[:4000])
     scanner = create_scanner(tmp_path)
@@ -84,7 +86,18 @@ def test_truncated_fits_file_is_taken_after_the_truncation_timeout_since_its_las
     change_time = 2 * TRUNCATION_TIMEOUT_S
     assert list_ready_names(scanner, change_time) == {}
     assert list_ready_names(scanner, change_time + TRUNCATION_TIMEOUT_S - 1) == {}
-    assert list_ready_names(scanner, change_time + TRUNCATION_TIMEOUT_S) == {"a": ["a.fits"]}
+    assert list_ready_names(scanner, change_time + TRUNCATION_TIMEOUT_S) == {"a+truncated": ["a.fits"]}
+    path.write_bytes(content)
+    assert list_ready_names(scanner, 1000) == {}
+    assert list_ready_names(scanner, 1002) == {"a": ["a.fits"]}
+
+
+def test_file_that_lacks_only_padding_keeps_its_image_id(tmp_path):
+    fits.writeto(path := tmp_path / "a.fits", np.zeros((10, 10), np.int16))
+    path.write_bytes(path.read_bytes()[: 2880 + 200])
+    scanner = create_scanner(tmp_path)
+    assert list_ready_names(scanner, 2) == {}
+    assert list_ready_names(scanner, TRUNCATION_TIMEOUT_S) == {"a": ["a.fits"]}
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="open files are found through /proc")

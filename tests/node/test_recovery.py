@@ -1,4 +1,4 @@
-"""Recovery of real node processes from lost disks, corruption and full disks."""
+"""Recovery of real node processes from lost disks, corruption, full disks and a stalled camera."""
 
 import asyncio
 import contextlib
@@ -8,14 +8,17 @@ import shutil
 import msgspec
 import pytest
 
+from polaris_relay.client import scanner
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.client.watcher import DirectoryWatcher
 from polaris_relay.model.api import CopyState
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.records import decode_record
+from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.testbed.network.conditions import LinkChange
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 
@@ -213,3 +216,31 @@ async def test_full_base_evicts_the_oldest_images_and_keeps_alerting(start_obser
     await observatory.wait_for_copies("image-7")
     assert (await observatory.get_summary("base", "image-0")).copies["base"] is CopyState.EVICTED
     assert observatory.list_copies("base", "image-0") == []
+
+
+async def test_writer_that_resumes_after_the_truncation_timeout_completes_its_image(
+    start_observatory, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(scanner, "STRAGGLER_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(scanner, "TRUNCATION_TIMEOUT_S", 3.0)
+    observatory = await start_observatory(seal_timeout_s=2.0)
+    await observatory.set_links(["summit-base"], "down")
+    (directory := tmp_path / "camera" / "image").mkdir(parents=True)
+    stalled = observatory.paths[0]
+    for path in observatory.paths:
+        (directory / path.name).write_bytes(path.read_bytes()[: 20_000 if path == stalled else None])
+    held_statuses, tasks = asyncio.Queue(), TaskSet()
+    watcher = DirectoryWatcher(observatory.ingest, directory.parent, scanner.WatchOptions(settle_s=0.1))
+    tasks.start_task(watcher.submit_images(held_statuses.put_nowait))
+    try:
+        async with asyncio.timeout(60):
+            held_ids = {(await held_statuses.get()).summary.object_key.object_id for _ in range(2)}
+        assert held_ids == {"image", "image+truncated"}
+        (directory / stalled.name).write_bytes(stalled.read_bytes())
+        await observatory.set_links(["summit-base"], "up")
+        await observatory.wait_for_copies("image")
+        (result,) = (await observatory.wait_for_batch("base", "image+truncated")).decode_batch().results
+        assert result.status is DetectorStatus.FAILED
+        assert not observatory.list_copies("summit", "image+truncated+2")
+    finally:
+        await tasks.close()

@@ -46,18 +46,18 @@ def read_fits_header(path: Path) -> Header | None:
     return header
 
 
-def is_truncated(path: Path) -> bool:
+def is_truncated(path: Path, *, requires_padding: bool = True) -> bool:
     """Return whether `path` is a FITS file that ends inside an HDU, or a gzipped one without its trailer."""
     try:
         with _open_decompressed(path) as file:
             signature = file.read(len(_PRIMARY_SIGNATURE))
             if signature != _PRIMARY_SIGNATURE:
                 return FITS_SUFFIX_PATTERN.search(path.name) is not None
-            data_bytes = _skip_hdu(file, signature)
+            data_bytes = _skip_hdu(file, signature, requires_padding)
             while (prefix := file.read(len(_EXTENSION_SIGNATURE))) and _EXTENSION_SIGNATURE.startswith(
                 prefix
             ):
-                data_bytes += _skip_hdu(file, prefix)
+                data_bytes += _skip_hdu(file, prefix, requires_padding)
     except _FORMAT_ERRORS:
         return True
     # A file without any data ends between its primary header and its first extension.
@@ -80,11 +80,11 @@ def _read_header(file: BufferedIOBase, prefix: bytes) -> Header:
     raise EOFError
 
 
-def _skip_hdu(file: BufferedIOBase, prefix: bytes) -> int:
-    """Seek past one HDU and return its padded data size. Raises EOFError if the file ends inside it."""
-    padded_bytes = round_up_to_block(_read_header(file, prefix).data_bytes)
-    if padded_bytes:
-        file.seek(min(file.tell() + padded_bytes - 1, MAX_FILE_BYTES))
-        if not file.read(1):
+def _skip_hdu(file: BufferedIOBase, prefix: bytes, requires_padding: bool) -> int:
+    """Seek past one HDU and return its data size. Raises EOFError if the file ends inside it."""
+    if data_bytes := _read_header(file, prefix).data_bytes:
+        padding_bytes = round_up_to_block(data_bytes) - data_bytes
+        file.seek(min(file.tell() + data_bytes - 1, MAX_FILE_BYTES))
+        if len(file.read(1 + padding_bytes)) <= (padding_bytes if requires_padding else 0):
             raise EOFError
-    return padded_bytes
+    return data_bytes

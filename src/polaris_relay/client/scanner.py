@@ -1,7 +1,8 @@
 """Finds the images in a camera's output directory, and decides when their files are completely written.
 
 A file is complete when it has not changed for `settle_s`, no visible process has it open for writing, and,
-if it is FITS, it ends at the end of an HDU or has not changed for TRUNCATION_TIMEOUT_S. The directory is
+if it is FITS, it ends at the end of an HDU. One that stays truncated for TRUNCATION_TIMEOUT_S is archived
+under a separate image ID, so that its own ID and name stay free for a writer that resumes. The directory is
 polled, because change notifications do not cover network file systems or the time when the watcher was not
 running.
 """
@@ -27,11 +28,12 @@ logger = logging.getLogger(__name__)
 STRAGGLER_TIMEOUT_S = 10.0
 """Time after its last file became complete at which an image is submitted without its remaining files."""
 TRUNCATION_TIMEOUT_S = 120.0
-"""Time without a change after which a closed, truncated FITS file is submitted as it is.
+"""Time without a change after which a closed, truncated FITS file is submitted with _TRUNCATED_ID_SUFFIX.
 
 It exceeds the time for which NFS hides another host's writes by default: 30 s of write-back delay plus 60 s
 of attribute caching.
 """
+_TRUNCATED_ID_SUFFIX = "+truncated"
 _RESCAN_INTERVAL_S = 120.0
 """Upper bound on the time until a file that was rewritten in place in a saved subdirectory is noticed."""
 _TEMPORARY_NAME_PATTERN = re.compile(r"^\.|(\.(tmp|temp|part|partial|filepart|lock)|~)$", re.IGNORECASE)
@@ -62,6 +64,9 @@ class WatchedFile(msgspec.Struct):
     is_taken: bool = False
     is_saved: bool = False
 
+    def has_changed(self) -> bool:
+        return _compute_fingerprint(str(self.path), self.path.stat()) != self.fingerprint
+
 
 class ReadyImage(msgspec.Struct):
     image_id: str
@@ -84,6 +89,10 @@ def list_paths_open_for_writing() -> set[str]:
                     if link.stat(follow_symlinks=False).st_mode & stat.S_IWUSR:
                         paths.add(os.readlink(link))
     return paths
+
+
+def _compute_fingerprint(path: str, metadata: os.stat_result) -> bytes:
+    return blake3(os.fsencode(f"{path}/{metadata.st_size}/{metadata.st_mtime_ns}")).digest(16)
 
 
 def _list_entries(directory: str | Path) -> Iterator[tuple[str, os.stat_result]]:
@@ -166,7 +175,7 @@ class DirectoryScanner:
     ) -> Iterator[WatchedFile]:
         image_id = self._derive_image_id(Path(root), stat.S_ISDIR(root_metadata.st_mode))
         for path, metadata in _walk_files(root, root_metadata):
-            fingerprint = blake3(os.fsencode(f"{path}/{metadata.st_size}/{metadata.st_mtime_ns}")).digest(16)
+            fingerprint = _compute_fingerprint(path, metadata)
             if fingerprint in self._files and not self._files[fingerprint].is_saved:
                 yield self._files[fingerprint]
             elif not self._is_saved(fingerprint):
@@ -190,13 +199,23 @@ class DirectoryScanner:
         ]
         open_paths = list_paths_open_for_writing() if candidates else set()
         for file in candidates:
-            if os.path.realpath(file.path) in open_paths:
-                continue
-            # An unreadable file counts as complete, so that its submission reports the error.
-            with contextlib.suppress(OSError):
-                file.is_truncated = is_truncated(file.path)
-            if file.is_truncated and now - file.change_time < TRUNCATION_TIMEOUT_S:
-                message = "%s is a truncated FITS file; it is submitted as it is after %g s without a change"
-                logger.warning(message, file.path, TRUNCATION_TIMEOUT_S, extra={"image_id": file.image_id})
-            else:
-                file.completion_time = now
+            if os.path.realpath(file.path) not in open_paths:
+                _check_closed_file(file, now)
+
+
+def _check_closed_file(file: WatchedFile, now: float) -> None:
+    has_timed_out = now - file.change_time >= TRUNCATION_TIMEOUT_S
+    # An unreadable file counts as complete, so that its submission reports the error.
+    with contextlib.suppress(OSError):
+        # Some writers never pad the last block.
+        file.is_truncated = is_truncated(file.path, requires_padding=not has_timed_out)
+    truncated_id = file.image_id[: _MAX_IMAGE_ID_LENGTH - len(_TRUNCATED_ID_SUFFIX)] + _TRUNCATED_ID_SUFFIX
+    if not file.is_truncated:
+        file.completion_time = now
+    elif has_timed_out:
+        file.image_id, file.completion_time = truncated_id, now
+    else:
+        message = "%s is a truncated FITS file; after %g s without a change it is archived as image %s"
+        logger.warning(
+            message, file.path, TRUNCATION_TIMEOUT_S, truncated_id, extra={"image_id": file.image_id}
+        )

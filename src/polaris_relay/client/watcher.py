@@ -105,8 +105,13 @@ class DirectoryWatcher:
         submit_files = functools.partial(
             self._client.submit_object, milestone=milestone, resubmit=self._resubmit, timeout_s=math.inf
         )
-        paths = sorted(file.path for file in image.complete_files)
-        incomplete_paths = [file.path for file in image.incomplete_files]
+        # A file may be half written again by now. The scanner reports its new content when that is complete.
+        paths = await asyncio.to_thread(
+            sorted, (file.path for file in image.complete_files if not file.has_changed())
+        )
+        incomplete_paths = sorted(
+            {file.path for file in image.complete_files + image.incomplete_files} - set(paths)
+        )
         suffixes = itertools.chain([""], (f"+{number}" for number in itertools.count(2)))
         while paths:
             key = ObjectKey(ObjectKind.IMAGE, image.image_id + next(suffixes))
