@@ -42,7 +42,9 @@ from polaris_relay.model.manifest import Manifest, Stamp
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.node.outage_log import OutageLog
+from polaris_relay.publication.backup_tasks import BackupScheduler
 from polaris_relay.publication.publisher import Publisher
+from polaris_relay.publication.restoration import BatchRestorer
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.catalog import Catalog
 from polaris_relay.storage.register_store import RegisterStore
@@ -85,6 +87,8 @@ class LedgerCore:
         self._evictor = Evictor(self.state)
         self._rebalancer = Rebalancer(self.state)
         self._scrubber = Scrubber(self.state, self.verifier)
+        self._restorer = BatchRestorer(self.state, self.publisher, batches)
+        self._backups = BackupScheduler(self.state, self.publisher)
         self._is_processing_site = site in config.processing_sites
         self._open_times: dict[SequenceNumber, float] = {}
         """When each unresolved image was given to the publisher."""
@@ -136,6 +140,9 @@ class LedgerCore:
             if machine is not None:
                 machine.handle_tick(now)
         self._scrubber.handle_tick(now)
+        self._restorer.handle_tick(now)
+        if self.state.role is SiteRole.STANDBY:
+            self._backups.handle_tick(now)
         self.outages.record_view(self.state.view, self.state.get_wall_time())
         self.publisher.handle_tick(now)
 
@@ -150,6 +157,7 @@ class LedgerCore:
     def _handle_publication_message(self, envelope: Envelope, now: float) -> None:
         was_clock_known = self.publisher.camera_clock.is_known
         self.publisher.handle_message(envelope, now)
+        self._restorer.handle_message(envelope.message, now)
         if self.publisher.camera_clock.is_known and not was_clock_known:
             # The ages of the images opened so far may come from this host's wall clock.
             for manifest in filter(None, map(self.state.manifests.get_manifest, self._open_times)):

@@ -178,6 +178,14 @@ class Publisher:
         self._stamps.issue_stamp(manifest.object_id)
         return self._stamps.get_stamp(manifest.object_id)
 
+    def get_results(self, image_id: str) -> ImageResults | None:
+        """Return the results collected so far, or None unless this site is working on the image."""
+        return self._images[image_id].results if image_id in self._images else None
+
+    def restore_batch(self, batch: CommittedBatch, now: float) -> None:
+        """Store `batch`, which must be the value that a quarantined batch's header identifies."""
+        self._replicator.add_batch(batch, None, now)
+
     def take_events(self) -> list[PublicationEvent]:
         events, self._events = self._events, []
         return events

@@ -241,12 +241,7 @@ class Acquirer:
         )
         if acquisition.source is None or not has_space:
             return
-        files_by_target: dict[str, list[FileKey]] = {}
-        for file, entry in acquisition.missing.items():
-            if target := state.placement.choose_relay(
-                state.site, entry.placement_index, state.holdings.reports
-            ):
-                files_by_target.setdefault(target, []).append(file)
+        files_by_target = state.assign_files(acquisition.missing.values(), state.holdings.reports)
         request = FileRequest(
             files_by_target, acquisition.urgency, state.estimate_age(acquisition.manifest, now)
         )

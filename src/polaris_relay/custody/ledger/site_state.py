@@ -1,7 +1,7 @@
 """What one ledger knows about its own site and the others. Its policies share this state."""
 
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Container, Iterable
 from functools import reduce
 from operator import and_, or_
 
@@ -15,7 +15,8 @@ from polaris_relay.custody.placement import Placement
 from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.custody_messages import Inventory
-from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.manifest import FileEntry, Manifest
 from polaris_relay.model.network import NetworkView, Outbox
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.storage.catalog import Catalog
@@ -82,6 +83,14 @@ class SiteState:
 
     def is_fresh(self, manifest: Manifest, now: float) -> bool:
         return self.estimate_age(manifest, now) < self.config.cluster.deadline_s
+
+    def assign_files(self, entries: Iterable[FileEntry], relays: Container[str]) -> dict[str, list[FileKey]]:
+        """Group the files of `entries` by the first of this site's `relays` in each one's ranking."""
+        files_by_relay: dict[str, list[FileKey]] = {}
+        for entry in entries:
+            if relay := self.placement.choose_relay(self.site, entry.placement_index, relays):
+                files_by_relay.setdefault(relay, []).append(entry.file)
+        return files_by_relay
 
     def is_saved(self, sequence: SequenceNumber) -> bool:
         """Whether the last inventories of two sites have a receipt for `sequence`."""

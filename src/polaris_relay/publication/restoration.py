@@ -1,0 +1,110 @@
+"""Restores a committed batch whose file is corrupt at every ledger that had it.
+
+The bytes come from a gateway's cache or, at the site that processed the image, from running its tasks again.
+
+Invariant: only bytes with the committed digest are taken. The rest of the value comes from this ledger's own
+index and catalog, so neither a gateway nor a nondeterministic pipeline can create a second version.
+"""
+
+import itertools
+import logging
+import math
+from typing import NamedTuple
+
+from polaris_relay.custody.ledger.site_state import SiteState
+from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.config import NodeRole
+from polaris_relay.model.custody_messages import ProcessRequest, ProcessResults
+from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.network import Message
+from polaris_relay.model.publication_messages import BatchHeader, BatchRequest, BatchTransfer
+from polaris_relay.model.records import encode_record
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.publication.assembly import ImageResults, assemble_batch
+from polaris_relay.publication.publisher import Publisher
+from polaris_relay.storage.batch_store import BatchStore
+
+logger = logging.getLogger(__name__)
+
+_REQUEST_INTERVAL_S = 2.0
+_WINDOW_BATCH_COUNT = 4
+_WINDOW_TIMEOUT_S = 120.0
+"""After this long the next lost batches are tried, so that one which cannot be restored blocks no other."""
+
+
+class _Restoration(NamedTuple):
+    header: BatchHeader
+    manifest: Manifest
+    results: ImageResults
+
+
+class BatchRestorer:
+    def __init__(self, state: SiteState, publisher: Publisher, batches: BatchStore) -> None:
+        self._state = state
+        self._publisher = publisher
+        self._batches = batches
+        nodes = state.config.nodes
+        self._gateways = itertools.cycle([name for name in nodes if nodes[name].role is NodeRole.GATEWAY])
+        self._window: dict[SequenceNumber, _Restoration] = {}
+        self._untried = EMPTY_SEQUENCES
+        self._request_time = self._window_deadline = -math.inf
+
+    def handle_tick(self, now: float) -> None:
+        if now < self._request_time:
+            return
+        self._request_time = now + _REQUEST_INTERVAL_S
+        lost = self._batches.decided - self._publisher.known_sequences
+        self._window = {sequence: entry for sequence, entry in self._window.items() if sequence in lost}
+        if not self._window or now >= self._window_deadline:
+            self._open_window(lost, now)
+        if self._window and (gateway := next(self._gateways, None)):
+            self._state.outbox.send(gateway, BatchRequest(list(self._window)))
+        for _, manifest, results in self._window.values():
+            request = ProcessRequest(list(results.missing_tasks), self._state.estimate_age(manifest, now))
+            for relay in self._state.holdings.reports if request.tasks else ():
+                self._state.outbox.send(relay, request)
+
+    def handle_message(self, message: Message, now: float) -> None:
+        match message:
+            case BatchTransfer(batch) if restoration := self._window.get(batch.manifest.sequence):
+                self._restore_batch(restoration, batch.data, now)
+            case ProcessResults():
+                for restoration in self._window.values():
+                    self._add_results(restoration, message, now)
+
+    def _open_window(self, lost: SequenceSet, now: float) -> None:
+        self._window, self._window_deadline = {}, now + _WINDOW_TIMEOUT_S
+        candidates = self._untried & lost or lost
+        sequences = list(itertools.islice(reversed(candidates), _WINDOW_BATCH_COUNT))
+        self._untried = candidates - SequenceSet.from_numbers(sequences)
+        for sequence in sequences:
+            header, manifest = (
+                self._batches.get_header(sequence),
+                self._state.manifests.get_manifest(sequence),
+            )
+            if header and manifest:
+                self._window[sequence] = _Restoration(header, manifest, results := ImageResults(now))
+                if header.summary.processing_site == self._state.site:
+                    results.expect_tasks(manifest.list_tasks())
+                    self._assemble_if_complete(self._window[sequence], now)
+
+    def _add_results(self, restoration: _Restoration, message: ProcessResults, now: float) -> None:
+        for task, result in message.results:
+            if task in restoration.results.missing_tasks:
+                restoration.results.add_result(task, result)
+                self._assemble_if_complete(restoration, now)
+
+    def _assemble_if_complete(self, restoration: _Restoration, now: float) -> None:
+        if not restoration.results.missing_tasks:
+            batch = assemble_batch(restoration.manifest, restoration.results.by_task)
+            self._restore_batch(restoration, encode_record(batch), now)
+
+    def _restore_batch(self, restoration: _Restoration, data: bytes, now: float) -> None:
+        summary, extra = restoration.header.summary, {"image_id": restoration.header.image_id}
+        batch = CommittedBatch(restoration.manifest, data, summary.processing_site, summary.publication_time)
+        if batch.digest == summary.digest:
+            logger.warning("restored a batch of which no ledger had an intact copy", extra=extra)
+            self._publisher.restore_batch(batch, now)
+        else:
+            message = "cannot restore a batch from other bytes: expected_digest=%s actual_digest=%s"
+            logger.error(message, summary.digest, batch.digest, extra=extra)

@@ -1,0 +1,66 @@
+"""Bit rot in both copies of a batch that `base` and `summit` committed during an ocean outage."""
+
+import random
+
+from msgspec.structs import replace
+
+from polaris_relay.testbed.simulation import relay_process
+from polaris_relay.testbed.simulation.cluster import BASE, SUMMIT, Scope
+from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
+from tests.publication.samples import create_batch
+
+
+def publish_and_corrupt_batch():
+    """Return the cluster and the batch. The relay has restarted, so it has no cached results."""
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.cut_links(*OCEAN_LINKS, "public-internet")
+    cluster.publish_image([BASE_GATEWAY])
+    cluster.advance_past_failover()
+    cluster.relays["base-relay-0"].crash_process()
+    cluster.relays["base-relay-0"].start_process()
+    ((sequence, batch),) = cluster.ledgers[BASE].disk.batches.items()
+    for ledger in (cluster.ledgers[BASE], cluster.ledgers[SUMMIT]):
+        ledger.corrupt_batch(sequence)
+        assert not ledger.disk.registers and not ledger.batches.verify_batch(sequence)
+    return cluster, batch
+
+
+def erase_gateway(cluster):
+    cluster.gateways[BASE_GATEWAY].replace_disk(None)
+    cluster.gateways[BASE_GATEWAY].start_process()
+
+
+def assert_restored(cluster, batch):
+    cluster.cut_links()
+    cluster.wait_for_convergence()
+    assert all(list(ledger.disk.batches.values()) == [batch] for ledger in cluster.ledgers.values())
+
+
+def test_batch_is_restored_from_a_gateway_without_trusting_its_other_fields():
+    cluster, batch = publish_and_corrupt_batch()
+    altered = replace(batch, manifest=replace(batch.manifest, entries=()), processing_site="main")
+    cluster.gateways[BASE_GATEWAY].disk.batches[batch.manifest.sequence] = altered
+    cluster.wait_until(lambda: cluster.ledgers[BASE].batches.durable, "the restoration")
+    erase_gateway(cluster)
+    assert_restored(cluster, batch)
+    assert cluster.ledgers[BASE].batches.get_commit_time(batch.manifest.object_id)
+
+
+def test_batch_is_recomputed_if_no_gateway_has_it(monkeypatch):
+    create_result = relay_process.create_result
+    monkeypatch.setattr(
+        relay_process, "create_result", lambda task, rng: create_result(task, random.Random(0))
+    )
+    cluster, batch = publish_and_corrupt_batch()
+    erase_gateway(cluster)
+    assert_restored(cluster, batch)
+
+
+def test_other_bytes_from_a_gateway_or_a_nondeterministic_pipeline_are_refused():
+    cluster, batch = publish_and_corrupt_batch()
+    gateway_batches = cluster.gateways[BASE_GATEWAY].disk.batches
+    gateway_batches[batch.manifest.sequence] = replace(batch, data=create_batch().data)
+    cluster.scheduler.advance_clock(20)
+    assert not cluster.ledgers[BASE].batches.sequences
+    gateway_batches[batch.manifest.sequence] = batch
+    assert_restored(cluster, batch)
