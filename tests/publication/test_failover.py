@@ -74,6 +74,17 @@ def test_on_demand_standby_processes_only_after_failover():
 def test_failover_reason_is_the_timeout_once_the_threshold_has_passed():
     config = RecordingCluster().config
     policy = FailoverPolicy(config, PeerMonitor(config, BASE))
-    deadline = policy.compute_deadline(start_time=10.0, manifest_time=10.0)
+    deadline = policy.compute_deadline(readout_time=10.0, start_time=10.0, manifest_time=10.0)
     assert policy.find_reason(0, deadline, now=12.99) is not FailoverReason.TIMEOUT
     assert policy.find_reason(0, deadline, now=13.0) is FailoverReason.TIMEOUT
+
+
+@pytest.mark.parametrize(
+    ("readout_time", "manifest_time", "expected"),
+    [(9.5, 10.0, 12.5), (-100.0, 10.0, 12.0), (9.5, 20.0, 21.5), (100.0, 10.0, 13.0)],
+    ids=["fresh", "late submission", "slow upload", "readout in the future"],
+)
+def test_threshold_runs_from_readout_but_leaves_the_primary_time(readout_time, manifest_time, expected):
+    config = RecordingCluster().config
+    policy = FailoverPolicy(config, PeerMonitor(config, BASE))
+    assert policy.compute_deadline(readout_time, 10.0, manifest_time) == expected

@@ -22,13 +22,17 @@ class FailoverPolicy:
         self._primary_site = config.get_site(SiteRole.PRIMARY)
         self._primary_ledger = config.get_ledger(self._primary_site)
 
-    def compute_deadline(self, start_time: float, manifest_time: float) -> float:
-        """Return the time until which the primary site alone may propose.
+    def compute_deadline(self, readout_time: float, start_time: float, manifest_time: float) -> float:
+        """Return the time until which the primary site alone may propose. All times are monotonic.
 
-        The threshold runs from `start_time`, when this site first learned of the image. After a slow upload,
-        the primary still gets half of it from `manifest_time`, since nobody can propose without the manifest.
+        The threshold runs from `readout_time`. For an image that was submitted late or slowly, the primary
+        still gets two thirds of it from `start_time`, when this site first learned of the image, and half
+        of it from `manifest_time`, since nobody can propose without the manifest.
         """
-        return max(start_time + self._threshold_s, manifest_time + self._threshold_s / 2)
+        threshold_s, readout_time = self._threshold_s, min(readout_time, start_time)
+        return max(
+            readout_time + threshold_s, start_time + threshold_s * 2 / 3, manifest_time + threshold_s / 2
+        )
 
     def find_reason(self, image_bytes: int, deadline: float, now: float) -> FailoverReason | None:
         """Return why the standby site should propose now, or None if it should wait for the primary."""

@@ -153,8 +153,9 @@ class Publisher:
                 return
             results = self._early_results.take_results(image_id) or ImageResults(now)
             results.expect_tasks(manifest.list_tasks())
-            is_standby = self._role is SiteRole.STANDBY
-            deadline = self._policy.compute_deadline(results.start_time, now) if is_standby else None
+            deadline = None
+            if self._role is SiteRole.STANDBY:
+                deadline = self._policy.compute_deadline(readout_monotonic, results.start_time, now)
             image = _PendingImage(manifest, manifest.total_bytes, readout_monotonic, results, deadline)
             self._images[image_id] = image
         self._images[image_id].readout_monotonic = readout_monotonic
