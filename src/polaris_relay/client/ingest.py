@@ -41,6 +41,8 @@ FAILURE_TIMEOUT_S = 30.0
 """Without an explicit `timeout_s`, a call raises RetryableError after failing continuously for this long."""
 _POLL_TIMEOUT_S = 1.0
 """Time between declarations while waiting, and so the delay in noticing that the summit lost a file."""
+_MAX_POLL_TIMEOUT_S = 20.0
+"""The time grows with the files of all waiting submissions, so that polling has a bounded cost."""
 _MAX_CLOCK_ERROR_S = 0.25
 _MIN_RETRY_DELAY_S = 0.02
 _MAX_RETRY_DELAY_S = 0.25
@@ -91,6 +93,7 @@ class AsyncIngestClient(AsyncClient):
         available_names = (name for name in ("ingest", "admin") if get_key_path(config, name).exists())
         self._connections = ConnectionPool(config, next(available_names, "ingest"))
         self.journal = IngestJournal(get_journal_path(config, journal_directory))
+        self._unfinished_file_count = 0
         self._deadline_s = config.cluster.deadline_s
         self._fresh_queues, self._bulk_queues = RelayQueues(), RelayQueues()
 
@@ -205,7 +208,7 @@ class AsyncIngestClient(AsyncClient):
         async def attempt_submission() -> ObjectStatus:
             plan = await self._request_plan(await self._attach_token(declaration, resubmit))
             await uploader.upload_files(plan.uploads)
-            status = await self._poll_milestone(object_key, milestone, len(declaration.files))
+            status = await self._poll_milestone(object_key, milestone)
             sealed_files = [entry.file for manifest in status.manifests for entry in manifest.entries]
             await uploader.check_digests(sealed_files)
             if unsealed := uploader.paths_by_name.keys() - {file.name for file in sealed_files}:
@@ -213,7 +216,11 @@ class AsyncIngestClient(AsyncClient):
             return status
 
         with contextlib.closing(self._create_uploader(declaration, files, on_progress)) as uploader:
-            return await _retry_operation(attempt_submission, object_key, timeout_s)
+            self._unfinished_file_count += len(declaration.files)
+            try:
+                return await _retry_operation(attempt_submission, object_key, timeout_s)
+            finally:
+                self._unfinished_file_count -= len(declaration.files)
 
     def _create_uploader(
         self, declaration: Declaration, files: list[Path], on_progress: ProgressCallback | None
@@ -249,12 +256,11 @@ class AsyncIngestClient(AsyncClient):
         request = Request.with_json("POST", "/v1/declarations", declaration)
         return await self._connections.request_json(self._ledger_name, request, UploadPlan)
 
-    async def _poll_milestone(
-        self, object_key: ObjectKey, milestone: Milestone, file_count: int = 0
-    ) -> ObjectStatus:
+    async def _poll_milestone(self, object_key: ObjectKey, milestone: Milestone) -> ObjectStatus:
+        wait_s = min(scale_retry_interval(_POLL_TIMEOUT_S, self._unfinished_file_count), _MAX_POLL_TIMEOUT_S)
         try:
             status = await self._connections.get_object_status(
-                self._ledger_name, object_key, milestone, scale_retry_interval(_POLL_TIMEOUT_S, file_count)
+                self._ledger_name, object_key, milestone, wait_s
             )
         except NotFoundError as error:
             # The ledger has restarted and lost the declaration.

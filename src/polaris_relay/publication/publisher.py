@@ -254,10 +254,20 @@ class Publisher:
         age_s = now - image.readout_monotonic
         is_fresh = age_s < self._config.cluster.deadline_s
         interval_s = _FRESH_REQUEST_INTERVAL_S if is_fresh else _LATE_REQUEST_INTERVAL_S
-        image.request_time = now + scale_retry_interval(interval_s, len(image.results.missing_tasks))
+        image.request_time = now + scale_retry_interval(interval_s, self._count_queued_tasks(image, now))
         request = ProcessRequest(list(image.results.missing_tasks), age_s)
         for relay in self._live_relays:
             self._outbox.send(relay, request)
+
+    def _count_queued_tasks(self, image: _PendingImage, now: float) -> int:
+        """Count the missing results of `image` and of the images that the relays process before it."""
+
+        def get_order(pending: _PendingImage) -> tuple[bool, float]:
+            readout = pending.readout_monotonic
+            return now - readout >= self._config.cluster.deadline_s, readout
+
+        preceding = (other for other in self._images.values() if get_order(other) <= get_order(image))
+        return sum(len(other.results.missing_tasks) for other in preceding)
 
     def _create_value(self, image: _PendingImage) -> CommittedBatch:
         data = encode_record(assemble_batch(image.manifest, image.results.by_task))
