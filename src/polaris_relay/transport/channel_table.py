@@ -3,7 +3,7 @@
 from collections import Counter
 
 from polaris_relay.model.api import LinkStatus
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.network import LinkEstimate, Priority
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.link_state import merge_estimates
@@ -26,6 +26,13 @@ class ChannelTable:
             self.by_peer.setdefault(channel.spec.peer, []).append(channel)
             if channel.spec.link is not None:
                 self.by_link.setdefault(channel.spec.link, []).append(channel)
+        self.archival_links = {
+            spec.link
+            for spec in specs
+            if [config.sites[config.nodes[end].site].role for end in (node_name, spec.peer)]
+            == [SiteRole.PRIMARY, SiteRole.ARCHIVE]
+        }
+        """Links on which no alert waits for the files that this node sends."""
 
     def list_live_channels(self, peer: str) -> list[Channel]:
         """Return the live channels to `peer`, starting with the one that delivers urgent data soonest."""

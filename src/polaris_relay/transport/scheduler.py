@@ -5,6 +5,7 @@ Invariants:
 - Messages and fresh chunks take the peer's best channel. Bulk chunks take every live channel.
 - Only messages leave a stalled channel, so that a batch has the alternative route to itself.
 - No bulk transfer starts on a link while this relay or a sibling has urgent transfers on it.
+  Fresh chunks from the primary site to an archive go first, but do not count as urgent.
 - A chunk is taken from the handler only when a channel can send it.
 """
 
@@ -127,8 +128,10 @@ class Scheduler:
                 self._handler.handle_chunk_lost(peer, header.chunk)
 
     def _has_urgent_transfers(self, link: str) -> bool:
+        is_fresh_urgent = link not in self._table.archival_links
         return any(
-            channel.pending_bytes[Priority.ALERT] or channel.pending_bytes[Priority.FRESH]
+            channel.pending_bytes[Priority.ALERT]
+            or (is_fresh_urgent and channel.pending_bytes[Priority.FRESH])
             for channel in self._table.by_link[link]
         )
 
