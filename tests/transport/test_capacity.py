@@ -59,3 +59,12 @@ def test_pool_grows_where_stock_send_buffers_would_limit_the_rate() -> None:
 @pytest.mark.parametrize("partner_count", [1, 16, 32])
 def test_fast_short_link_has_eight_streams_on_each_channel(partner_count: int) -> None:
     assert compute_limits(60e6, 0.002, partner_count, is_measured=True).stream_count == 8
+
+
+def test_each_of_many_partners_has_room_for_slow_start_after_a_short_probe() -> None:
+    limits = compute_limits(20e6, 0.15, 16, is_measured=False)
+    assert limits.stream_count == 32 and limits.window_bytes > 100e6
+
+
+def test_unmeasured_slow_link_holds_less_than_three_seconds_of_data() -> None:
+    assert compute_limits(1.25e6, 0.15, 1, is_measured=False).window_bytes < 3 * 1.25e6

@@ -129,8 +129,9 @@ def test_blocked_stream_restarts_only_on_an_underused_link(
 ) -> None:
     blocked, idle = node.get_channel(PEER, PRIMARY).data_streams
     blocked.is_writable, blocked.congestion.statistics = False, statistics
-    for sample_index in range(4):
-        node.now = sample_index * 3 * RTT_S
+    node.handler.add_chunks(PEER, BACKLOG)
+    for sample_index in range(7):
+        node.now = sample_index * 2 * RTT_S
         take_chunks(node)
     assert (blocked.congestion.restart_count, idle.congestion.restart_count) == (expected_count, 0)
 
@@ -139,6 +140,7 @@ def test_image_after_idleness_restarts_its_stream_under_the_limit_that_an_overfl
     node = VirtualNode("base-relay-0", data_stream_count=1)
     (stream,) = node.get_channel(PEER, PRIMARY).data_streams
     stream.is_writable, stream.congestion.statistics = False, TcpStatistics(1000, 200, 0.05, 1_000_000)
+    node.handler.add_chunks(PEER, [FRESH_CHUNK])
     for node.now in (0.0, 1.0):
         take_chunks(node)
     stream.is_writable = True
@@ -168,4 +170,4 @@ def test_several_bulk_reads_per_stream_overlap(monkeypatch: pytest.MonkeyPatch) 
     node.receive_feedback(channel)
     node.handler.add_chunks(PEER, BACKLOG)
     assert take_chunks(node) == []
-    assert 2 * channel.limits.stream_count < len(channel.transfers) < len(BACKLOG)
+    assert 2 * channel.limits.stream_count <= len(channel.transfers) < len(BACKLOG)

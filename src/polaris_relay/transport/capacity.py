@@ -15,7 +15,9 @@ LONG_RTT_S = 0.015
 """Above this round trip, slow start and loss recovery take long enough to be worth avoiding."""
 MAX_STREAM_COUNT = 128
 LINK_STREAM_COUNT = 32
-"""Streams on a whole long link, unless their send buffers limit them. More overflow a 1 Gb/s queue."""
+"""Streams that stay open on a whole long link, however slow it is. Urgent messages use all of them."""
+FAST_CHANNEL_STREAM_COUNT = 32
+"""Streams that a channel opens before it knows the rate of a long link. They carry 2.9 Gb/s or more."""
 _MIN_LINK_STREAM_COUNT = 4
 _SHORT_CHANNEL_STREAM_COUNT = 8
 """On a fast short link the hosts' per-flow processing is the limit, which channels do not share."""
@@ -24,12 +26,18 @@ _MIN_STREAM_WINDOW_BYTES = 64 * 1024
 _MAX_STREAM_WINDOW_BYTES = 1024**2
 """Loss recovery lets a stream use about 1.7 MB of the stock 4 MiB send buffer in each round trip."""
 _INITIAL_LINK_WINDOW_BYTES = 512 * 1024
+_MAX_WINDOW_BYTES = 256 * 1024**2
+"""Bounds what waits in the socket buffers of a receiver that is short of processor time."""
 _CHUNK_DURATION_S = 0.1
 _UNSENT_DURATION_S = 0.04
 _WINDOW_RTT_COUNT = 4
 """Head-of-line blocking delays an acknowledgement by two round trips. The rest lets the rate grow."""
 _SCHEDULING_DELAY_S = 0.15
-_STARTING_WINDOW_GAIN = 3
+_MIN_STARTING_GAIN = 3
+_MAX_STARTING_GAIN = 16
+"""The measured rate lags by three round trips, in which slow start multiplies the real one by eight."""
+_WINDOW_BYTES_PER_GAIN = 128 * 1024
+"""Headroom for slow start grows with the link's rate, because excess bytes delay alerts on a slow link."""
 _SATURATED_INTERVAL_COUNT = 3
 """A stall shorter than the link timeout cannot depress three consecutive intervals to near zero."""
 
@@ -49,35 +57,47 @@ def compute_limits(
     partner_count: int,
     *,
     is_measured: bool,
+    has_overflowed: bool = False,
     excess_delay_s: float = 0.0,
 ) -> TransferLimits:
     """Return the limits of one of the `partner_count` channels that share a link.
 
     Unless `is_measured`, the rate is only a lower bound, and the limits leave room for TCP slow start.
+    That room shrinks once the link's queue `has_overflowed`.
     """
     rate = rate_bytes_per_s
     if not is_measured:
         rate = max(rate, _INITIAL_LINK_WINDOW_BYTES / max(rtt_s, LONG_RTT_S) / partner_count)
-    is_starting = not is_measured and rtt_s > LONG_RTT_S
-    useful_count = math.inf if is_starting else rate * rtt_s / _MIN_STREAM_WINDOW_BYTES
-    short_link_count = rate / _MIN_SHORT_STREAM_BYTES_PER_S if rtt_s <= LONG_RTT_S else 0
-    stream_count = math.ceil(
-        max(
-            min(short_link_count, _SHORT_CHANNEL_STREAM_COUNT),
-            _MIN_LINK_STREAM_COUNT / partner_count,
-            min(useful_count, LINK_STREAM_COUNT / partner_count),
-            min(rate * rtt_s / _MAX_STREAM_WINDOW_BYTES, MAX_STREAM_COUNT),
-        )
-    )
+    window_rate, stream_count = rate, _count_useful_streams(rate, rtt_s, partner_count)
+    if not is_measured and rtt_s > LONG_RTT_S:
+        window_rate = max(rate, _MIN_STARTING_GAIN * rate_bytes_per_s)
+        stream_count = max(stream_count, math.ceil(LINK_STREAM_COUNT / partner_count))
+        if not has_overflowed:
+            gain = min(rate_bytes_per_s * partner_count * rtt_s / _WINDOW_BYTES_PER_GAIN, _MAX_STARTING_GAIN)
+            window_rate = max(window_rate, gain * rate_bytes_per_s)
+            filled_count = int(gain * rate_bytes_per_s * rtt_s / _MIN_STREAM_WINDOW_BYTES)
+            stream_count = max(stream_count, min(filled_count, FAST_CHANNEL_STREAM_COUNT))
     stream_rate = rate / stream_count
     block_count = int(min(stream_rate * _CHUNK_DURATION_S, MAX_PAYLOAD_BYTES) / BLOCK_BYTES)
     window_s = _WINDOW_RTT_COUNT * rtt_s + _SCHEDULING_DELAY_S + 2 * excess_delay_s
-    window_rate = max(rate, _STARTING_WINDOW_GAIN * rate_bytes_per_s) if is_starting else rate
     return TransferLimits(
         stream_count,
         chunk_bytes=max(block_count, 1) * BLOCK_BYTES,
-        window_bytes=max(int(window_rate * window_s), 2 * BLOCK_BYTES),
+        window_bytes=min(max(int(window_rate * window_s), 2 * BLOCK_BYTES), _MAX_WINDOW_BYTES),
         unsent_bytes=int(min(max(stream_rate * _UNSENT_DURATION_S, 16 * 1024), MAX_PAYLOAD_BYTES)),
+    )
+
+
+def _count_useful_streams(rate_bytes_per_s: float, rtt_s: float, partner_count: int) -> int:
+    window_bytes = rate_bytes_per_s * rtt_s
+    short_link_count = rate_bytes_per_s / _MIN_SHORT_STREAM_BYTES_PER_S if rtt_s <= LONG_RTT_S else 0
+    return math.ceil(
+        max(
+            min(short_link_count, _SHORT_CHANNEL_STREAM_COUNT),
+            _MIN_LINK_STREAM_COUNT / partner_count,
+            min(window_bytes / _MIN_STREAM_WINDOW_BYTES, LINK_STREAM_COUNT / partner_count),
+            min(window_bytes / _MAX_STREAM_WINDOW_BYTES, MAX_STREAM_COUNT),
+        )
     )
 
 

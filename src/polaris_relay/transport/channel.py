@@ -6,12 +6,14 @@ Invariants:
 - Control streams carry no transfers.
 """
 
+import itertools
 import math
 from collections import Counter, deque
 
 from polaris_relay.model.config import Settings
 from polaris_relay.model.network import Priority
 from polaris_relay.transport.capacity import (
+    FAST_CHANNEL_STREAM_COUNT,
     LINK_STREAM_COUNT,
     LONG_RTT_S,
     MAX_STREAM_COUNT,
@@ -26,13 +28,15 @@ from polaris_relay.transport.transfer import Stream, Transfer
 
 _RESTART_IDLE_S = 2.0
 """After this idle time an image starts all streams at the same rate, instead of at their stale estimates."""
+_MAX_MODEL_AGE_S = 8.0
+"""After 10 s, BBR's PROBE_RTT would stop all streams together for 0.2 s and two round trips."""
 _TAIL_PADDING_INTERVAL_S = 0.02
 _PROBE_DURATION_S = 4.0
 _UNMEASURED_PROBE_DURATION_S = 30.0
 """Urgent traffic or a busy host can interrupt a measurement."""
 _REVERSE_PROBE_SHARE = 0.25
 """Only batches travel upstream, and they need smaller windows than images."""
-_BULK_READ_AHEAD = 4
+_BULK_READ_AHEAD = 2
 """Chunks loading per stream. With one, a relay that is busy receiving starves the next hop."""
 _ACKNOWLEDGEMENT_REPEAT_COUNT = 3
 """Consecutive feedback frames use different streams, so a repeat bypasses a stream that lost a packet."""
@@ -49,6 +53,7 @@ class Channel:
         self.ended_session_count = 0
         self._settings = settings
         self._uses_bbr = uses_bbr
+        self._load_tracker = LoadTracker()
         self._transfer_count = 0
         self._control_write_count = 0
         self._clear_session()
@@ -70,8 +75,9 @@ class Channel:
         self._acknowledged_ids: deque[list[int]] = deque([[]], _ACKNOWLEDGEMENT_REPEAT_COUNT)
         self._refused_ids: list[int] = []
         self._sent_report: LinkReport | None = None
-        self._load_tracker = LoadTracker()
+        self._load_tracker.mark_idle()
         self._write_times: dict[Stream, float] = {}
+        self._restart_times: dict[Stream, float] = {}
         self._next_padding_time = 0.0
         self._probe_start_time = math.inf
         share = (1.0 if self.spec.is_upstream else _REVERSE_PROBE_SHARE) / self.spec.partner_count
@@ -84,6 +90,11 @@ class Channel:
     @property
     def is_kept_warm(self) -> bool:
         return self.spec.is_partner and self.rtt_s > LONG_RTT_S
+
+    @property
+    def has_idle_stream(self) -> bool:
+        """Whether one of the streams that chunks use has nothing unacknowledged."""
+        return not all(itertools.islice(self.data_streams.values(), self.limits.stream_count))
 
     @property
     def downstream_capacity(self) -> float | None:
@@ -110,21 +121,31 @@ class Channel:
     def count_required_streams(self, *, is_control: bool) -> int:
         if is_control:
             return 1 if self.spec.link is None else 4 if self.spec.is_partner else 3
-        warm_count = math.ceil(LINK_STREAM_COUNT / self.spec.partner_count) if self.is_kept_warm else 1
+        warm_count = self._count_urgent_streams() if self.is_kept_warm else 1
+        is_rate_known = self.estimator.capacity is not None or self._load_tracker.has_overflowed
+        if self.is_kept_warm and self.spec.is_upstream and not is_rate_known:
+            warm_count = max(warm_count, FAST_CHANNEL_STREAM_COUNT)
         requested_count = self.peer_feedback.stream_count if self.peer_feedback else 0
         used_count = self.limits.stream_count if self.transfers else 0
         return min(max(warm_count, requested_count, used_count), MAX_STREAM_COUNT)
+
+    def _count_urgent_streams(self) -> int:
+        """Urgent messages also take the streams that chunks leave idle, where nothing is ahead of them."""
+        return max(self.limits.stream_count, math.ceil(LINK_STREAM_COUNT / self.spec.partner_count))
 
     def update_limits(self, sibling_rate: float = 0.0) -> None:
         """`sibling_rate` is the rate of another channel on the link, assumed until this one is measured."""
         # Without BBR, loss limits each stream, so a low rate is no reason to use fewer streams.
         is_measured = self._uses_bbr and self.estimator.capacity is not None
-        rate = max(self.estimator.peak_rate, 0.0 if is_measured else sibling_rate)
+        # The receiver's byte count lags TCP's, and jumps when a retransmission arrives.
+        rate = self._load_tracker.max_delivery_rate or self.estimator.peak_rate
+        rate = min(rate, self.estimator.peak_rate) if is_measured else max(rate, sibling_rate)
         self.limits = compute_limits(
             rate,
             self.rtt_s,
             self.spec.partner_count,
             is_measured=is_measured,
+            has_overflowed=self._load_tracker.has_overflowed,
             excess_delay_s=self.monitor.excess_delay_s,
         )
 
@@ -180,34 +201,44 @@ class Channel:
         """Return whether a new transfer would be written promptly. Lower classes never count against it."""
         read_ahead_count = self.limits.stream_count * (_BULK_READ_AHEAD if priority is Priority.BULK else 1)
         return (
-            not any(self._ready_ids[: priority + 1])
+            not any(self._ready_ids[: min(priority, Priority.ALERT) + 1])
             and sum(self._unwritten_counts[: priority + 1]) < max(read_ahead_count, 8)
             and sum(self.pending_bytes[: priority + 1]) < self.limits.window_bytes
         )
 
+    @property
+    def _lowest_written(self) -> Priority:
+        """Bulk chunks that are already loaded also wait for urgent transfers."""
+        return Priority.FRESH if any(self.pending_bytes[Priority.ALERT : Priority.BULK]) else Priority.BULK
+
     def observe_load(self, now: float) -> None:
         """Call after each scheduling pass, when free capacity means that there was nothing to send."""
-        if self.has_capacity(Priority.BULK):
+        if self.has_capacity(self._lowest_written):
             self.estimator.mark_idle()
-            if all(stream.is_writable for stream in self.data_streams):
-                self._load_tracker.mark_idle()
-                return
-        if self.rtt_s <= LONG_RTT_S or now - self._load_tracker.sample_time < 2 * self.rtt_s:
-            return
+            self._load_tracker.mark_application_limited()
+        if not self.transfers:
+            self._load_tracker.mark_idle()
+        elif LONG_RTT_S < self.rtt_s <= now - self._load_tracker.sample_time:
+            self._sample_load(now)
+
+    def _sample_load(self, now: float) -> None:
         samples = [stream.congestion.sample_statistics() for stream in self.data_streams]
         if self._load_tracker.add_sample(samples, now):
             self.estimator.mark_idle()  # The rate is that of the streams or the hosts, not of the link.
             for stream in self.data_streams:
                 if not stream.is_writable and stream.congestion.has_left_startup():
                     stream.congestion.restart_startup()
+        if not any(self.pending_bytes[Priority.ALERT : Priority.BULK]):
+            # On a slow link, a stream's next write can be seconds away.
+            for stream in self.data_streams:
+                stream.congestion.set_pacing_limit(self._compute_pacing_limit(Priority.BULK))
 
     def _compute_pacing_limit(self, priority: Priority) -> float:
-        capacity = self.estimator.capacity
         if priority <= Priority.ALERT or self.rtt_s <= LONG_RTT_S:
             return math.inf
-        rate = self._load_tracker.fresh_rate_limit
-        if priority is Priority.BULK and capacity is not None:
-            rate = self._load_tracker.pacing_gain * capacity
+        rate = self._load_tracker.compute_pacing_limit(
+            self.estimator.capacity, is_fresh=priority is Priority.FRESH
+        )
         return rate / min(self.limits.stream_count, len(self.data_streams))
 
     def pad_tails(self, now: float) -> None:
@@ -260,9 +291,10 @@ class Channel:
 
     def write_transfers(self, now: float) -> None:
         """Write each ready transfer to the writable stream with the fewest unacknowledged bytes."""
-        for priority, ready_ids in enumerate(self._ready_ids):
-            # Urgent messages also take the streams that chunks leave idle, where nothing is ahead of them.
-            stream_count = None if priority <= Priority.ALERT else self.limits.stream_count
+        for priority, ready_ids in enumerate(self._ready_ids[: self._lowest_written + 1]):
+            stream_count = (
+                self._count_urgent_streams() if priority <= Priority.ALERT else self.limits.stream_count
+            )
             while ready_ids:
                 active_streams = list(self.data_streams)[:stream_count]
                 streams = [stream for stream in active_streams if stream.is_writable]
@@ -277,7 +309,10 @@ class Channel:
         stream.congestion.set_pacing_limit(self._compute_pacing_limit(priority))
         idle_s = now - self._write_times.get(stream, now)
         self._write_times[stream] = now
-        if priority is Priority.FRESH and self.rtt_s > LONG_RTT_S and idle_s > _RESTART_IDLE_S:
+        is_burst_start = priority is Priority.FRESH and idle_s > _RESTART_IDLE_S
+        is_model_old = now - self._restart_times.setdefault(stream, now) > _MAX_MODEL_AGE_S
+        if self.rtt_s > LONG_RTT_S and (is_burst_start or (is_model_old and priority > Priority.ALERT)):
+            self._restart_times[stream] = now
             stream.congestion.restart_startup()
 
     def _write_transfer(self, transfer_id: int, stream: Stream, now: float) -> None:

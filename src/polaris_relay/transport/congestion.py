@@ -14,20 +14,20 @@ from typing import NamedTuple
 from polaris_relay.transport.capacity import LONG_RTT_S
 from polaris_relay.transport.sockets import is_bbr_available, set_tcp_option
 
-_TCP_INFO = struct.Struct("=16xI48xI28xI44xI4xI32xI")
-"""snd_mss, rtt, total_retrans, min_rtt, data_segs_out and delivered of struct tcp_info in linux/tcp.h."""
+_TCP_INFO = struct.Struct("=16xI8xI36xI28xI16xQ20xI4xI")
+"""snd_mss, sacked, rtt, total_retrans, bytes_acked, min_rtt and data_segs_out of tcp_info in linux/tcp.h."""
 _TCP_CC_INFO = 26
 _BBR_INFO = struct.Struct("=12xI4x")
 """bbr_pacing_gain of struct tcp_bbr_info in linux/inet_diag.h, in units of 1/256."""
 _MIN_STARTUP_GAIN = 2 * 256
 _SO_MAX_PACING_RATE = 47
 _UNLIMITED_PACING_RATE = 2**32 - 1
-_MIN_PACING_BYTES_PER_S = 64 * 1024
+_MIN_PACING_BYTES_PER_S = 32 * 1024
 
 _FRESH_PACING_GAIN = 1.3
 _MIN_PACING_GAIN = 1.15
 _MAX_PACING_GAIN = 100.0
-_UNDERUSED_SAMPLE_COUNT = 3
+_UNDERUSED_SAMPLE_COUNT = 6
 """A restart during loss recovery costs a few round trips, which a short burst would not regain."""
 _BACKGROUND_LOSS_RATIO = 0.025
 _MAX_RANDOM_LOSS_RATIO = 0.07
@@ -51,12 +51,14 @@ class LinkLoad(enum.Enum):
     OVERFLOWING = enum.auto()
 
 
-def classify_load(samples: list[TcpStatistics]) -> LinkLoad:
+def classify_load(samples: list[TcpStatistics], previous_sent_count: int) -> LinkLoad:
     """Judge a link by the queueing delay and the loss on the streams of one channel."""
     sent_count = sum(sample.sent_segments for sample in samples)
     if not sent_count:
         return LinkLoad.FULL
-    loss_ratio = sum(sample.retransmitted_segments for sample in samples) / sent_count
+    # At the end of a burst, few segments are sent besides the retransmissions of the previous round trip.
+    retransmitted_count = sum(sample.retransmitted_segments for sample in samples)
+    loss_ratio = retransmitted_count / max(sent_count, previous_sent_count)
     if loss_ratio >= _MAX_RANDOM_LOSS_RATIO:
         return LinkLoad.OVERFLOWING
     delay_s = sum(sample.queue_delay_s * sample.sent_segments for sample in samples) / sent_count
@@ -65,39 +67,52 @@ def classify_load(samples: list[TcpStatistics]) -> LinkLoad:
 
 
 class LoadTracker:
-    """The load of a link over consecutive samples of one busy channel. Sans-I/O."""
+    """The load of a link over samples of one channel, a round trip apart. Sans-I/O."""
 
     def __init__(self) -> None:
-        self.pacing_gain = _MAX_PACING_GAIN
-        """Ratio of the bulk pacing limit to the measured capacity."""
+        self.max_delivery_rate = 0.0
+        """In bytes per second. Zero where TCP does not see the link."""
         self.sample_time = -math.inf
-        self._underused_count = 0
-        self._max_delivery_rate = 0.0
-        self._has_overflowed = False
+        self._pacing_gain = _MAX_PACING_GAIN
+        self.has_overflowed = False
+        """Whether the link's queue has overflowed since the link was last persistently underused."""
+        self._sent_count = self._underused_count = 0
+        self._is_backlogged = False
 
-    @property
-    def fresh_rate_limit(self) -> float:
-        """Pacing limit for fresh chunks, in bytes per second. It applies after an overflow."""
-        return _FRESH_PACING_GAIN * self._max_delivery_rate if self._has_overflowed else math.inf
+    def compute_pacing_limit(self, capacity: float | None, *, is_fresh: bool) -> float:
+        """Return the limit for the chunks of the whole channel, in bytes per second."""
+        if is_fresh:
+            return max(self._pacing_gain, _FRESH_PACING_GAIN) * (self.max_delivery_rate or math.inf)
+        return self._pacing_gain * (capacity or self.max_delivery_rate or math.inf)
 
     def mark_idle(self) -> None:
         self.sample_time, self._underused_count = -math.inf, 0
 
+    def mark_application_limited(self) -> None:
+        """Record that the sender had nothing to send, so that an empty queue says nothing of the streams."""
+        self._is_backlogged = False
+
     def add_sample(self, samples: list[TcpStatistics], now: float) -> bool:
         """Return whether the link is persistently underused. The first sample is only a baseline."""
         previous_time, self.sample_time = self.sample_time, now
+        was_backlogged, self._is_backlogged = self._is_backlogged, True
         if previous_time == -math.inf:
             return False
-        load = classify_load(samples)
+        load = classify_load(samples, self._sent_count)
+        self._sent_count = sum(sample.sent_segments for sample in samples)
         delivery_rate = sum(sample.delivered_bytes for sample in samples) / (now - previous_time)
-        self._max_delivery_rate = max(self._max_delivery_rate, delivery_rate)
-        self._has_overflowed |= load is LinkLoad.OVERFLOWING
-        self._underused_count = self._underused_count + 1 if load is LinkLoad.UNDERUSED else 0
-        raised_gain = min(self.pacing_gain * (1.25 if self._underused_count else 1.02), _MAX_PACING_GAIN)
-        self.pacing_gain = _MIN_PACING_GAIN if load is LinkLoad.OVERFLOWING else raised_gain
-        is_underused = self._underused_count >= _UNDERUSED_SAMPLE_COUNT
-        self._has_overflowed &= not is_underused
-        return is_underused
+        self.max_delivery_rate = max(self.max_delivery_rate, delivery_rate)
+        is_underused = was_backlogged and load is LinkLoad.UNDERUSED
+        self._underused_count = self._underused_count + 1 if is_underused else 0
+        # Light traffic has too few segments to tell overflow from random loss.
+        if load is LinkLoad.OVERFLOWING and (was_backlogged or 2 * delivery_rate > self.max_delivery_rate):
+            self._pacing_gain, self.has_overflowed = _MIN_PACING_GAIN, True
+        elif was_backlogged:
+            growth = 1.01 + 0.05 * self._underused_count
+            self._pacing_gain = min(self._pacing_gain * growth, _MAX_PACING_GAIN)
+        is_persistent = self._underused_count >= _UNDERUSED_SAMPLE_COUNT
+        self.has_overflowed &= not is_persistent
+        return is_persistent
 
 
 class CongestionControl:
@@ -105,23 +120,26 @@ class CongestionControl:
 
     def __init__(self, connection: socket.socket) -> None:
         self._connection = connection
-        self._sent_count = self._retransmitted_count = self._delivered_count = 0
+        self._sent_count = self._retransmitted_count = self._delivered_bytes = 0
         self._pacing_limit = _UNLIMITED_PACING_RATE
 
     def sample_statistics(self) -> TcpStatistics:
         if not is_bbr_available():
             return TcpStatistics(0, 0, 0.0)
         data = self._connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        mss, rtt_us, retransmitted_count, min_rtt_us, sent_count, delivered_count = _TCP_INFO.unpack(data)
+        mss, sacked_count, rtt_us, retransmitted_count, acked_bytes, min_rtt_us, sent_count = (
+            _TCP_INFO.unpack(data)
+        )
         if min_rtt_us / 1e6 < LONG_RTT_S:
             return TcpStatistics(0, 0, 0.0)  # A proxy ends the connection, so TCP does not see the link.
+        delivered_bytes = max(acked_bytes + sacked_count * mss, self._delivered_bytes)
         statistics = TcpStatistics(
             (sent_count - self._sent_count) % 2**32,
             (retransmitted_count - self._retransmitted_count) % 2**32,
             (rtt_us - min_rtt_us) / 1e6,
-            (delivered_count - self._delivered_count) % 2**32 * mss,
+            delivered_bytes - self._delivered_bytes,
         )
-        self._delivered_count = delivered_count
+        self._delivered_bytes = delivered_bytes
         self._sent_count, self._retransmitted_count = sent_count, retransmitted_count
         return statistics
 

@@ -29,6 +29,8 @@ _DIAL_INTERVAL_S = 0.2
 """Attempts overlap, because the kernel would repeat a lost SYN only after a second or more."""
 _POOL_CHECK_INTERVAL_S = 0.05
 _HANDSHAKE_TIMEOUT_S = 5.0
+_ACCEPT_TIMEOUT_S = 20.0
+"""The dialer's handshake ends first. If the acceptor then timed out, its close would fail the channel."""
 _MAX_HANDSHAKE_COUNT = 1024
 _WARNING_INTERVAL_S = 10.0
 
@@ -80,7 +82,7 @@ class Connector:
 
     async def _accept_stream(self, connection: socket.socket) -> None:
         try:
-            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+            async with asyncio.timeout(_ACCEPT_TIMEOUT_S):
                 secured = await sockets.start_tls(connection, self._server_context, None)
                 with sockets.close_on_error(secured):
                     peer = self._authenticate_peer(secured)

@@ -157,7 +157,7 @@ class Scheduler:
 
     def _duplicate_tail(self, channel: Channel, now: float) -> Transfer | None:
         """Return a copy of the oldest overdue fresh chunk, if `channel` has an idle stream for it."""
-        if channel.rtt_s <= LONG_RTT_S or all(channel.data_streams.values()):
+        if channel.rtt_s <= LONG_RTT_S or not channel.has_idle_stream:
             return None
         overdue_time = now - _DUPLICATION_DELAY_RTT_COUNT * channel.rtt_s
         for carrier in self._table.by_peer[channel.spec.peer]:

@@ -13,6 +13,7 @@ from polaris_relay.model.errors import ConfigError
 _KEEPALIVE_IDLE_S = 30
 """Keeps idle data streams in the tables of stateful firewalls."""
 _RECEIVE_BUFFER_BYTES = 4 * 1024**2
+_SEND_BUFFER_BYTES = 4 * 1024**2
 _STALL_TIMEOUT_MS = 15_000
 """Fails a stream that makes no progress while heartbeats still pass on others."""
 _LINUX_TCP_OPTIONS = {"TCP_NOTSENT_LOWAT": 25} if sys.platform == "linux" else {}
@@ -50,6 +51,8 @@ def _configure_socket(connection: socket.socket) -> None:
     set_tcp_option(connection, "TCP_KEEPIDLE", _KEEPALIVE_IDLE_S)
     set_tcp_option(connection, "TCP_USER_TIMEOUT", _STALL_TIMEOUT_MS)
     set_tcp_option(connection, "TCP_NODELAY", 1)
+    if _is_large_send_buffer_allowed():
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
     set_tcp_option(connection, "TCP_CONGESTION", b"bbr")
 
 
@@ -62,6 +65,15 @@ def enlarge_receive_buffer(connection: socket.socket) -> None:
     with contextlib.suppress(OSError):
         for low_water_bytes in (_RECEIVE_BUFFER_BYTES, 1):
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water_bytes)
+
+
+@functools.cache
+def _is_large_send_buffer_allowed() -> bool:
+    """Return whether SO_SNDBUF gives more than autotuning. Linux caps it at wmem_max, then doubles it."""
+    with socket.socket() as connection, contextlib.suppress(OSError):
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
+        return connection.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) > _SEND_BUFFER_BYTES
+    return False
 
 
 def create_listener(host: str, port: int) -> socket.socket:

@@ -1,0 +1,64 @@
+import pytest
+
+from polaris_relay.model.custody_messages import Urgency
+from polaris_relay.model.network import Priority
+from polaris_relay.transport.capacity import FAST_CHANNEL_STREAM_COUNT
+from polaris_relay.transport.channel import Channel
+from polaris_relay.transport.congestion import TcpStatistics
+from polaris_relay.transport.frames import ChunkHeader, Fragment
+from tests.transport.harness import BACKUP, PRIMARY, create_chunk, create_message
+from tests.transport.virtual_node import RTT_S, VirtualNode
+
+PEER = "main-relay-0"
+
+
+@pytest.fixture
+def node() -> VirtualNode:
+    """A relay with a backlog, and one live link to PEER."""
+    node = VirtualNode("base-relay-0", data_stream_count=1)
+    node.scheduler.end_session(node.get_channel(PEER, BACKUP))
+    node.handler.add_chunks(PEER, [create_chunk(index, Urgency.BACKLOG) for index in range(1000)])
+    return node
+
+
+@pytest.fixture
+def channel(node: VirtualNode) -> Channel:
+    return node.get_channel(PEER, PRIMARY)
+
+
+def test_pool_is_open_before_the_first_image_unless_the_link_measured_slow(channel: Channel) -> None:
+    assert channel.count_required_streams(is_control=False) == FAST_CHANNEL_STREAM_COUNT
+    channel.estimator.capacity = 1e6
+    assert channel.count_required_streams(is_control=False) == 16
+
+
+def test_limits_follow_the_tcp_delivery_rate_and_survive_the_session(
+    node: VirtualNode, channel: Channel
+) -> None:
+    (stream,) = channel.data_streams
+    stream.congestion.statistics = TcpStatistics(1000, 10, 0.001, 1_000_000)
+    for node.now in (0.0, 2 * RTT_S):
+        node.take_frames(channel)
+    node.scheduler.end_session(channel)
+    channel.update_limits()
+    assert channel.limits.stream_count == FAST_CHANNEL_STREAM_COUNT
+
+
+def test_busy_stream_restarts_before_each_probe_rtt(node: VirtualNode, channel: Channel) -> None:
+    (stream,) = channel.data_streams
+    for node.now in range(20):
+        assert node.take_frames(channel)
+        node.receive_feedback(channel, acknowledged_ids=list(channel.transfers))
+    assert stream.congestion.restart_count == 2
+
+
+def test_loaded_bulk_chunks_wait_for_an_alert(node: VirtualNode, channel: Channel) -> None:
+    (stream,) = channel.data_streams
+    stream.is_writable = False
+    assert node.take_frames(channel) == []
+    node.router.send_message(PEER, create_message(50_000), Priority.ALERT, 0.0)
+    node.take_frames(channel)
+    stream.is_writable = True
+    assert {type(frame.header) for frame in node.take_frames(channel)} == {Fragment}
+    node.receive_feedback(channel, acknowledged_ids=list(channel.transfers))
+    assert {type(frame.header) for frame in node.take_frames(channel)} == {ChunkHeader}
