@@ -43,7 +43,7 @@ def test_short_burst_raises_a_low_capacity() -> None:
 
 @pytest.mark.parametrize("relay_count", [1, 2, 8, 16])
 def test_gigabit_link_has_the_same_stream_count_for_any_relay_count(relay_count: int) -> None:
-    limits = compute_limits(125e6 / relay_count, 0.15, relay_count, is_measured=True)
+    limits = compute_limits(125e6 / relay_count, 0.15, relay_count, is_measured=True, has_overflowed=True)
     assert limits.stream_count * relay_count == LINK_STREAM_COUNT
 
 

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from polaris_relay.model.custody_messages import InventoryUpdate, Urgency
+from polaris_relay.model.custody_messages import Chunk, ChunkData, InventoryUpdate, Urgency
 from polaris_relay.model.errors import ConfigError, InvalidInputError
 from polaris_relay.model.network import Priority
 from polaris_relay.model.wire import MAX_MESSAGE_BYTES
@@ -118,3 +118,25 @@ async def test_gateway_link_joins_gateways_and_is_not_a_route(stopped_cluster: M
     assert receiver.messages == [create_message(300_000)]
     assert sender.mesh.view.live_links == {}
     assert sender.mesh.get_counters()["unroutable_fragments"] == 1
+
+
+async def test_pool_shrinks_after_a_transfer_without_a_channel_failure(
+    stopped_cluster: MeshCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("polaris_relay.transport.retirement.SURPLUS_TIMEOUT_S", 0.5)
+    await stopped_cluster.start_nodes("base-relay-0", "base-relay-1")
+    dialer, acceptor = stopped_cluster.nodes.values()
+    channels = dialer.mesh._table.by_peer["base-relay-1"] + acceptor.mesh._table.by_peer["base-relay-0"]
+
+    def count_streams() -> set[int]:
+        return {len(channel.data_streams) + len(channel.retirement.streams) for channel in channels}
+
+    async def read_after_growth(chunk: Chunk) -> ChunkData:
+        await wait_until(lambda: min(count_streams()) > 1)
+        return ChunkData(b"", create_payload(chunk))
+
+    monkeypatch.setattr(acceptor.handler, "read_chunk", read_after_growth)
+    acceptor.handler.add_chunks("base-relay-0", [create_chunk(index) for index in range(8)])
+    await wait_until(lambda: len(dialer.handler.received) == 8)
+    await wait_until(lambda: count_streams() == {1})
+    assert [channel.ended_session_count for channel in channels] == [0, 0]

@@ -130,7 +130,7 @@ def test_blocked_stream_restarts_only_on_an_underused_link(
     blocked, idle = node.get_channel(PEER, PRIMARY).data_streams
     blocked.is_writable, blocked.congestion.statistics = False, statistics
     node.handler.add_chunks(PEER, BACKLOG)
-    for sample_index in range(7):
+    for sample_index in range(4):
         node.now = sample_index * 2 * RTT_S
         take_chunks(node)
     assert (blocked.congestion.restart_count, idle.congestion.restart_count) == (expected_count, 0)

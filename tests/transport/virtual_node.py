@@ -66,7 +66,7 @@ class VirtualNode:
         for channel, frames in self.frames.items():
             channel.start_session(1, self.now)
             channel.control_streams = [RecordingStream(frames), RecordingStream(frames)]
-            channel.data_streams = {RecordingStream(frames): 0 for _ in range(data_stream_count)}
+            channel.data_streams |= {RecordingStream(frames): 0 for _ in range(data_stream_count)}
             self.receive_feedback(channel)
         self.router.clear_routes()
 

@@ -72,11 +72,11 @@ def compute_limits(
     if not is_measured and rtt_s > LONG_RTT_S:
         window_rate = max(rate, _MIN_STARTING_GAIN * rate_bytes_per_s)
         stream_count = max(stream_count, math.ceil(LINK_STREAM_COUNT / partner_count))
-        if not has_overflowed:
-            gain = min(rate_bytes_per_s * partner_count * rtt_s / _WINDOW_BYTES_PER_GAIN, _MAX_STARTING_GAIN)
-            window_rate = max(window_rate, gain * rate_bytes_per_s)
-            filled_count = int(gain * rate_bytes_per_s * rtt_s / _MIN_STREAM_WINDOW_BYTES)
-            stream_count = max(stream_count, min(filled_count, FAST_CHANNEL_STREAM_COUNT))
+    if not has_overflowed and rtt_s > LONG_RTT_S:
+        gain = min(rate_bytes_per_s * partner_count * rtt_s / _WINDOW_BYTES_PER_GAIN, _MAX_STARTING_GAIN)
+        filled_count = int(gain * rate_bytes_per_s * rtt_s / _MIN_STREAM_WINDOW_BYTES)
+        stream_count = max(stream_count, min(filled_count, FAST_CHANNEL_STREAM_COUNT))
+        window_rate = window_rate if is_measured else max(window_rate, gain * rate_bytes_per_s)
     stream_rate = rate / stream_count
     block_count = int(min(stream_rate * _CHUNK_DURATION_S, MAX_PAYLOAD_BYTES) / BLOCK_BYTES)
     window_s = _WINDOW_RTT_COUNT * rtt_s + _SCHEDULING_DELAY_S + 2 * excess_delay_s

@@ -20,16 +20,13 @@ from polaris_relay.transport.capacity import (
     CapacityEstimator,
     compute_limits,
 )
-from polaris_relay.transport.congestion import LoadTracker
 from polaris_relay.transport.frames import ChunkHeader, Feedback, Frame, LinkReport, Padding
 from polaris_relay.transport.link_monitor import LinkMonitor
+from polaris_relay.transport.pacing import Pacer
 from polaris_relay.transport.peering import ChannelSpec
+from polaris_relay.transport.retirement import StreamRetirement
 from polaris_relay.transport.transfer import Stream, Transfer
 
-_RESTART_IDLE_S = 2.0
-"""After this idle time an image starts all streams at the same rate, instead of at their stale estimates."""
-_MAX_MODEL_AGE_S = 8.0
-"""After 10 s, BBR's PROBE_RTT would stop all streams together for 0.2 s and two round trips."""
 _TAIL_PADDING_INTERVAL_S = 0.02
 _PROBE_DURATION_S = 4.0
 _UNMEASURED_PROBE_DURATION_S = 30.0
@@ -51,9 +48,11 @@ class Channel:
         self.sent_bytes: Counter[str] = Counter()
         """Payload by class name, and under "duplicate" and "probe"."""
         self.ended_session_count = 0
+        self.lowest_written = Priority.BULK
+        """FRESH while the scheduler pauses bulk, so that chunks that are already loaded wait too."""
         self._settings = settings
         self._uses_bbr = uses_bbr
-        self._load_tracker = LoadTracker()
+        self._pacer = Pacer(self.estimator)
         self._transfer_count = 0
         self._control_write_count = 0
         self._clear_session()
@@ -75,9 +74,7 @@ class Channel:
         self._acknowledged_ids: deque[list[int]] = deque([[]], _ACKNOWLEDGEMENT_REPEAT_COUNT)
         self._refused_ids: list[int] = []
         self._sent_report: LinkReport | None = None
-        self._load_tracker.mark_idle()
-        self._write_times: dict[Stream, float] = {}
-        self._restart_times: dict[Stream, float] = {}
+        self.retirement = StreamRetirement(self.data_streams, self.transfers.values())
         self._next_padding_time = 0.0
         self._probe_start_time = math.inf
         share = (1.0 if self.spec.is_upstream else _REVERSE_PROBE_SHARE) / self.spec.partner_count
@@ -107,11 +104,12 @@ class Channel:
         self.session_id = session_id
         self.monitor.start_session(now)
         self.estimator.start_session()
+        self._pacer.load.start_session()
 
     def end_session(self) -> list[Transfer]:
         """Close every stream, and return the transfers that were not acknowledged."""
         transfers = list(self.transfers.values())
-        for stream in (*self.control_streams, *self.data_streams):
+        for stream in (*self.control_streams, *self.data_streams, *self.retirement.streams):
             stream.close()
         self.monitor.end_session()
         self.ended_session_count += 1
@@ -121,13 +119,18 @@ class Channel:
     def count_required_streams(self, *, is_control: bool) -> int:
         if is_control:
             return 1 if self.spec.link is None else 4 if self.spec.is_partner else 3
+        requested_count = self.peer_feedback.stream_count if self.peer_feedback else 0
+        return min(max(self._count_sending_streams(), requested_count), MAX_STREAM_COUNT)
+
+    def _count_sending_streams(self) -> int:
         warm_count = self._count_urgent_streams() if self.is_kept_warm else 1
-        is_rate_known = self.estimator.capacity is not None or self._load_tracker.has_overflowed
+        is_rate_known = self.estimator.capacity is not None or self._pacer.load.has_overflowed
         if self.is_kept_warm and self.spec.is_upstream and not is_rate_known:
             warm_count = max(warm_count, FAST_CHANNEL_STREAM_COUNT)
-        requested_count = self.peer_feedback.stream_count if self.peer_feedback else 0
-        used_count = self.limits.stream_count if self.transfers else 0
-        return min(max(warm_count, requested_count, used_count), MAX_STREAM_COUNT)
+        return max(warm_count, min(self.limits.stream_count, len(self.transfers)))
+
+    def _count_chunk_streams(self) -> int:
+        return min(self.limits.stream_count, len(self.data_streams))
 
     def _count_urgent_streams(self) -> int:
         """Urgent messages also take the streams that chunks leave idle, where nothing is ahead of them."""
@@ -138,14 +141,14 @@ class Channel:
         # Without BBR, loss limits each stream, so a low rate is no reason to use fewer streams.
         is_measured = self._uses_bbr and self.estimator.capacity is not None
         # The receiver's byte count lags TCP's, and jumps when a retransmission arrives.
-        rate = self._load_tracker.max_delivery_rate or self.estimator.peak_rate
+        rate = self._pacer.load.max_delivery_rate or self.estimator.peak_rate
         rate = min(rate, self.estimator.peak_rate) if is_measured else max(rate, sibling_rate)
         self.limits = compute_limits(
             rate,
             self.rtt_s,
             self.spec.partner_count,
             is_measured=is_measured,
-            has_overflowed=self._load_tracker.has_overflowed,
+            has_overflowed=self._pacer.load.has_overflowed,
             excess_delay_s=self.monitor.excess_delay_s,
         )
 
@@ -172,8 +175,9 @@ class Channel:
             refused_ids=self._refused_ids,
             lowest_accepted=lowest_accepted,
             urgent_links=urgent_links if self.spec.link is None else [],
-            stream_count=self.count_required_streams(is_control=False),
+            stream_count=self._count_sending_streams(),
             capacity_bytes_per_s=self.estimator.capacity,
+            accepts_stream_end=True,
         )
         if self.write_control(Frame(feedback)):
             self._acknowledged_ids.append([])
@@ -191,6 +195,10 @@ class Channel:
         if self.monitor.handle_heartbeat(feedback.send_time, feedback.echo_time, now):
             self.peer_feedback = feedback
             self.estimator.add_sample(feedback.send_time, feedback.received_bytes, self.rtt_s)
+        if not self.spec.is_dialer:
+            self.retirement.close_streams()
+        elif feedback.accepts_stream_end:
+            self.retirement.retire_surplus(self.count_required_streams(is_control=False), now)
 
     def is_accepted(self, priority: Priority) -> bool:
         """Return whether the peer currently takes transfers of class `priority`."""
@@ -206,40 +214,18 @@ class Channel:
             and sum(self.pending_bytes[: priority + 1]) < self.limits.window_bytes
         )
 
-    @property
-    def _lowest_written(self) -> Priority:
-        """Bulk chunks that are already loaded also wait for urgent transfers."""
-        return Priority.FRESH if any(self.pending_bytes[Priority.ALERT : Priority.BULK]) else Priority.BULK
-
     def observe_load(self, now: float) -> None:
         """Call after each scheduling pass, when free capacity means that there was nothing to send."""
-        if self.has_capacity(self._lowest_written):
+        if self.has_capacity(self.lowest_written):
             self.estimator.mark_idle()
-            self._load_tracker.mark_application_limited()
+            self._pacer.load.mark_application_limited()
         if not self.transfers:
-            self._load_tracker.mark_idle()
-        elif LONG_RTT_S < self.rtt_s <= now - self._load_tracker.sample_time:
-            self._sample_load(now)
-
-    def _sample_load(self, now: float) -> None:
-        samples = [stream.congestion.sample_statistics() for stream in self.data_streams]
-        if self._load_tracker.add_sample(samples, now):
-            self.estimator.mark_idle()  # The rate is that of the streams or the hosts, not of the link.
-            for stream in self.data_streams:
-                if not stream.is_writable and stream.congestion.has_left_startup():
-                    stream.congestion.restart_startup()
-        if not any(self.pending_bytes[Priority.ALERT : Priority.BULK]):
-            # On a slow link, a stream's next write can be seconds away.
-            for stream in self.data_streams:
-                stream.congestion.set_pacing_limit(self._compute_pacing_limit(Priority.BULK))
-
-    def _compute_pacing_limit(self, priority: Priority) -> float:
-        if priority <= Priority.ALERT or self.rtt_s <= LONG_RTT_S:
-            return math.inf
-        rate = self._load_tracker.compute_pacing_limit(
-            self.estimator.capacity, is_fresh=priority is Priority.FRESH
-        )
-        return rate / min(self.limits.stream_count, len(self.data_streams))
+            self._pacer.load.mark_idle()
+        elif LONG_RTT_S < self.rtt_s <= now - self._pacer.load.sample_time:
+            self._pacer.sample_load(self.data_streams, now)
+            if self.lowest_written is Priority.BULK:
+                # On a slow link, a stream's next write can be seconds away.
+                self._pacer.limit_streams(self.data_streams, Priority.BULK, self._count_chunk_streams())
 
     def pad_tails(self, now: float) -> None:
         """Follow unacknowledged urgent data with empty frames.
@@ -281,7 +267,7 @@ class Channel:
         self.pending_bytes[transfer.priority] -= transfer.size
         if transfer.stream is None:
             self._unwritten_counts[transfer.priority] -= 1
-        else:
+        elif transfer.stream in self.data_streams:
             self.data_streams[transfer.stream] -= transfer.size
         return transfer
 
@@ -291,7 +277,7 @@ class Channel:
 
     def write_transfers(self, now: float) -> None:
         """Write each ready transfer to the writable stream with the fewest unacknowledged bytes."""
-        for priority, ready_ids in enumerate(self._ready_ids[: self._lowest_written + 1]):
+        for priority, ready_ids in enumerate(self._ready_ids[: self.lowest_written + 1]):
             stream_count = (
                 self._count_urgent_streams() if priority <= Priority.ALERT else self.limits.stream_count
             )
@@ -304,24 +290,15 @@ class Channel:
                     ready_ids.popleft(), min(streams, key=self.data_streams.__getitem__), now
                 )
 
-    def _tune_stream(self, stream: Stream, priority: Priority, now: float) -> None:
-        stream.set_unsent_limit(self.limits.unsent_bytes)
-        stream.congestion.set_pacing_limit(self._compute_pacing_limit(priority))
-        idle_s = now - self._write_times.get(stream, now)
-        self._write_times[stream] = now
-        is_burst_start = priority is Priority.FRESH and idle_s > _RESTART_IDLE_S
-        is_model_old = now - self._restart_times.setdefault(stream, now) > _MAX_MODEL_AGE_S
-        if self.rtt_s > LONG_RTT_S and (is_burst_start or (is_model_old and priority > Priority.ALERT)):
-            self._restart_times[stream] = now
-            stream.congestion.restart_startup()
-
     def _write_transfer(self, transfer_id: int, stream: Stream, now: float) -> None:
         transfer = self.transfers[transfer_id]
         transfer.stream, transfer.write_time = stream, now
         self._unwritten_counts[transfer.priority] -= 1
         self.data_streams[stream] += transfer.size
         self._probe_bytes -= transfer.size
-        self._tune_stream(stream, transfer.priority, now)
+        stream.set_unsent_limit(self.limits.unsent_bytes)
+        if self.rtt_s > LONG_RTT_S:
+            self._pacer.prepare_write(stream, transfer.priority, self._count_chunk_streams(), now)
         stream.write_frame(Frame(transfer.header, transfer.payload, transfer_id))
         if isinstance(transfer.header, Padding):
             self.sent_bytes["probe"] += transfer.size

@@ -27,8 +27,10 @@ _MIN_PACING_BYTES_PER_S = 32 * 1024
 _FRESH_PACING_GAIN = 1.3
 _MIN_PACING_GAIN = 1.15
 _MAX_PACING_GAIN = 100.0
-_UNDERUSED_SAMPLE_COUNT = 6
+_UNDERUSED_SAMPLE_COUNT = 3
 """A restart during loss recovery costs a few round trips, which a short burst would not regain."""
+_GAIN_GROWTH = 0.15
+"""For each consecutive underused sample, so a channel takes over a sibling's share in three round trips."""
 _BACKGROUND_LOSS_RATIO = 0.025
 _MAX_RANDOM_LOSS_RATIO = 0.07
 _EMPTY_QUEUE_DELAY_S = 0.005
@@ -75,7 +77,7 @@ class LoadTracker:
         self.sample_time = -math.inf
         self._pacing_gain = _MAX_PACING_GAIN
         self.has_overflowed = False
-        """Whether the link's queue has overflowed since the link was last persistently underused."""
+        """Whether the link's queue has overflowed in this session, and since it was last underused."""
         self._sent_count = self._underused_count = 0
         self._is_backlogged = False
 
@@ -84,6 +86,10 @@ class LoadTracker:
         if is_fresh:
             return max(self._pacing_gain, _FRESH_PACING_GAIN) * (self.max_delivery_rate or math.inf)
         return self._pacing_gain * (capacity or self.max_delivery_rate or math.inf)
+
+    def start_session(self) -> None:
+        self.has_overflowed = False
+        self.mark_idle()
 
     def mark_idle(self) -> None:
         self.sample_time, self._underused_count = -math.inf, 0
@@ -108,7 +114,7 @@ class LoadTracker:
         if load is LinkLoad.OVERFLOWING and (was_backlogged or 2 * delivery_rate > self.max_delivery_rate):
             self._pacing_gain, self.has_overflowed = _MIN_PACING_GAIN, True
         elif was_backlogged:
-            growth = 1.01 + 0.05 * self._underused_count
+            growth = 1.01 + _GAIN_GROWTH * self._underused_count
             self._pacing_gain = min(self._pacing_gain * growth, _MAX_PACING_GAIN)
         is_persistent = self._underused_count >= _UNDERUSED_SAMPLE_COUNT
         self.has_overflowed &= not is_persistent

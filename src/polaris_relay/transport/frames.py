@@ -56,6 +56,8 @@ class Feedback(_Header, frozen=True, tag=1):
     stream_count: int
     """Data streams that the sender needs. Only the dialer can open them."""
     capacity_bytes_per_s: _Number | None
+    accepts_stream_end: bool = False
+    """False from versions that would fail the channel on a StreamEnd frame."""
 
 
 class LinkRoute(msgspec.Struct, frozen=True, array_like=True):
@@ -96,7 +98,11 @@ class Padding(_Header, frozen=True, tag=5):
     """A probe, or an empty frame behind urgent data. The receiver discards the payload."""
 
 
-Header = Hello | Feedback | LinkReport | Fragment | ChunkHeader | Padding
+class StreamEnd(_Header, frozen=True, tag=6):
+    """The dialer's last frame on a surplus data stream."""
+
+
+Header = Hello | Feedback | LinkReport | Fragment | ChunkHeader | Padding | StreamEnd
 
 _decoder: msgspec.msgpack.Decoder[Header] = msgspec.msgpack.Decoder(Header)
 

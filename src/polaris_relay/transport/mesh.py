@@ -32,6 +32,7 @@ from polaris_relay.transport.frames import (
     Hello,
     LinkReport,
     Padding,
+    StreamEnd,
 )
 from polaris_relay.transport.link_state import LinkStateTable
 from polaris_relay.transport.router import MessageRouter
@@ -137,11 +138,11 @@ class Mesh:
             self._fail_channel(channel, ConnectionError("the peer started a new session"))
         if channel.session_id is None:
             channel.start_session(hello.session_id, time.monotonic())
-        stream = TlsStream(
+        stream: TlsStream = TlsStream(
             connection,
-            on_received=functools.partial(self._handle_frames, channel),
+            on_received=lambda byte_count, frames: self._handle_frames(channel, stream, byte_count, frames),
             on_writable=functools.partial(self.notify_chunks, channel.spec.peer),
-            on_error=functools.partial(self._fail_channel, channel),
+            on_error=lambda error: self._handle_stream_error(channel, stream, error),
         )
         if channel.spec.is_dialer:
             stream.write_frame(Frame(hello))
@@ -152,6 +153,10 @@ class Mesh:
             channel.data_streams[stream] = 0
             self.notify_chunks(channel.spec.peer)
 
+    def _handle_stream_error(self, channel: Channel, stream: TlsStream, error: Exception) -> None:
+        if not channel.retirement.close_stream(stream):
+            self._fail_channel(channel, error)
+
     def _fail_channel(self, channel: Channel, error: Exception) -> None:
         """The one boundary at which link failures and protocol violations are handled."""
         if channel.monitor.is_up or isinstance(error, ProtocolError):
@@ -160,18 +165,20 @@ class Mesh:
         self._scheduler.end_session(channel)
         self._refresh_view()
 
-    def _handle_frames(self, channel: Channel, byte_count: int, frames: list[Frame]) -> None:
+    def _handle_frames(
+        self, channel: Channel, stream: TlsStream, byte_count: int, frames: list[Frame]
+    ) -> None:
         now = time.monotonic()
         if byte_count:
             channel.handle_bytes(byte_count, now)
         for frame in frames:
-            is_accepted = self._handle_frame(channel, frame, now)
+            is_accepted = self._handle_frame(channel, stream, frame, now)
             if frame.transfer_id:
                 channel.record_receipt(frame.transfer_id, is_accepted=is_accepted)
                 self._request_acknowledgement(channel)
         self._request_scheduling(self._router.queue.list_waiting_peers())
 
-    def _handle_frame(self, channel: Channel, frame: Frame, now: float) -> bool:
+    def _handle_frame(self, channel: Channel, stream: TlsStream, frame: Frame, now: float) -> bool:
         """Return False to refuse the frame. Raises ProtocolError if the peer may not send it."""
         header, peer = frame.header, channel.spec.peer
         if isinstance(header, Feedback):
@@ -186,6 +193,8 @@ class Mesh:
         elif isinstance(header, LinkReport) and self._is_relay(peer):
             self._link_state.put_report(channel.spec, header)
             self._refresh_view()
+        elif isinstance(header, StreamEnd) and not channel.spec.is_dialer:
+            channel.retirement.retire_stream(stream)
         elif not isinstance(header, Padding):
             raise ProtocolError(f"unexpected frame: type={type(header).__name__} peer={peer}")
         return True

@@ -1,0 +1,54 @@
+"""Closes the data streams that a session no longer needs, without ending the session. Sans-I/O.
+
+States of a stream: in use -> retired -> closed. The dialer retires a stream and writes StreamEnd. The
+acceptor retires it on that frame and closes it. The dialer reads until then.
+Invariant: each end closes a stream only when its own transfers on that stream are acknowledged.
+"""
+
+from collections.abc import Collection
+
+from polaris_relay.model.errors import ProtocolError
+from polaris_relay.transport.frames import Frame, StreamEnd
+from polaris_relay.transport.transfer import Stream, Transfer
+
+SURPLUS_TIMEOUT_S = 60.0
+"""A pool shrinks to its greatest need in this interval, which exceeds the interval between images."""
+
+
+class StreamRetirement:
+    def __init__(self, data_streams: dict[Stream, int], transfers: Collection[Transfer]) -> None:
+        """`data_streams` and `transfers` are the session's own, live collections."""
+        self.streams: set[Stream] = set()
+        """Retired and not yet closed."""
+        self._data_streams = data_streams
+        self._transfers = transfers
+        self._interval_end_time: float | None = None
+        self._max_required_count = 0
+
+    def retire_surplus(self, required_count: int, now: float) -> None:
+        self._max_required_count = max(self._max_required_count, required_count)
+        self._interval_end_time = self._interval_end_time or now + SURPLUS_TIMEOUT_S
+        if now < self._interval_end_time:
+            return
+        for stream, unacknowledged_bytes in list(self._data_streams.items())[self._max_required_count :]:
+            if not unacknowledged_bytes:
+                stream.write_frame(Frame(StreamEnd()))
+                self.retire_stream(stream)
+        self._interval_end_time, self._max_required_count = None, 0
+
+    def retire_stream(self, stream: Stream) -> None:
+        if self._data_streams.pop(stream, None) is None:
+            raise ProtocolError("unexpected StreamEnd on a control stream or a retired stream")
+        self.streams.add(stream)
+
+    def close_stream(self, stream: Stream) -> bool:
+        """Close `stream` and return True if it is retired and its transfers are acknowledged."""
+        if stream not in self.streams or any(transfer.stream is stream for transfer in self._transfers):
+            return False
+        self.streams.remove(stream)
+        stream.close()
+        return True
+
+    def close_streams(self) -> None:
+        for stream in list(self.streams):
+            self.close_stream(stream)
