@@ -13,7 +13,7 @@ from polaris_relay.model.publication_messages import AcceptReply
 from polaris_relay.model.times import format_time, parse_time
 from polaris_relay.node.outage_log import OutageLog
 from polaris_relay.storage.catalog import SqliteCatalog
-from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN
+from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN, Scope
 from tests.publication.recording import RecordingCluster
 
 SITES = ["summit", "base", "main", "archive"]
@@ -55,6 +55,19 @@ def test_batch_that_waited_for_a_quorum_is_late_whatever_the_clock_of_its_site()
             cluster.config, Listing([summary], {}), [], since=0, until=1e10, wall_time=1e10
         )
         assert report.late_image_ids == [image_id] and 70 <= report.latency_s["max"] < 100
+
+
+def test_latency_metric_counts_a_batch_that_waited_across_a_restart():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    replies = cluster.network.add_filter(AcceptReply)
+    cluster.submit_object()
+    cluster.scheduler.advance_clock(70)
+    cluster.restart_ledger(BASE)
+    cluster.advance_past_failover()
+    cluster.network.filters.remove(replies)
+    cluster.wait_for_convergence()
+    (latency_s,) = cluster.ledgers[BASE].machine.commit_latencies
+    assert latency_s > 70
 
 
 def test_earliest_known_commit_time_counts():

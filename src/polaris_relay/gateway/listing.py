@@ -27,7 +27,12 @@ class ImageLister:
         """Return the newest `limit` images, and whether the ledger answered with the pending ones."""
         summaries = await self._fetch_summaries({"since": since, "until": until, "limit": limit})
         headers = await self._replica.query_store(lambda store: store.list_headers(since, until, limit))
-        listings = [*map(_describe_pending, summaries or []), *map(_describe_published, headers)]
+        # An index that was rebuilt from the batch files has no commit times.
+        commit_times = {s.object_key.object_id: s.batch.commit_time for s in summaries or [] if s.batch}
+        listings = list(map(_describe_pending, summaries or [])) + [
+            _describe_published(header, header.summary.commit_time or commit_times.get(header.image_id))
+            for header in headers
+        ]
         by_image_id = {listing.image_id: listing for listing in listings}
         newest_first = sorted(by_image_id.values(), key=lambda listing: listing.readout_time, reverse=True)
         return newest_first[:limit], summaries is not None
@@ -52,7 +57,7 @@ def _describe_pending(summary: ObjectSummary) -> ImageListing:
     )
 
 
-def _describe_published(header: BatchHeader) -> ImageListing:
+def _describe_published(header: BatchHeader, commit_time: float | None) -> ImageListing:
     return ImageListing(
         image_id=header.image_id,
         readout_time=format_time(header.readout_time),
@@ -61,5 +66,5 @@ def _describe_published(header: BatchHeader) -> ImageListing:
         alert_count=header.summary.alert_count,
         processing_site=header.summary.processing_site,
         publication_time=format_time(header.summary.publication_time),
-        commit_time=format_time(header.summary.commit_time) if header.summary.commit_time else None,
+        commit_time=format_time(commit_time) if commit_time else None,
     )

@@ -211,8 +211,7 @@ class LedgerCore:
             state.timeline.record_stage(key, event.stage, now)
             if event.stage == "committed":
                 self._resolve_image(key)
-                if (age_s := state.timeline.get_monotonic_age(key, now)) is not None:
-                    self.commit_latencies.append(age_s)
+                self._record_commit_latency(key, now)
         state.unresolved = state.manifests.images - self.batches.decided - state.sets["superseded"]
         state.fresh_manifests = {
             sequence: manifest
@@ -222,6 +221,17 @@ class LedgerCore:
         state.publish_inventory(now)
         for sequence in [sequence for sequence in self._unsaved if state.is_saved(sequence)]:
             state.timeline.record_stage(self._unsaved.pop(sequence), "saved", now)
+
+    def _record_commit_latency(self, key: ObjectKey, now: float) -> None:
+        """Record a batch that this process waited for. A repair or the refill of a disk is no new commit."""
+        header = self.batches.find_listed_header(key.object_id)
+        if header is None or header.sequence in self.batches.decided:
+            return
+        age_s = self.state.timeline.get_monotonic_age(key, now)
+        if header.summary.commit_time and (age_s is not None or header.sequence in self._open_times):
+            age_s = header.summary.commit_time - header.readout_time
+        if age_s is not None:
+            self.commit_latencies.append(age_s)
 
     def _admit_manifest(self, manifest: Manifest, now: float) -> None:
         self.state.timeline.record_stage(manifest.object_key, "manifest", now)
