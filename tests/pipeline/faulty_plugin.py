@@ -18,6 +18,11 @@ def detect_changes(science, reference, parameters):
             os.kill(os.getpid(), signal.SIGKILL)
         case "hang":
             time.sleep(600)
+        case "stop":
+            os.kill(os.getpid(), signal.SIGSTOP)
+        case "spin":
+            while True:
+                pass
         case "raise":
             raise ZeroDivisionError("bad flat field")
         case "nan":

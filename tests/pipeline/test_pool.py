@@ -118,6 +118,19 @@ async def test_transient_faults_are_retried_and_persistent_ones_fail_the_detecto
         assert (await run_pair(pool, pairs[0])).status is DetectorStatus.OK
 
 
+@pytest.mark.parametrize(
+    ("fault", "fault_count", "expected"),
+    [("stop", 3, DetectorStatus.OK), ("spin", 99, DetectorStatus.FAILED)],
+)
+@pytest.mark.skipif(sys.platform != "linux", reason="CPU time is read from /proc")
+async def test_timeouts_fail_a_detector_only_if_its_worker_was_not_starved(
+    tmp_path, pairs, fault, fault_count, expected
+):
+    parameters = {"log_path": str(tmp_path / "calls"), "fault": fault, "fault_count": fault_count}
+    async with start_pool(1, {"logging": parameters | {"timeout_s": 0.3}}) as pool:
+        assert (await run_pair(pool, pairs[0], "logging")).status is expected
+
+
 async def test_pool_recovers_from_the_death_of_an_idle_worker_or_the_fork_server(tmp_path, pairs):
     log_path = tmp_path / "calls"
     async with start_pool(1, {"logging": {"log_path": str(log_path)}}) as pool:

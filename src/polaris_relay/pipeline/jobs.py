@@ -43,6 +43,8 @@ class FailureKind(enum.Enum):
     """This relay cannot run the job now. The files are not at fault."""
     CRASH = enum.auto()
     """An unexpected exception, the death of the worker or a timeout. Another attempt may succeed."""
+    STARVED = enum.auto()
+    """A timeout while the worker waited for a processor or the disk. The files are not at fault."""
 
 
 class Reply(msgspec.Struct, frozen=True, array_like=True):
@@ -53,7 +55,7 @@ class Reply(msgspec.Struct, frozen=True, array_like=True):
     reason: str = ""
 
 
-def encode_frame(message: Job | Reply) -> bytearray:
+def encode_frame(message: Job | Reply | int) -> bytearray:
     frame = bytearray()
     msgspec.msgpack.Encoder().encode_into(message, frame, FRAME_LENGTH.size)
     FRAME_LENGTH.pack_into(frame, 0, len(frame) - FRAME_LENGTH.size)

@@ -149,13 +149,24 @@ class WorkerPool:
     async def _run_with_retries(self, worker: WorkerProcess, job: Job) -> Reply:
         file = job.task.science
         default_timeout_s = _BASE_TIMEOUT_S + file.size // _BYTES_PER_EXTRA_SECOND
+        timeout_s = self._timeouts_s.get(job.task.pipeline_id, default_timeout_s)
         for attempt in range(1, MAX_ATTEMPTS + 1):
-            reply = await worker.run_job(job, self._timeouts_s.get(job.task.pipeline_id, default_timeout_s))
+            reply = await _run_attempt(worker, job, timeout_s)
             if reply.failure is not FailureKind.CRASH:
                 return reply
             reason = f"attempt {attempt} of {MAX_ATTEMPTS} failed on {file.name}: {reply.reason}"
             logger.warning("pipeline %s", reason, extra={"image_id": file.object_key.object_id})
         return Reply(failure=FailureKind.CRASH, reason=reason)
+
+
+async def _run_attempt(worker: WorkerProcess, job: Job, timeout_s: float) -> Reply:
+    """Repeat a starved run with twice the timeout, so that an overloaded host fails no detector."""
+    min_cpu_s = timeout_s / 2
+    while (reply := await worker.run_job(job, timeout_s, min_cpu_s)).failure is FailureKind.STARVED:
+        image_id = job.task.science.object_key.object_id
+        logger.warning("pipeline worker starved: %s", reply.reason, extra={"image_id": image_id})
+        timeout_s *= 2
+    return reply
 
 
 def _validate_timeout(pipeline_id: str, value: bool | int | float | str) -> float:

@@ -6,6 +6,7 @@ import os
 import socket
 import subprocess
 import sys
+from pathlib import Path
 
 import msgspec
 
@@ -83,11 +84,21 @@ async def _read_frame(reader: asyncio.StreamReader) -> bytes:
     return await reader.readexactly(*FRAME_LENGTH.unpack(await reader.readexactly(FRAME_LENGTH.size)))
 
 
+def _read_process_usage(process_id: int) -> tuple[float, bool]:
+    """Return the CPU seconds used, and whether the process is runnable, in disk I/O or stopped."""
+    try:
+        fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()  # proc_pid_stat(5)
+    except OSError:
+        return 0.0, False
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), fields[0] in "RDT"
+
+
 class WorkerProcess:
     """One worker, replaced when it dies or times out. One coroutine at a time may use it."""
 
     def __init__(self, fork_server: ForkServer, index: int) -> None:
         self._fork_server, self._index = fork_server, index
+        self._process_id = 0
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
 
     async def connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
@@ -99,7 +110,7 @@ class WorkerProcess:
             connection = await self._fork_server.fork_worker(self._index)
             self._streams = await asyncio.open_unix_connection(sock=connection, limit=_READ_BUFFER_BYTES)
             async with asyncio.timeout(_FORK_TIMEOUT_S):
-                await _read_frame(self._streams[0])
+                self._process_id = msgspec.msgpack.decode(await _read_frame(self._streams[0]))
         except (OSError, EOFError) as error:
             self.disconnect()
             if isinstance(error, TimeoutError):
@@ -112,14 +123,20 @@ class WorkerProcess:
             self._streams[1].close()
             self._streams = None
 
-    async def run_job(self, job: Job, timeout_s: float) -> Reply:
+    async def run_job(self, job: Job, timeout_s: float, min_cpu_s: float) -> Reply:
+        """A worker that got less than `min_cpu_s` within `timeout_s` is STARVED, unless it sleeps."""
         reader, writer = await self.connect()
+        start_cpu_s, _ = _read_process_usage(self._process_id)
+        failure = FailureKind.CRASH
         try:
             async with asyncio.timeout(timeout_s):
                 writer.write(encode_frame(job))
                 return msgspec.msgpack.decode(await _read_frame(reader), type=Reply)
         except TimeoutError:
             reason = f"no result within timeout_s={timeout_s:g}"
+            cpu_s, is_delayed = _read_process_usage(self._process_id)
+            if is_delayed and cpu_s - start_cpu_s < min_cpu_s:
+                failure = FailureKind.STARVED
         except (OSError, EOFError):
             reason = "the worker process died"
         except msgspec.DecodeError as error:
@@ -128,4 +145,4 @@ class WorkerProcess:
         # Replacing the worker now kills one that hangs. If that fails, the next job tries again.
         with contextlib.suppress(RetryableError):
             await self.connect()
-        return Reply(failure=FailureKind.CRASH, reason=reason)
+        return Reply(failure=failure, reason=reason)

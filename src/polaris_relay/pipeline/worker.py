@@ -3,6 +3,7 @@
 import ctypes
 import functools
 import logging
+import os
 import select
 import socket
 from pathlib import Path
@@ -68,8 +69,8 @@ def _release_memory_if_idle(connection: socket.socket) -> None:
 
 
 def serve_jobs(connection: socket.socket) -> None:
-    """Reply to the jobs on `connection` until the relay closes it."""
-    connection.sendall(FRAME_LENGTH.pack(0))
+    """Send the process ID, then reply to the jobs on `connection` until the relay closes it."""
+    connection.sendall(encode_frame(os.getpid()))
     with connection.makefile("rb") as stream:
         while prefix := stream.read(FRAME_LENGTH.size):
             job = msgspec.msgpack.decode(stream.read(*FRAME_LENGTH.unpack(prefix)), type=Job)
