@@ -4,15 +4,17 @@ A tile is its first pixel followed by blocks of zigzag-coded pixel differences. 
 that gives the number of low bits per difference; the high bits are unary.
 
 The decoders of astropy and imagecodecs read one byte at a time and would use the whole CPU budget of a
-detector. This one reads 64 bits at a time. See journal/rice-decoding.md.
+detector. The codes of one tile depend on each other, so this one decodes several tiles in step, one in each
+SIMD lane. See journal/rice-decoding.md.
 """
 
+import itertools
 from collections.abc import Callable
 from typing import cast
 
 import numpy as np
 from numba.cpython.unsafe.numbers import leading_zeros
-from numpy import int64, uint64
+from numpy import int64, uint32, uint64
 from numpy.typing import NDArray
 
 from polaris_relay.pipeline.jit import compile_loop
@@ -21,6 +23,12 @@ PADDING_BYTES = 8
 """Bytes that must follow the last tile in the heap, so that every 64-bit load is in bounds."""
 _WINDOW_BITS = 56
 """Bits of a 64-bit load that are valid at any bit position."""
+_CODES_PER_WINDOW = 3
+_LANE_COUNT = 128
+_MIN_LANE_COUNT = 6
+"""Fewer tiles are decoded faster one by one."""
+_POSITION, _LOW_BITS, _WINDOW, _MAX_USED_BITS = range(0, 4 * _LANE_COUNT, _LANE_COUNT)
+"""Offsets in the state of the lanes. Constants show the compiler that these parts do not overlap."""
 
 _count_leading_zeros = cast(Callable[[uint64], uint64], leading_zeros)
 
@@ -44,53 +52,101 @@ def _get_high_bits(window: uint64, bit_count: int | int64) -> int64:
 
 
 @compile_loop
-def _take_code(window: uint64, low_bits: int64) -> tuple[int64, int64, uint64]:
-    """Return the first code of `window`, its length and the bits after it. Valid if the code fits."""
-    zeros = int64(_count_leading_zeros(window))
-    length = zeros + (low_bits + 1)
-    # The 1 that ends the unary part counts as one of its zeros.
-    code = ((zeros - 1) << low_bits) + int64(window >> uint64(-length & 63))
-    return code, length, window << uint64(length & 63)
+def _get_block_format(pixel_bits: int) -> tuple[int, int]:
+    """Return the size of a block's header in bits, and the count of low bits that marks uncoded values."""
+    return (5, 25) if pixel_bits == 32 else (4, 14) if pixel_bits == 16 else (3, 6)
 
 
 @compile_loop
-def _decode_codes(
-    heap: NDArray[np.uint8], position: int64, pixel_bits: int, block_size: int, codes: NDArray[np.uint32]
-) -> int64:
-    """Fill `codes` with the zigzag-coded differences at bit `position`. Return the position after them."""
-    header_bits, raw_marker = (5, 25) if pixel_bits == 32 else (4, 14) if pixel_bits == 16 else (3, 6)
-    # Unsigned indexes spare numba's test for negative ones.
-    one, two = uint64(1), uint64(2)
-    for start in range(0, codes.size, block_size):
-        index, stop = uint64(start), uint64(min(start + block_size, codes.size))
-        low_bits = _get_high_bits(_load_window(heap, position), header_bits) - 1
-        position += header_bits
-        while index < stop and not 0 <= low_bits < raw_marker:
-            bit_count = 0 if low_bits < 0 else pixel_bits
-            codes[index] = _get_high_bits(_load_window(heap, position), bit_count)
-            index, position = index + one, position + bit_count
-        while index < stop:
-            # The fast path takes three codes from one load.
-            while index + two < stop:
-                first, first_bits, window = _take_code(_load_window(heap, position), low_bits)
-                second, second_bits, window = _take_code(window, low_bits)
-                third, third_bits, _ = _take_code(window, low_bits)
-                if first_bits + second_bits + third_bits > _WINDOW_BITS:
-                    break
-                codes[index], codes[index + one], codes[index + two] = first, second, third
-                index, position = index + one + two, position + first_bits + second_bits + third_bits
-            if index < stop:
-                start_position = position
-                while _get_high_bits(_load_window(heap, position), _WINDOW_BITS) == 0:
-                    position += _WINDOW_BITS
-                position += int64(_count_leading_zeros(_load_window(heap, position)))
-                low = _get_high_bits(_load_window(heap, position + 1), low_bits)
-                codes[index] = ((position - start_position) << low_bits) | low
-                index, position = index + one, position + 1 + low_bits
+def _decode_block(heap: NDArray[np.uint8], position: int64, pixel_bits: int, codes: NDArray[uint32]) -> int64:
+    """Fill `codes` from the block at bit `position`, whatever its kind. Return the position after it."""
+    header_bits, raw_marker = _get_block_format(pixel_bits)
+    low_bits = _get_high_bits(_load_window(heap, position), header_bits) - 1
+    position += header_bits
+    is_coded = 0 <= low_bits < raw_marker
+    bit_count = low_bits if is_coded else 0 if low_bits < 0 else pixel_bits
+    for index in range(codes.size):
+        start_position, high = position, int64(0)
+        if is_coded:
+            while _get_high_bits(_load_window(heap, position), _WINDOW_BITS) == 0:
+                position += _WINDOW_BITS
+            position += int64(_count_leading_zeros(_load_window(heap, position))) + 1
+            high = position - start_position - 1
+        codes[index] = (high << bit_count) | _get_high_bits(_load_window(heap, position), bit_count)
+        position += bit_count
     return position
 
 
 @compile_loop
+def _decode_coded_blocks(
+    heap: NDArray[np.uint8], state: NDArray[int64], count: int, codes: NDArray[uint32]
+) -> None:
+    """Decode `count` codes in each lane. A lane's result is valid if its codes fitted their windows."""
+    for start in range(0, count, _CODES_PER_WINDOW):
+        for lane in range(_LANE_COUNT):
+            state[_WINDOW + lane] = _load_window(heap, state[_POSITION + lane] & -8)
+        for lane in range(_LANE_COUNT):
+            window, low_bits, used_bits = (
+                uint64(state[_WINDOW + lane] << (state[_POSITION + lane] & 7)),
+                state[_LOW_BITS + lane] & 31,
+                0,
+            )
+            for step in range(_CODES_PER_WINDOW):
+                zeros = int64(_count_leading_zeros(window))
+                length = zeros + low_bits + 1
+                # The 1 that ends the unary part counts as one of its zeros.
+                code = ((zeros - 1) << low_bits) + int64(window >> uint64(-length & 63))
+                codes[uint64((start + step) * _LANE_COUNT + lane)] = code
+                window <<= uint64(length & 63)
+                used_bits += length if start + step < count else 0
+            state[_POSITION + lane] += used_bits
+            state[_MAX_USED_BITS + lane] = max(state[_MAX_USED_BITS + lane], used_bits)
+
+
+@compile_loop
+def _decode_lanes(
+    heap: NDArray[np.uint8],
+    positions: NDArray[int64],
+    pixel_bits: int,
+    block_size: int,
+    zero: int,
+    tiles: NDArray[np.float32],
+) -> None:
+    """Fill row i of `tiles` from the tile at bit `positions[i]`, and advance `positions`."""
+    (lane_count, tile_size), (header_bits, raw_marker) = tiles.shape, _get_block_format(pixel_bits)
+    mask, sign_bit = (1 << pixel_bits) - 1, 0 if pixel_bits == 8 else 1 << (pixel_bits - 1)
+    state, values = np.zeros(4 * _LANE_COUNT, int64), np.zeros(_LANE_COUNT, uint32)
+    codes = np.zeros((block_size + _CODES_PER_WINDOW) * _LANE_COUNT, uint32)
+    block = np.empty(codes.size, np.float32)
+    for lane in range(lane_count):
+        values[lane] = _get_high_bits(_load_window(heap, positions[lane]), pixel_bits) + sign_bit
+        positions[lane] += pixel_bits
+    for start in range(0, tile_size, block_size):
+        count = min(block_size, tile_size - start)
+        for lane in range(lane_count):
+            state[_LOW_BITS + lane] = _get_high_bits(_load_window(heap, positions[lane]), header_bits) - 1
+            state[_POSITION + lane], state[_MAX_USED_BITS + lane] = positions[lane] + header_bits, 0
+        if lane_count >= _MIN_LANE_COUNT:
+            _decode_coded_blocks(heap, state, count, codes)
+        for lane in range(lane_count):
+            if 0 <= state[_LOW_BITS + lane] < raw_marker and 0 < state[_MAX_USED_BITS + lane] <= _WINDOW_BITS:
+                positions[lane] = state[_POSITION + lane]
+            else:
+                positions[lane] = _decode_block(
+                    heap, positions[lane], pixel_bits, codes[lane::_LANE_COUNT][:count]
+                )
+        for index in range(count):
+            for lane in range(_LANE_COUNT):
+                code = int64(codes[uint64(index * _LANE_COUNT + lane)])
+                values[lane] += (code >> 1) ^ -(code & 1)
+                block[uint64(index * _LANE_COUNT + lane)] = np.float64(uint32(values[lane] & mask)) + (
+                    zero - sign_bit
+                )
+        for lane in range(lane_count):
+            for index in range(count):
+                tiles[lane, uint64(start + index)] = block[uint64(index * _LANE_COUNT + lane)]
+
+
 def decode_tiles(
     heap: NDArray[np.uint8],
     descriptors: NDArray[int64],
@@ -105,23 +161,12 @@ def decode_tiles(
     `descriptors` has one (size, offset) row per tile. Returns the index of the first tile that needs more
     bytes than its size, or -1.
     """
-    buffer = np.empty(tile_size, np.uint32)
-    mask = (1 << pixel_bits) - 1
-    sign_bit = 0 if pixel_bits == 8 else 1 << (pixel_bits - 1)
-    for tile_index in range(len(descriptors)):
-        size, offset = descriptors[tile_index, 0], descriptors[tile_index, 1]
-        tile = pixels[tile_index * tile_size : (tile_index + 1) * tile_size]
-        codes = buffer[: tile.size]
-        if _decode_codes(heap, 8 * offset + pixel_bits, pixel_bits, block_size, codes) > 8 * (offset + size):
-            return tile_index
-        value = _get_high_bits(_load_window(heap, 8 * offset), pixel_bits) + sign_bit
-        # Separate loops, so that the compiler vectorizes the first and the last.
-        for index in range(tile.size):
-            code = int64(codes[index])
-            codes[index] = (code >> 1) ^ -(code & 1)
-        for index in range(tile.size):
-            value += codes[index]
-            codes[index] = value
-        for index in range(tile.size):
-            tile[index] = np.float64(np.uint32(codes[index] & mask)) + (zero - sign_bit)
-    return -1
+    positions, whole_count = 8 * descriptors[:, 1], pixels.size // tile_size
+    # A shorter last tile is a group of its own.
+    for start, stop in itertools.pairwise(
+        sorted({*range(0, whole_count, _LANE_COUNT), whole_count, len(positions)})
+    ):
+        tiles = pixels[start * tile_size : stop * tile_size].reshape(stop - start, -1)
+        _decode_lanes(heap, positions[start:stop], pixel_bits, block_size, zero, tiles)
+    is_truncated = positions > 8 * descriptors.sum(axis=1)
+    return int(is_truncated.argmax()) if is_truncated.any() else -1
