@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from scipy.spatial import KDTree
 
 from polaris_relay.pipeline.plugin import Detections, Image, Parameters
+from polaris_relay.pipeline.registration import register_reference
 
 _CALIBRATION_STAR_COUNT = 15
 
@@ -41,6 +42,8 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     radius = float(parameters.get("aperture_radius", 5.0))
     min_relative_change = float(parameters.get("min_relative_change", 0.25))
 
+    reference = register_reference(science, reference)
+    science.pixels[np.isnan(reference.pixels)] = np.nan
     science_noise, reference_noise = _subtract_background(science), _subtract_background(reference)
     known = _extract_positions(reference, reference_noise)
     current = _extract_positions(science, science_noise)

@@ -165,3 +165,38 @@ def test_star_candidates_from_a_sample_of_a_large_image_are_on_stars():
     x, y = find_star_candidates(pixels, pixel_noise=1).astype(int).T
     assert 100 <= len(x) < 450
     assert (pixels[y, x] == 100).all()
+
+
+@pytest.mark.parametrize(
+    "transparency",
+    [lambda x, y: 1 + 0.2 * x, lambda x, y: 1 - 0.2 * (x * x + y * y)],
+    ids=["cloud", "vignetting"],
+)
+def test_flux_scale_that_varies_across_the_image_leaves_only_the_transient(tmp_path, transparency):
+    stars = create_stars(3, 80)
+    dimmed = np.column_stack([stars[:, :2], stars[:, 2] * transparency(*(2 * stars[:, :2].T / SIDE - 1))])
+    frames = observe_sources([*dimmed, TRANSIENT], 1), observe_sources(stars, 2)
+    assert_detections_match(detect_in_arrays(tmp_path, *frames), [TRANSIENT])
+
+
+def test_long_exposure_that_saturates_the_bright_stars_gives_no_alerts(tmp_path):
+    stars = create_stars(4, 90)
+    frames = np.minimum([observe_sources(stars * (1, 1, 40), 1, 8000), observe_sources(stars, 2)], 60_000)
+    assert len(detect_in_arrays(tmp_path, *frames)) == 0
+
+
+def test_mostly_undefined_reference_and_a_sky_gradient_leave_only_the_transient(tmp_path):
+    science, reference = observe_sources([TRANSIENT], 1) + np.arange(SIDE) / 2, observe_sources([], 2)
+    reference[np.hypot(*(np.indices(reference.shape) - 120)) > 70] = np.nan
+    assert_detections_match(detect_in_arrays(tmp_path, science, reference), [TRANSIENT])
+
+
+@pytest.mark.parametrize(
+    "position", [(0.3, 100), (1.4, 100), (2.6, 100), (100, 253.8), (1.2, 1.5), (254, 254.6)]
+)
+def test_source_at_the_border_has_its_position_and_flux(tmp_path, position):
+    stars = [(40 + 25 * index, 40 + 67 * index % 170, 5e4) for index in range(8)]
+    source = (*position, 5e4)
+    detections = detect_in_arrays(tmp_path, observe_sources([*stars, source], 1), observe_sources(stars, 2))
+    assert_detections_match(detections, [source], 0.15)
+    assert detections["psfFlux"][0] == pytest.approx(source[2], rel=0.04)

@@ -72,3 +72,11 @@ def test_bright_sources_of_real_pairs_give_no_alerts(names):
     distances = ndimage.distance_transform_edt(~is_bright)
     assert len(detections) < 10
     assert (distances[np.rint(detections["y"]).astype(int), np.rint(detections["x"]).astype(int)] > 10).all()
+
+
+@pytest.mark.parametrize("names", [DECAM, JWST, ["m13_rice.fits", "m13_gzip.fits"]])
+@pytest.mark.parametrize(("angle", "parity"), [(0.8, 1), (49, 1), (166, -1), (283, 1)])
+def test_rotated_reference_without_a_wcs_gives_few_alerts(tmp_path, names, angle, parity):
+    pixels = np.nan_to_num(fits.getdata(SAMPLES / names[1]).astype(np.float64))[::parity]
+    fits.writeto(tmp_path / "reference.fits", ndimage.rotate(pixels, angle, reshape=False, cval=np.nan))
+    assert len(get_detections(process_files(SAMPLES / names[0], tmp_path / "reference.fits"))) < 10

@@ -1,6 +1,7 @@
-"""The pipeline "builtin-1": match, subtract, filter, and report the peaks of both signs.
+"""The pipeline "builtin-1": register, match, subtract, filter, and report the peaks of both signs.
 
-A change to its output needs a new pipeline ID, because both processing sites must compute the same batch.
+Stored manifests pin this ID. A correction of wrong results keeps it; a change to the meaning of a parameter
+or of an alert's fields needs a new one. See journal/registration.md.
 """
 
 import math
@@ -12,11 +13,14 @@ from numpy.typing import NDArray
 
 from polaris_relay.model.errors import ConfigError
 from polaris_relay.pipeline.plugin import Detections, Image, Parameters
+from polaris_relay.pipeline.registration import register_and_match
 from polaris_relay.pipeline.subtraction.background import subtract_background
+from polaris_relay.pipeline.subtraction.border import fit_border_sources, get_border_noise_factor
 from polaris_relay.pipeline.subtraction.difference import Difference, subtract_images
-from polaris_relay.pipeline.subtraction.matching import Match, match_images
+from polaris_relay.pipeline.subtraction.matching import Match
 from polaris_relay.pipeline.subtraction.peaks import find_peaks
-from polaris_relay.pipeline.subtraction.residuals import Column, predict_residuals
+from polaris_relay.pipeline.subtraction.residuals import predict_residuals
+from polaris_relay.pipeline.subtraction.saturation import Column
 
 _EXTENDED_AREA_RATIO = 8
 """A peak is extended if its area at half maximum is this multiple of a point source's."""
@@ -48,10 +52,14 @@ def _bound_noise(
     return np.maximum(np.minimum(noise, max(highest, peak / (2 * threshold))), lowest)
 
 
-def _get_border_noise_factor(positions: Column, length: int, filter_variance: float) -> Column:
-    """Return the growth of the noise near the ends of an axis, where the filter reads pixels twice."""
-    distances = np.minimum(positions, length - 1 - positions) + 0.5
-    return np.asarray(np.sqrt(1 + np.exp(-(distances**2) / filter_variance)))
+def _create_detections(
+    difference: Difference, match: Match, x: Column, y: Column, fluxes: Column, errors: Column
+) -> Detections:
+    variances_x, variances_y = zip(match.psf_variance, difference.filter_variance, strict=True)
+    fitted_x, factors_x = fit_border_sources(difference.score, x, y, *variances_x)
+    fitted_y, factors_y = fit_border_sources(difference.score.T, y, x, *variances_y)
+    factors, (left, top) = factors_x * factors_y, difference.origin
+    return Detections(x=fitted_x + left, y=fitted_y + top, flux=fluxes * factors, flux_error=errors * factors)
 
 
 def detect_changes(science: Image, reference: Image, parameters: Parameters) -> Detections:
@@ -60,7 +68,7 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     except msgspec.ValidationError as error:
         raise ConfigError(f"invalid parameters of the built-in pipeline: {error}") from error
     threshold = settings.threshold_sigma
-    match = match_images(science, reference)
+    reference, match = register_and_match(science, reference)
     difference = subtract_images(science, reference, match)
     background = subtract_background(difference.score, difference.is_undefined)
     cell_noise = _bound_noise(background.noise, difference, match, threshold)
@@ -70,15 +78,11 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     peaks = find_peaks(difference.score, cell_noise, threshold, extended_area, background.level_range)
     x, y, scores, noise = np.ascontiguousarray(peaks.T)
     height, width = difference.score.shape
-    noise *= _get_border_noise_factor(x, width, difference.filter_variance[0])
-    noise *= _get_border_noise_factor(y, height, difference.filter_variance[1])
+    noise *= get_border_noise_factor(x, width, difference.filter_variance[0])
+    noise *= get_border_noise_factor(y, height, difference.filter_variance[1])
     residuals = predict_residuals(
         difference, match, x, y, scores, cell_noise.min(), settings.min_relative_change
     )
     is_change = np.abs(scores) > np.hypot(threshold * noise, residuals)
-    return Detections(
-        x=x[is_change] + difference.origin[0],
-        y=y[is_change] + difference.origin[1],
-        flux=scores[is_change] * flux_per_score,
-        flux_error=noise[is_change] * flux_per_score,
-    )
+    columns = np.array([x, y, scores * flux_per_score, noise * flux_per_score])
+    return _create_detections(difference, match, *columns[:, is_change])

@@ -8,11 +8,11 @@ from numpy.typing import NDArray
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.fits_header import CardValue
 from polaris_relay.pipeline.cutout_format import CUTOUT_SIDE_PIXELS, CutoutPosition, Cutouts, encode_cutout
-from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
 from polaris_relay.pipeline.inputs import FilePair
 from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.pipeline.registration import register_and_match
 from polaris_relay.pipeline.subtraction.gaussian_filter import GaussianFilter
-from polaris_relay.pipeline.subtraction.matching import match_images
+from polaris_relay.pipeline.subtraction.stars import get_points
 
 _RADIUS = CUTOUT_SIDE_PIXELS // 2
 _MARGIN = 8
@@ -55,7 +55,7 @@ def _cut_extension(files: FilePair, extension_index: int, centers: NDArray[np.fl
     if not is_inside.all():
         position = centers[~is_inside][0].tolist()
         raise InvalidInputError(f"cutout position {position} is outside the image: {width=} {height=}")
-    match = match_images(science, reference)
+    reference, match = register_and_match(science, reference)
     shift = np.rint(match.offset)
     # The sharper image is blurred to the seeing of the other.
     science_filter = GaussianFilter(np.maximum(-match.excess_variance, 0), np.zeros(2))
@@ -63,14 +63,18 @@ def _cut_extension(files: FilePair, extension_index: int, centers: NDArray[np.fl
         np.maximum(match.excess_variance, 0), match.offset - shift, match.flux_scale
     )
     points = (centers[:, None] + np.array([(0, 0), (1, 0), (0, 1)])).reshape(-1, 2)
-    hdu = files.science.science_hdus[extension_index]
-    worlds = compute_sky_positions(files.science, hdu, points).reshape(-1, 3, 2)
+    worlds = science.compute_sky_positions(points).reshape(-1, 3, 2)
     cutouts = []
-    for (x, y), world in zip(centers.astype(int).tolist(), worlds, strict=True):
+    factors = match.flux_variation(get_points(centers)) if match.flux_variation else np.ones(len(centers))
+    for (x, y), world, factor in zip(
+        centers.astype(int).tolist(), worlds, factors.astype(np.float32), strict=True
+    ):
         science_stamp = _extract_stamp(science.pixels, x, y)
         reference_stamp = _extract_stamp(reference.pixels, x - int(shift[0]), y - int(shift[1]))
-        difference = science_filter.apply(_subtract_level(science_stamp, match.science_sky.level))
-        difference -= reference_filter.apply(_subtract_level(reference_stamp, match.reference_sky.level))
+        difference = science_filter.apply_in_place(_subtract_level(science_stamp, match.science_sky.level))
+        difference -= factor * reference_filter.apply_in_place(
+            _subtract_level(reference_stamp, match.reference_sky.level)
+        )
         difference[~np.isfinite(science_stamp + reference_stamp)] = np.nan
         # LTV is IRAF's offset from detector pixels to cutout pixels.
         cards = {"LTV1": _RADIUS - x, "LTV2": _RADIUS - y, **_create_wcs_cards(world)}

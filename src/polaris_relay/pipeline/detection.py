@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 from polaris_relay.model.batch import DETECTION_FIELDS, DetectorResult, DetectorStatus
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.pipeline.fits.astrometry import compute_midpoint_mjd_tai, compute_sky_positions
+from polaris_relay.pipeline.fits.astrometry import compute_midpoint_mjd_tai
 from polaris_relay.pipeline.inputs import FilePair
 from polaris_relay.pipeline.plugin import Detections, Parameters, Pipeline
 
@@ -34,10 +34,10 @@ def _pack_detections(detections: Detections) -> NDArray[np.void]:
 def _process_extension(
     files: FilePair, index: int, pipeline: Pipeline, parameters: Parameters
 ) -> NDArray[np.void]:
-    records = _pack_detections(pipeline(*files.read_images(index), parameters))
+    science, reference = files.read_images(index)
+    records = _pack_detections(pipeline(science, reference, parameters))
     positions = np.column_stack([records["x"], records["y"]]).astype(np.float64)
-    world = compute_sky_positions(files.science, files.science.science_hdus[index], positions)
-    records["ra"], records["dec"] = world.T
+    records["ra"], records["dec"] = science.compute_sky_positions(positions).T
     return records
 
 

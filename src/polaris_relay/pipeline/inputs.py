@@ -1,10 +1,12 @@
 """Opens the two files of a task, verifies their digests and pairs their image extensions."""
 
+import dataclasses
 import errno
 import mmap
 import os
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 
 from blake3 import blake3
@@ -12,7 +14,8 @@ from blake3 import blake3
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import DetectorTask
-from polaris_relay.pipeline.fits.reader import FitsFile
+from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
+from polaris_relay.pipeline.fits.reader import FitsFile, Hdu
 from polaris_relay.pipeline.jobs import CorruptInputError
 from polaris_relay.pipeline.plugin import Image
 
@@ -43,6 +46,12 @@ def _open_verified(file: FileKey, path: Path, stack: ExitStack) -> FitsFile:
         return FitsFile(path, stream, data)
 
 
+def _read_image(key: FileKey, file: FitsFile, hdu: Hdu) -> Image:
+    with _name_file_in_errors(key):
+        image = file.read_image(hdu)
+    return dataclasses.replace(image, compute_sky_positions=partial(compute_sky_positions, file, hdu))
+
+
 class FilePair:
     """Extensions pair by EXTNAME and EXTVER if both files have the same unique names, else by order."""
 
@@ -67,10 +76,8 @@ class FilePair:
                 f"shape mismatch: {self.task.science.name} has {hdu.axes[1]} x {hdu.axes[0]} pixels, "
                 f"reference {self.task.reference.name} has {reference_hdu.axes[1]} x {reference_hdu.axes[0]}"
             )
-        with _name_file_in_errors(self.task.science):
-            science = self.science.read_image(hdu)
-        with _name_file_in_errors(self.task.reference):
-            return science, self._reference.read_image(reference_hdu)
+        science = _read_image(self.task.science, self.science, hdu)
+        return science, _read_image(self.task.reference, self._reference, reference_hdu)
 
 
 @contextmanager

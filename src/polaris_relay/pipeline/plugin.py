@@ -14,6 +14,10 @@ Parameters = Mapping[str, bool | int | float | str]
 """The pipeline's table in the configuration file."""
 
 
+def _get_unknown_positions(positions: NDArray[np.float64]) -> NDArray[np.float64]:
+    return np.full(np.shape(positions), np.nan)
+
+
 @dataclass(frozen=True)
 class Image:
     """One image extension of a file whose digest has been verified."""
@@ -26,6 +30,8 @@ class Image:
     path: Path
     """The file, for a plug-in that reads other HDUs such as a variance map."""
     hdu_index: int
+    compute_sky_positions: Callable[[NDArray[np.float64]], NDArray[np.float64]] = _get_unknown_positions
+    """Maps zero-based (x, y) rows of the file to ICRS (ra, dec) in degrees; NaN without a usable WCS."""
 
 
 @dataclass(frozen=True)

@@ -48,12 +48,15 @@ def _project_with_astropy(file: FitsFile, hdu: Hdu, positions: NDArray[np.float6
     if transform.naxis > 2:
         transform = transform.sub(2)
     world = transform.all_pix2world(positions, 0)
+    longitudes, latitudes = world[:, transform.wcs.lng], world[:, transform.wcs.lat]
+    if (transform.wcs.lngtyp, transform.wcs.radesys) == ("RA", "ICRS"):
+        return np.column_stack([longitudes % 360, latitudes])
     from astropy.coordinates import SkyCoord  # Most workers never need this 0.3 s import.
 
     # astropy reads an ecliptic WCS as if it were equatorial.
     is_ecliptic = transform.wcs.lngtyp == "ELON"
     frame = "barycentricmeanecliptic" if is_ecliptic else wcs.utils.wcs_to_celestial_frame(transform)
-    icrs = SkyCoord(world[:, transform.wcs.lng], world[:, transform.wcs.lat], unit="deg", frame=frame).icrs
+    icrs = SkyCoord(longitudes, latitudes, unit="deg", frame=frame).icrs
     return np.column_stack([icrs.ra.deg, icrs.dec.deg])
 
 

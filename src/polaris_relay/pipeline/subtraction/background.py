@@ -16,9 +16,11 @@ _SKY_SAMPLES_PER_AXIS = 64
 _MIN_CELL_PIXELS = 64
 _MAX_CELLS_PER_AXIS = 24
 _CELL_SAMPLES_PER_AXIS = 16
+_MIN_CELL_SAMPLES = 32
 _CLIP_SIGMA = 3.5
 _SIGNIFICANT_NOISE_RATIO = 1.2
 """A cell's own noise estimate is used above this multiple of the image's; below, it is sampling error."""
+_MIN_SATURATION_SIGMA = 50
 _NEIGHBORHOOD = np.ones((3, 3), np.uint8)
 
 
@@ -27,6 +29,11 @@ class SkyLevel:
     level: float
     noise: float
     """Standard deviation of one pixel, if the noise of neighboring pixels is independent."""
+
+    @property
+    def bright_level(self) -> float:
+        """Equal highest pixels show saturation only above this value."""
+        return self.level + _MIN_SATURATION_SIGMA * self.noise
 
     @property
     def min_plateau_pixels(self) -> int:
@@ -73,6 +80,18 @@ def _group_by_cell(samples: NDArray[Any]) -> NDArray[Any]:
     return samples.reshape(row_count, size, -1, size).swapaxes(1, 2).reshape(row_count, -1, size * size)
 
 
+def _compute_cell_medians(samples: NDArray[np.float64]) -> NDArray[np.float32]:
+    """A cell with too few finite `samples` takes the median of the nearest cell that has enough."""
+    cells = np.sort(_group_by_cell(samples.astype(np.float32)))
+    counts = np.count_nonzero(cells == cells, axis=2)  # NaN sorts last.
+    medians = np.take_along_axis(cells, np.dstack([(counts - 1) // 2, counts // 2]), axis=2).sum(axis=2) / 2
+    is_measured = counts >= min(_MIN_CELL_SAMPLES, counts.max())
+    if not is_measured.all():
+        offsets = np.argwhere(~is_measured)[:, None] - np.argwhere(is_measured)
+        medians[~is_measured] = medians[is_measured][(offsets**2).sum(axis=2).argmin(axis=1)]
+    return np.where(medians == medians, medians, 0)
+
+
 def _reject_outlier_cells(cells: NDArray[Any]) -> NDArray[np.float64]:
     return cv2.medianBlur(cells.astype(np.float32), 3).astype(np.float64)
 
@@ -84,10 +103,12 @@ def _estimate_levels(samples: NDArray[np.float64]) -> NDArray[np.float64]:
     ramps = []
     for lines in (samples, samples.T):
         half = len(lines) // 2
-        slope = compute_median((lines[half:, ::4] - lines[:half, ::4]).ravel()) / half
+        rises = (lines[half:, ::4] - lines[:half, ::4]).ravel()
+        rises = rises[np.isfinite(rises)]
+        slope = compute_median(rises) / half if rises.size >= _MIN_CELL_SAMPLES else 0.0
         ramps.append(slope * np.arange(-size, len(lines) + size))
     flattened = samples - ramps[0][size:-size, None] - ramps[1][size:-size]
-    levels = _reject_outlier_cells(compute_median(_group_by_cell(flattened.astype(np.float32))))
+    levels = _reject_outlier_cells(_compute_cell_medians(flattened))
     ramp_y, ramp_x = (ramp.reshape(-1, size).mean(axis=1) for ramp in ramps)
     padded = cv2.copyMakeBorder(levels, 1, 1, 1, 1, cv2.BORDER_REPLICATE)
     return np.asarray(padded + ramp_y[:, None] + ramp_x, np.float64)
@@ -111,24 +132,22 @@ def _subtract_levels(pixels: Pixels, levels: NDArray[np.float64]) -> None:
             line[column] -= above[column] + (below[column] - above[column]) * fraction
 
 
-def _estimate_noise(samples: NDArray[np.float64], is_valid: NDArray[np.bool_]) -> NDArray[np.float64]:
+def _estimate_noise(samples: NDArray[np.float64]) -> NDArray[np.float64]:
     """Return the standard deviation of each cell of `samples`, without sources and their surroundings."""
-    deviations = np.abs(samples)
-    cells = _group_by_cell(samples)
-    noise = _reject_outlier_cells(
-        _SIGMA_PER_MEDIAN_DEVIATION * compute_median(np.abs(cells, dtype=np.float32))
-    )
+    deviations, is_valid = np.abs(samples), np.isfinite(samples)
+    cells = _group_by_cell(np.where(is_valid, samples, 0))
+    noise = _reject_outlier_cells(_SIGMA_PER_MEDIAN_DEVIATION * _compute_cell_medians(deviations))
     for _ in range(2):
         limits = cv2.resize(_CLIP_SIGMA * noise, samples.shape[::-1], interpolation=cv2.INTER_NEAREST)
         is_source = cv2.dilate((deviations > limits).view(np.uint8), _NEIGHBORHOOD)
         is_sky = _group_by_cell(is_valid & (is_source == 0))
         counts = is_sky.sum(axis=2)
         weights = is_sky / np.maximum(counts, 1)[..., None]
+        is_measured = counts >= min(_MIN_CELL_SAMPLES, counts.max())
         # Crowded sources of one sign bias the level of every cell alike, which is not noise.
-        bias = compute_median(np.vecdot(cells, weights).ravel())
+        bias = compute_median(np.vecdot(cells, weights)[is_measured])
         noise = np.sqrt(np.vecdot((cells - bias) ** 2, weights))
-        is_measured = counts >= 2 * _CELL_SAMPLES_PER_AXIS
-        typical = compute_median(noise[is_measured] if is_measured.any() else noise.ravel())
+        typical = compute_median(noise[is_measured])
         noise = _reject_outlier_cells(np.where(is_measured, noise, typical))
     highest_nearby = cv2.dilate(noise, _NEIGHBORHOOD)
     return np.where(highest_nearby > _SIGNIFICANT_NOISE_RATIO * typical, highest_nearby, typical)
@@ -137,8 +156,14 @@ def _estimate_noise(samples: NDArray[np.float64], is_valid: NDArray[np.bool_]) -
 def subtract_background(pixels: Pixels, is_undefined: NDArray[np.bool_] | None) -> Background:
     """Subtract a smooth background from the finite `pixels` in place, and measure the remaining noise."""
     grid = np.ix_(*map(_get_sample_indexes, pixels.shape))
-    levels = _estimate_levels(pixels[grid].astype(np.float64))
+    nan_if_undefined: NDArray[Any] = np.where(is_undefined is not None and is_undefined[grid], np.nan, 0.0)
+    levels = _estimate_levels(pixels[grid] + nan_if_undefined)
     _subtract_levels(pixels, levels)
-    samples = pixels[grid].astype(np.float64)
-    is_valid = np.ones(samples.shape, np.bool_) if is_undefined is None else ~is_undefined[grid]
-    return Background(_estimate_noise(samples, is_valid), float(np.ptp(levels[1:-1, 1:-1])))
+    return Background(_estimate_noise(pixels[grid] + nan_if_undefined), float(np.ptp(levels[1:-1, 1:-1])))
+
+
+def match_background(science: Pixels, reference: Pixels, flux_scale: float) -> None:
+    """Give `science` the smooth background of the scaled `reference`, measured where both are finite."""
+    grid = np.ix_(*map(_get_sample_indexes, science.shape))
+    samples = science[grid] - flux_scale * reference[grid].astype(np.float64)
+    _subtract_levels(science, _estimate_levels(np.where(np.isfinite(samples), samples, np.nan)))

@@ -12,9 +12,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.pipeline.jit import compile_loop
 from polaris_relay.pipeline.plugin import Image, Pixels
-from polaris_relay.pipeline.subtraction.gaussian_filter import MIN_KERNEL_RADIUS, GaussianFilter, Region
+from polaris_relay.pipeline.subtraction.background import match_background
+from polaris_relay.pipeline.subtraction.gaussian_filter import GaussianFilter, Region
 from polaris_relay.pipeline.subtraction.matching import Match, Vector
+from polaris_relay.pipeline.subtraction.saturation import BrightPixels
+from polaris_relay.pipeline.subtraction.transparency import apply_flux_variation
 
 _MIN_FILTER_VARIANCE = 1.0
 _MAX_FILTER_VARIANCE = 16.0
@@ -24,8 +28,8 @@ _MAX_FILTER_VARIANCE = 16.0
 class Difference:
     """The arrays cover the region where the two images overlap."""
 
-    science: Image
-    reference: Image
+    bright_science: BrightPixels
+    bright_reference: BrightPixels
     origin: Vector
     """Science (x, y) of the first pixel of the arrays."""
     score: Pixels
@@ -46,16 +50,35 @@ def _get_overlap(shape: tuple[int, ...], shift: Vector) -> Region:
     return slice(max(y, 0), shape[0] + min(y, 0)), slice(max(x, 0), shape[1] + min(x, 0))
 
 
+@compile_loop
+def _copy_defined(
+    science: Pixels,
+    reference: Pixels,
+    flux_scale: float,
+    reference_level: float,
+    is_undefined: NDArray[np.bool_],
+) -> None:
+    for index in range(science.size):
+        is_undefined[index] = not (math.isfinite(science[index]) and math.isfinite(reference[index]))
+        if is_undefined[index]:
+            if math.isfinite(science[index]):
+                reference[index] = science[index] / flux_scale
+            elif not math.isfinite(reference[index]):
+                reference[index] = reference_level
+            science[index] = reference[index] * flux_scale
+
+
 def _fill_undefined(science: Pixels, reference: Pixels, match: Match) -> NDArray[np.bool_]:
     """Replace each undefined pixel by the other image's, so that its difference is 0. Return their mask."""
-    in_science, in_reference = ~np.isfinite(science), ~np.isfinite(reference)
-    is_undefined: NDArray[np.bool_] = in_science | in_reference
+    # Unequal backgrounds would leave a step in the difference at the edge of an undefined region.
+    match_background(science, reference, match.flux_scale)
+    is_undefined = np.empty(science.shape, np.bool_)
+    for row in range(len(science)):
+        _copy_defined(
+            science[row], reference[row], match.flux_scale, match.reference_sky.level, is_undefined[row]
+        )
     if is_undefined.all():
         raise InvalidInputError("no pixel is finite in both the science image and the reference")
-    science_level, reference_level = match.science_sky.level, match.reference_sky.level
-    science[in_science & in_reference] = science_level
-    reference[in_reference] = (science[in_reference] - science_level) / match.flux_scale + reference_level
-    science[in_science] = (reference[in_science] - reference_level) * match.flux_scale + science_level
     return is_undefined
 
 
@@ -64,7 +87,7 @@ def _get_filtered_noise(pixel_noise: float, variance: Vector) -> float:
 
 
 def subtract_images(science: Image, reference: Image, match: Match) -> Difference:
-    """Overwrites the undefined pixels of both images."""
+    """Overwrites both images: the first use of two more arrays would cost more than the whole subtraction."""
     shift = np.rint(match.offset)
     science_region = _get_overlap(science.pixels.shape, shift)
     reference_region = _get_overlap(reference.pixels.shape, -shift)
@@ -73,25 +96,26 @@ def subtract_images(science: Image, reference: Image, match: Match) -> Differenc
     template_variance = filter_variance + match.excess_variance
     science_filter = GaussianFilter(filter_variance, np.zeros(2))
     template_filter = GaussianFilter(template_variance, match.offset - shift, match.flux_scale)
-
-    def apply_filters() -> tuple[Pixels, Pixels]:
-        template = template_filter.apply(reference.pixels, reference_region)
-        score = science_filter.apply(science.pixels, science_region)
-        score -= template
-        return score, template
-
-    score, template = apply_filters()
+    bright_science = BrightPixels(science, match.science_sky)
+    bright_reference = BrightPixels(reference, match.reference_sky)
+    origin = np.maximum(shift, 0)
+    if match.flux_variation:
+        level = match.reference_sky.level
+        apply_flux_variation(
+            reference.pixels[reference_region], level, match.flux_variation, complex(*origin)
+        )
     is_undefined = None
-    # The filters spread an undefined pixel over neighboring rows, so a subset of the rows shows it.
-    if not np.isfinite(score[:: MIN_KERNEL_RADIUS + 1]).all():
+    if bright_science.has_undefined or bright_reference.has_undefined:
         is_undefined = _fill_undefined(
             science.pixels[science_region], reference.pixels[reference_region], match
         )
-        score, template = apply_filters()
+    template = template_filter.apply_in_place(reference.pixels, reference_region)
+    score = science_filter.apply_in_place(science.pixels, science_region)
+    score -= template
     return Difference(
-        science,
-        reference,
-        origin=np.maximum(shift, 0),
+        bright_science,
+        bright_reference,
+        origin=origin,
         score=score,
         template=template,
         is_undefined=is_undefined,

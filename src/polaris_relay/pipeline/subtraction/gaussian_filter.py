@@ -18,7 +18,7 @@ Region = tuple[slice, slice]
 
 _convert_to_tuple = cast(Callable[[NDArray[Any], int], tuple[Any, ...]], to_fixed_tuple)
 
-MIN_KERNEL_RADIUS = 4
+_MIN_KERNEL_RADIUS = 4
 _TAPS_PER_PASS = 7
 """A constant, so that the compiler unrolls the taps and keeps their weights in registers."""
 _KERNEL_RADIUS_SIGMA = 3.5
@@ -27,7 +27,7 @@ _MIN_SAMPLED_VARIANCE = 0.4
 
 
 def _create_kernel(variance: float, shift: float) -> NDArray[np.float64]:
-    radius = max(MIN_KERNEL_RADIUS, round(_KERNEL_RADIUS_SIGMA * variance**0.5))
+    radius = max(_MIN_KERNEL_RADIUS, round(_KERNEL_RADIUS_SIGMA * variance**0.5))
     if variance >= _MIN_SAMPLED_VARIANCE:
         kernel = np.exp((np.arange(-radius, radius + 1) + shift) ** 2 / (-2 * variance))
         return np.asarray(kernel / kernel.sum())
@@ -81,14 +81,23 @@ def _filter_region(
     line = np.empty(width + weights_x.size, np.float32)
     center = line[radius_x : radius_x + width]
     column_offsets, row_offsets = np.empty(weights_x.size, np.uint64), np.empty(weights_y.size, np.uint64)
+    # `result` overlaps `pixels`, so a row waits here until no later row reads the pixels that it replaces.
+    pending_rows = np.empty((radius_y + 1, width), np.float32)
     for row in range(height):
         for tap in range(weights_y.size):
-            row_offsets[tap] = (top + _mirror_index(row + tap - radius_y, height)) * pixels.shape[1] + left
+            source_row = _mirror_index(row + min(tap - radius_y, radius_y), height)
+            row_offsets[tap] = (top + source_row) * pixels.shape[1] + left
         _correlate(flat_pixels, row_offsets, weights_y, center)
         for tap in range(weights_x.size):
             x = tap if tap < radius_x else width + tap
             line[x], column_offsets[tap] = center[_mirror_index(x - radius_x, width)], tap
-        _correlate(line, column_offsets, weights_x, result[row])
+        _correlate(line, column_offsets, weights_x, pending_rows[row % len(pending_rows)])
+        for finished_row in range(
+            max(row - radius_y, 0), height if row == height - 1 else row - radius_y + 1
+        ):
+            values, output = pending_rows[finished_row % len(pending_rows)], result[finished_row]
+            for x in range(width):
+                output[x] = values[x]
 
 
 class GaussianFilter:
@@ -98,8 +107,8 @@ class GaussianFilter:
         self._kernel_x = _pad_kernel(_create_kernel(variance[0], shift[0]))
         self._kernel_y = _pad_kernel(_create_kernel(variance[1], shift[1]) * scale)
 
-    def apply(self, pixels: Pixels, region: Region = np.s_[0:, 0:]) -> Pixels:
-        """Return the filtered `pixels[region]`, which is mirrored beyond its border."""
-        result = np.empty(pixels[region].shape, np.float32)
+    def apply_in_place(self, pixels: Pixels, region: Region = np.s_[0:, 0:]) -> Pixels:
+        """Return the filtered `pixels[region]`, mirrored beyond its border, in the memory of `pixels`."""
+        result = pixels.ravel()[: pixels[region].size].reshape(pixels[region].shape)
         _filter_region(pixels, region[1].start, region[0].start, self._kernel_x, self._kernel_y, result)
         return result

@@ -4,7 +4,7 @@ Each quantity is a median over the stars that agree on the flux scale, so stars 
 bias it. Without such stars, the images are taken to differ in sky level only.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,12 +18,20 @@ from polaris_relay.pipeline.subtraction.stars import (
     VARIANCE,
     Stars,
     find_star_candidates,
+    get_points,
+    get_positions,
     measure_stars,
 )
+from polaris_relay.pipeline.subtraction.surfaces import Points, Surface
+from polaris_relay.pipeline.subtraction.transparency import fit_flux_variation, has_flux_variation
 
 Vector = NDArray[np.float64]
 """A value along x and a value along y."""
 
+ALIGNMENT_TOLERANCE_PIXELS = 0.15
+"""A star that is displaced by this much leaves a residual of about 4% of its brightness."""
+_MIN_ALIGNED_STARS = 5
+_MIN_ALIGNED_SHARE = 0.6
 _STAR_COUNT = 40
 _DEFAULT_PSF_VARIANCE = 1.5**2
 _FLUX_RATIO_TOLERANCE = 0.1
@@ -45,6 +53,10 @@ class Match:
     """`psf_variance` minus that of the reference. Negative if the science image is sharper."""
     star_positions: NDArray[np.float64]
     """Science (x, y) of the stars that did not change, brightest first."""
+    is_uniform: bool = False
+    """Whether enough stars show that `offset` and `flux_scale` hold all over the image."""
+    flux_variation: Surface | None = None
+    """Factor on `flux_scale` at a science point."""
 
 
 def _select_usable(stars: Stars) -> NDArray[np.bool_]:
@@ -53,12 +65,17 @@ def _select_usable(stars: Stars) -> NDArray[np.bool_]:
     return is_resolved if is_resolved.sum() >= 3 else np.isfinite(stars[:, FLUX])
 
 
+def _measure_image(
+    image: Image, sky: SkyLevel, positions: NDArray[np.float64], count: int = _STAR_COUNT
+) -> Stars:
+    return measure_stars(image.pixels, image.saturation, sky.min_plateau_pixels, positions, count)
+
+
 def _find_stars(image: Image, sky: SkyLevel) -> Stars:
-    candidates = find_star_candidates(image.pixels, sky.noise)
-    stars = measure_stars(image.pixels, image.saturation, sky.min_plateau_pixels, candidates, _STAR_COUNT)
+    stars = _measure_image(image, sky, find_star_candidates(image.pixels, sky.noise))
     stars = stars[_select_usable(stars)][:_STAR_COUNT]
     # A star on the boundary of two blocks is a candidate in both.
-    points = stars[:, 0] + 1j * stars[:, 1]
+    points = get_points(stars)
     is_duplicate = np.tril(np.abs(points[:, None] - points) < 1, -1).any(axis=1)
     unique_stars: Stars = stars[~is_duplicate]
     return unique_stars
@@ -76,14 +93,8 @@ def _select_constant(log_ratios: NDArray[np.float64]) -> NDArray[np.bool_]:
     return np.asarray(agrees[density.argmax()])
 
 
-def _pair_constant_stars(
-    science: Image, sky: SkyLevel, reference_stars: Stars, offset: Vector
-) -> tuple[Stars, Stars]:
+def _pair_constant_stars(science_stars: Stars, reference_stars: Stars) -> tuple[Stars, Stars]:
     """Return the science and reference rows of the stars that agree on the flux scale."""
-    positions = np.ascontiguousarray(reference_stars[:, POSITION] + offset)
-    science_stars = measure_stars(
-        science.pixels, science.saturation, sky.min_plateau_pixels, positions, _STAR_COUNT
-    )
     is_constant = _select_constant(np.log(science_stars[:, FLUX] / reference_stars[:, FLUX]))
     if is_constant.sum() < 2:
         # Blended stars disagree on the scale. Several that moved or changed width still show new conditions.
@@ -96,37 +107,73 @@ def _pair_constant_stars(
 def _vote_on_offset(science_stars: Stars, reference_stars: Stars) -> Vector | None:
     """Return the displacement that most pairs of a science star and a reference star share, if any."""
     offsets = (science_stars[:, None, POSITION] - reference_stars[:, POSITION]).reshape(-1, 2)
-    points = offsets[:, 0] + 1j * offsets[:, 1]
+    points = get_points(offsets)
     votes = (np.abs(points[:, None] - points) < 0.7).sum(axis=1)
     required_votes = max(_MIN_OFFSET_VOTES, len(reference_stars) / 3)
     return offsets[votes.argmax()] if votes.max(initial=0) >= required_votes else None
 
 
-def match_images(science: Image, reference: Image) -> Match:
-    science_sky, reference_sky = measure_sky_level(science.pixels), measure_sky_level(reference.pixels)
-    reference_stars = _find_stars(reference, reference_sky)
-    after, before = _pair_constant_stars(science, science_sky, reference_stars, np.zeros(2))
-    science_stars = after
-    if 3 * len(after) <= len(reference_stars):
-        science_stars = _find_stars(science, science_sky)
-        if (offset := _vote_on_offset(science_stars, reference_stars)) is not None:
-            after, before = _pair_constant_stars(science, science_sky, reference_stars, offset)
-    if len(after) == 0:
-        variances = science_stars[:, VARIANCE].T
-        psf_variance = compute_median(variances) if variances.size else np.full(2, _DEFAULT_PSF_VARIANCE)
-        return Match(
-            science_sky, reference_sky, 1.0, np.zeros(2), psf_variance, np.zeros(2), after[:, POSITION]
-        )
+def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars) -> Match:
     # The brighter half has the smaller measurement errors.
     count = max(len(after) // 2, 9)
     after, before = after[:count], before[:count]
     change = compute_median((after - before).T)
     return Match(
-        science_sky,
-        reference_sky,
+        *skies,
         flux_scale=float(compute_median(after[:, FLUX] / before[:, FLUX])),
         offset=change[POSITION],
         psf_variance=compute_median(after[:, VARIANCE].T),
         excess_variance=change[VARIANCE],
         star_positions=after[:, POSITION],
     )
+
+
+def _is_uniform(science_stars: Stars, reference_stars: Stars, offset: Vector) -> bool:
+    errors = np.abs(get_points(science_stars - reference_stars) - complex(*offset))
+    required_count = max(_MIN_ALIGNED_STARS, _MIN_ALIGNED_SHARE * len(errors))
+    is_aligned = np.count_nonzero(errors < ALIGNMENT_TOLERANCE_PIXELS) >= required_count
+    return bool(is_aligned) and not has_flux_variation(science_stars, reference_stars)
+
+
+def _create_default_match(skies: tuple[SkyLevel, SkyLevel], psf_variance: Vector, offset: Vector) -> Match:
+    return Match(*skies, 1.0, offset, psf_variance, np.zeros(2), np.zeros((0, 2)))
+
+
+def match_images(science: Image, reference: Image) -> Match:
+    """Match from a quick search for bright stars, assuming that the pixel grids differ by a translation."""
+    skies = science_sky, reference_sky = (
+        measure_sky_level(science.pixels),
+        measure_sky_level(reference.pixels),
+    )
+    reference_stars = _find_stars(reference, reference_sky)
+    counterparts = _measure_image(science, science_sky, reference_stars[:, POSITION].copy())
+    after, before = _pair_constant_stars(counterparts, reference_stars)
+    if 3 * len(after) <= len(reference_stars):
+        science_stars = _find_stars(science, science_sky)
+        if (offset := _vote_on_offset(science_stars, reference_stars)) is not None:
+            counterparts = _measure_image(science, science_sky, reference_stars[:, POSITION] + offset)
+            after, before = _pair_constant_stars(counterparts, reference_stars)
+        if len(after) == 0:
+            variances = science_stars[:, VARIANCE].T
+            psf_variance = compute_median(variances) if variances.size else np.full(2, _DEFAULT_PSF_VARIANCE)
+            return _create_default_match(skies, psf_variance, np.zeros(2))
+    match = _create_match(skies, after, before)
+    return replace(match, is_uniform=_is_uniform(counterparts, reference_stars, match.offset))
+
+
+def match_known_stars(
+    science: Image, reference: Image, previous: Match, points: Points, offset: Vector
+) -> Match:
+    """Match from the sources at science `points`, brightest first, which have moved by about `offset`."""
+    # Resampling correlates the noise of neighboring pixels, so the sky is not measured again.
+    skies, positions = (previous.science_sky, previous.reference_sky), get_positions(points)
+    after = _measure_image(science, previous.science_sky, positions, len(positions))
+    before = _measure_image(reference, previous.reference_sky, positions - offset, len(positions))
+    is_usable = _select_usable(np.minimum(after, before))
+    after, before = after[is_usable], before[is_usable]
+    if variation := fit_flux_variation(after, before, science.pixels.shape):
+        before[:, FLUX] *= variation(get_points(after))
+    after, before = _pair_constant_stars(after[:_STAR_COUNT], before[:_STAR_COUNT])
+    if len(after) == 0:
+        return _create_default_match(skies, previous.psf_variance, offset)
+    return replace(_create_match(skies, after, before), flux_variation=variation)

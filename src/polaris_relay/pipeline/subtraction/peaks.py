@@ -30,11 +30,12 @@ def _fill_region(
     """List in `region` the flat indexes of the pixels above `level` that are connected to index `start`.
 
     Values are taken with the sign of the start pixel. Returns their count, or 0 if they do not fit or one
-    is above `ceiling`. A tie with `ceiling` goes to the lower index. `seen` is all zero before and after.
+    is above `ceiling`. A tie with `ceiling` goes to the lower index. `seen` has one bit for each pixel, and
+    is all zero before and after.
     """
     height, width = score.shape
     sign = 1.0 if score[start // width, start % width] > 0 else -1.0
-    region[0], seen[start] = start, 1
+    region[0], seen[start >> 3] = start, 1 << (start & 7)
     count, next_index, is_valid = 1, 0, True
     while is_valid and next_index < count:
         y, x = region[next_index] // width, region[next_index] % width
@@ -42,15 +43,16 @@ def _fill_region(
         for row in range(max(y - 1, 0), min(y + 2, height)):
             for column in range(max(x - 1, 0), min(x + 2, width)):
                 value, index = sign * score[row, column], row * width + column
-                if value <= level or seen[index]:
+                if value <= level or seen[index >> 3] & (1 << (index & 7)):
                     continue
                 if value > ceiling or (value == ceiling and index < start) or count == region.size:
                     is_valid = False
                 else:
-                    region[count], seen[index] = index, 1
+                    region[count] = index
+                    seen[index >> 3] |= 1 << (index & 7)
                     count += 1
     for index in range(count):
-        seen[region[index]] = 0
+        seen[region[index] >> 3] = 0
     return count if is_valid else 0
 
 
@@ -155,6 +157,8 @@ def find_peaks(
         raise InvalidInputError(f"the difference image reaches the limit of {MAX_PEAK_COUNT} peaks")
     peaks = np.zeros((indexes.size, 4))
     peaks[:, 3] = noise[indexes // width * len(noise) // height, indexes % width * noise.shape[1] // width]
-    _measure_peaks(score, indexes, extended_area, extended_limit, np.zeros(score.size, np.uint8), peaks)
+    _measure_peaks(
+        score, indexes, extended_area, extended_limit, np.zeros(score.size // 8 + 1, np.uint8), peaks
+    )
     sources: NDArray[np.float64] = peaks[peaks[:, 2] != 0]
     return sources

@@ -6,50 +6,46 @@ of the reference around it. The fraction is calibrated on the stars that did not
 """
 
 import math
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.pipeline.jit import compile_loop
-from polaris_relay.pipeline.plugin import Image, Pixels
-from polaris_relay.pipeline.subtraction.background import SkyLevel, compute_median
+from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.pipeline.subtraction.background import compute_median
 from polaris_relay.pipeline.subtraction.difference import Difference
 from polaris_relay.pipeline.subtraction.matching import Match
-
-Column = NDArray[np.float64]
+from polaris_relay.pipeline.subtraction.saturation import Column
 
 _UNRELIABLE_TOLERANCE = 0.9
 """Applies near saturated or undefined pixels. Below 1, so that a star that vanishes is still reported."""
-_SATURATED_REFERENCE_TOLERANCE = 5.0
-"""Applies to an increase where the reference is saturated, and so understates the star."""
+_SATURATION_TOLERANCE = 5.0
+"""Applies where the image in which a star seems fainter is saturated, and so understates it."""
 _WING_WIDTH = 2.3
 """Scale of the Moffat profile that weights a star's brightness, in widths of a point source."""
-_MIN_SATURATION_SIGMA = 50
 _TOLERANCE_PER_MEDIAN_RESIDUAL = 5.0
 _EXPECTED_NOISE_PEAK_SIGMA = 2.5
 _MIN_CALIBRATION_STARS = 2
 
 
 @compile_loop
-def _get_window(pixels: Pixels, x: float, y: float, radius: int) -> Pixels:
+def _get_window(pixels: NDArray[Any], x: float, y: float, radius: int) -> NDArray[Any]:
     row, column = max(round(y), 0), max(round(x), 0)
     return pixels[max(row - radius, 0) : row + radius + 1, max(column - radius, 0) : column + radius + 1]
 
 
 @compile_loop
-def _measure_windows(pixels: Pixels, x: Column, y: Column, radius: int) -> NDArray[np.float64]:
-    """Return three rows: the minimum, the maximum and the number of pixels at the maximum of each window."""
-    results = np.empty((3, x.size))
+def _measure_windows(pixels: NDArray[Any], x: Column, y: Column, radius: int) -> NDArray[np.float64]:
+    """Return two rows: the minimum and the maximum of each window."""
+    results = np.empty((2, x.size))
     for index in range(x.size):
         window = _get_window(pixels, x[index], y[index], radius)
-        minimum, maximum, count = math.inf, -math.inf, 0
+        minimum, maximum = math.inf, -math.inf
         for row in range(window.shape[0]):
             for column in range(window.shape[1]):
-                value = window[row, column]
-                minimum = min(minimum, value)
-                if value >= maximum:
-                    maximum, count = value, count + 1 if value == maximum else 1
-        results[0, index], results[1, index], results[2, index] = minimum, maximum, count
+                minimum, maximum = min(minimum, window[row, column]), max(maximum, window[row, column])
+        results[0, index], results[1, index] = minimum, maximum
     return results
 
 
@@ -82,17 +78,10 @@ def _calibrate_tolerance(difference: Difference, match: Match, noise: float) -> 
     if len(match.star_positions) < _MIN_CALIBRATION_STARS:
         return 0.0
     x, y = np.ascontiguousarray((match.star_positions - difference.origin).T)
-    minima, maxima, _ = _measure_windows(difference.score, x, y, int(2 * difference.source_sigma))
+    minima, maxima = _measure_windows(difference.score, x, y, int(2 * difference.source_sigma))
     excess = np.maximum(-minima, maxima) ** 2 - (_EXPECTED_NOISE_PEAK_SIGMA * noise) ** 2
     residuals = np.sqrt(np.maximum(excess, 0)) / _get_reference_brightness(difference, x, y)
     return float(np.fmin(_TOLERANCE_PER_MEDIAN_RESIDUAL * compute_median(residuals), _UNRELIABLE_TOLERANCE))
-
-
-def _flag_saturated(image: Image, sky: SkyLevel, x: Column, y: Column, radius: int) -> NDArray[np.bool_]:
-    """Flag the positions within `radius` of saturated pixels. A flat top is saturated, whatever its value."""
-    _, maxima, counts = _measure_windows(image.pixels, x, y, radius)
-    is_flat = (counts >= sky.min_plateau_pixels) & (maxima > sky.level + _MIN_SATURATION_SIGMA * sky.noise)
-    return np.asarray(is_flat | (maxima >= image.saturation))
 
 
 def predict_residuals(
@@ -113,17 +102,18 @@ def predict_residuals(
     tolerances += mismatch * np.exp(-0.5 * (border_distances / difference.source_sigma) ** 2)
     radius = int(3 * difference.source_sigma)
     left, top = difference.origin
-    is_unreliable = _flag_saturated(difference.science, match.science_sky, x + left, y + top, radius)
+    is_science_saturated = difference.bright_science.flag_saturated(x + left, y + top, radius)
     left, top = difference.origin - np.rint(match.offset)
-    is_reference_saturated = _flag_saturated(
-        difference.reference, match.reference_sky, x + left, y + top, radius
-    )
+    is_reference_saturated = difference.bright_reference.flag_saturated(x + left, y + top, radius)
+    is_unreliable = is_science_saturated | is_reference_saturated
+    is_unmeasured = (border_distances < 1.5) & (mismatch > 0.1)
     if difference.is_undefined is not None:
-        is_unreliable |= _measure_windows(difference.is_undefined.astype(np.float32), x, y, radius)[1] > 0
-    tolerances[is_unreliable | is_reference_saturated] = math.inf
+        mask = difference.is_undefined.view(np.uint8)
+        is_unreliable |= _measure_windows(mask, x, y, radius)[1] > 0
+        is_unmeasured |= _measure_windows(mask, x, y, int(difference.source_sigma))[0] > 0
+    tolerances[is_unreliable] = math.inf
     tolerances = np.minimum(tolerances, max(min_tolerance, _UNRELIABLE_TOLERANCE))
-    tolerances[is_reference_saturated & (scores > 0)] = _SATURATED_REFERENCE_TOLERANCE
+    tolerances[np.where(scores > 0, is_reference_saturated, is_science_saturated)] = _SATURATION_TOLERANCE
     residuals: Column = tolerances * _get_reference_brightness(difference, x, y)
-    if mismatch > 0.1:
-        residuals[border_distances < 1.5] = math.inf
+    residuals[is_unmeasured] = math.inf
     return residuals

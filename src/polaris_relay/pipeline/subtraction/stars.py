@@ -27,6 +27,15 @@ _MIN_SAMPLE_COUNT = 100
 """A large image is searched whole only if a sample of its rows has fewer candidates than this."""
 
 
+def get_points(rows: NDArray[np.float64]) -> NDArray[np.complex128]:
+    """Return x + iy for rows that start with x and y."""
+    return np.asarray(rows[:, 0] + 1j * rows[:, 1])
+
+
+def get_positions(points: NDArray[np.complex128]) -> NDArray[np.float64]:
+    return np.column_stack([points.real, points.imag])
+
+
 def find_star_candidates(pixels: Pixels, pixel_noise: float) -> NDArray[np.float64]:
     """Return (x, y) of the brightest pixel of each block that holds a source, highest contrast first."""
     stride = pixels.size // _SAMPLE_PIXELS

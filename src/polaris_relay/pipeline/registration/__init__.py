@@ -1,0 +1,44 @@
+"""Brings a reference onto the pixel grid of a science image. See journal/registration.md."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from polaris_relay.pipeline.plugin import Image
+from polaris_relay.pipeline.registration.resampling import resample_image
+from polaris_relay.pipeline.registration.search import find_registration
+from polaris_relay.pipeline.registration.transforms import get_translation, measure_scale
+from polaris_relay.pipeline.subtraction.matching import Match, match_images, match_known_stars
+from polaris_relay.pipeline.subtraction.stars import get_positions
+
+__all__ = ["register_and_match", "register_reference"]
+
+
+def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
+    """Return a reference that differs from the grid of `science` by the returned match's `offset` only.
+
+    That is `reference` itself, unless it needs resampling. Raises InvalidInputError for another field.
+    """
+    match = match_images(science, reference)
+    if match.is_uniform:
+        return reference, match
+    registration = find_registration(science, reference, match)
+    transform, points, shape = registration.transform, registration.paired_sources, science.pixels.shape
+    if (offset := get_translation(transform, shape)) is not None:
+        return reference, match_known_stars(science, reference, match, points, offset)
+    reference = resample_image(reference, match.reference_sky, transform)
+    match = match_known_stars(science, reference, match, points, np.zeros(2))
+    if len(match.star_positions) == 0:
+        # Another geometry implies other conditions, so whichever sources there are calibrate the tolerance.
+        match = replace(
+            match, flux_scale=measure_scale(transform, shape) ** 2, star_positions=get_positions(points)
+        )
+    return reference, match
+
+
+def register_reference(science: Image, reference: Image) -> Image:
+    """For plug-ins: return `reference` on the pixel grid of `science`, with NaN where it has no pixels."""
+    match = match_images(science, reference)
+    return resample_image(
+        reference, match.reference_sky, find_registration(science, reference, match).transform
+    )

@@ -1,0 +1,168 @@
+"""Chooses the transform from science pixels to reference pixels that the most stars confirm.
+
+The candidates are the two WCS solutions, the measured offset, and each of them corrected by similar
+triangles of stars. A header can be wrong, so it decides alone only where there are too few stars.
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.pipeline.plugin import Image
+from polaris_relay.pipeline.registration.sources import find_sources
+from polaris_relay.pipeline.registration.transforms import (
+    Transform,
+    add_transforms,
+    compute_directions,
+    create_grid,
+    create_wcs_transform,
+    fit_affine,
+    flag_inside,
+)
+from polaris_relay.pipeline.registration.triangles import find_nearest, find_similarity
+from polaris_relay.pipeline.subtraction.matching import Match
+from polaris_relay.pipeline.subtraction.surfaces import Points, fit_surface
+
+_PAIR_RADII_PIXELS = (3.0, 3.0, 2.0, 1.5)
+"""For each round of pairing and fitting."""
+_CONFIRMATION_RADIUS_PIXELS = 1.0
+_MIN_CONFIRMED_SHARE = 0.1
+_CONCLUSIVE_SHARE = 0.7
+_TRIANGLE_STAR_COUNT = 3
+_CHANCE_RADIUS_PIXELS = 1.5
+"""Above the confirmation radius, because a fit pulls chance pairs together."""
+_MAX_CHANCE_PROBABILITY = 1e-4
+_TRIANGLES_PER_STAR = 10
+_MIN_UNPAIRED_REFERENCE_SOURCES = 8
+_MIN_UNPAIRED_SOURCES = 12
+"""Fewer sources without a counterpart, in the reference or in both images, may all be real changes."""
+
+
+@dataclass(frozen=True)
+class Registration:
+    transform: Transform
+    paired_sources: Points
+    """Sources of the science image that `transform` puts on a source of the reference, brightest first."""
+    science_count: int
+    """Sources of the science image on defined pixels of the reference."""
+    reference_count: int
+    chance_count: int
+    """Upper bound on the pairs that the same search finds in unrelated images."""
+
+    @property
+    def significant_count(self) -> int:
+        return len(self.paired_sources) - self.chance_count
+
+    def is_confirmed(self, share: float) -> bool:
+        required_count = share * min(self.science_count, self.reference_count)
+        return len(self.paired_sources) >= _TRIANGLE_STAR_COUNT and self.significant_count > required_count
+
+    @property
+    def needs_confirmation(self) -> bool:
+        counts = self.science_count, self.reference_count
+        has_many = min(counts) >= _TRIANGLE_STAR_COUNT and sum(counts) >= _MIN_UNPAIRED_SOURCES
+        return has_many or self.reference_count >= _MIN_UNPAIRED_REFERENCE_SOURCES
+
+
+def _bound_chance_count(expected_count: float, trial_count: int) -> int:
+    """Return a count that the highest of `trial_count` Poisson variables is unlikely to exceed."""
+    count = math.floor(expected_count)
+    log_limit = math.log(_MAX_CHANCE_PROBABILITY / trial_count) + expected_count
+    while expected_count and (count + 1) * math.log(expected_count) - math.lgamma(count + 2) > log_limit:
+        count += 1
+    return count
+
+
+def _count_defined(image: Image, points: Points) -> int:
+    inside = points[flag_inside(points, image.pixels.shape)]
+    return int(np.isfinite(image.pixels[inside.imag.astype(int), inside.real.astype(int)]).sum())
+
+
+class _StarLists:
+    def __init__(self, science: Image, reference: Image, match: Match) -> None:
+        self._science, self._reference, self._shape = science, reference, science.pixels.shape
+        self._sources, self._source_uncertainties = find_sources(science, match.science_sky)
+        self._targets, self._target_uncertainties = find_sources(reference, match.reference_sky)
+
+    def _pair_stars(self, transform: Transform, radius: float) -> tuple[Points, Points, NDArray[np.float64]]:
+        """Return the sources within `radius` of a target, their errors and the errors' uncertainties."""
+        if not (len(self._sources) and len(self._targets)):
+            return self._sources[:0], self._targets[:0], np.zeros(0)
+        predictions = transform(self._sources)
+        nearest = find_nearest(predictions, self._targets)
+        errors = self._targets[nearest] - predictions
+        uncertainties = np.hypot(self._source_uncertainties, self._target_uncertainties[nearest])
+        is_paired = np.abs(errors) < radius
+        return self._sources[is_paired], errors[is_paired], uncertainties[is_paired]
+
+    def _refine_transform(self, initial: Transform, fitted_count: int) -> Registration:
+        """`fitted_count` is the number of pairs that `initial` was computed from."""
+        transform = initial
+        for radius in _PAIR_RADII_PIXELS:
+            sources, errors, uncertainties = self._pair_stars(transform, radius)
+            if len(sources) < 2:
+                break
+            errors += transform(sources) - initial(sources)
+            transform = add_transforms(initial, fit_surface(sources, errors, uncertainties, self._shape))
+        inverse = fit_affine(transform(grid := create_grid(self._shape)), grid)
+        science_count = _count_defined(self._reference, transform(self._sources))
+        covered_share = len(self._targets) * math.pi * _CHANCE_RADIUS_PIXELS**2 / math.prod(self._shape)
+        trial_count = _TRIANGLES_PER_STAR * len(self._sources) if fitted_count else 1
+        return Registration(
+            transform,
+            paired_sources=self._pair_stars(transform, _CONFIRMATION_RADIUS_PIXELS)[0],
+            science_count=science_count,
+            reference_count=_count_defined(self._science, inverse(self._targets)),
+            chance_count=fitted_count + _bound_chance_count(science_count * covered_share, trial_count),
+        )
+
+    def _correct_by_triangles(self, prior: Transform) -> Transform:
+        similarity = find_similarity(prior(self._sources), self._targets)
+        return lambda points: similarity(prior(points))
+
+    def generate_solutions(self, priors: list[Transform]) -> Iterator[Registration]:
+        """Yield the refined `priors`, and then their more costly corrections by triangles."""
+        for prior in priors:
+            yield self._refine_transform(prior, 0)
+        if min(len(self._sources), len(self._targets)) > _TRIANGLE_STAR_COUNT:
+            for prior in priors:
+                yield self._refine_transform(self._correct_by_triangles(prior), _TRIANGLE_STAR_COUNT)
+
+
+def _measure_separation_degrees(science: Image, reference: Image) -> float:
+    center = create_grid(science.pixels.shape).mean(keepdims=True)
+    chord = np.linalg.norm(compute_directions(science, center) - compute_directions(reference, center))
+    return math.degrees(2 * math.asin(min(float(chord) / 2, 1)))
+
+
+def find_registration(science: Image, reference: Image, match: Match) -> Registration:
+    """Raises InvalidInputError, with the cause, if the two images do not show the same part of the sky."""
+    shape, offset = science.pixels.shape, complex(*match.offset)
+    priors: list[Transform] = [lambda points: points - offset]
+    wcs_transform = create_wcs_transform(science, reference)
+    if wcs_transform and flag_inside(wcs_transform(create_grid(shape)), shape).any():
+        priors.insert(0, wcs_transform)
+    solutions = []
+    for solution in _StarLists(science, reference, match).generate_solutions(priors):
+        if solution.is_confirmed(_CONCLUSIVE_SHARE):
+            return solution
+        solutions.append(solution)
+    if confirmed := [solution for solution in solutions if solution.is_confirmed(_MIN_CONFIRMED_SHARE)]:
+        return max(confirmed, key=lambda solution: solution.significant_count)
+    if wcs_transform and wcs_transform not in priors:
+        raise InvalidInputError(
+            "cannot register the reference: it does not overlap the science image: their WCS centers are "
+            f"{_measure_separation_degrees(science, reference):.3g} degrees apart"
+        )
+    best = max(solutions[: len(priors)], key=lambda solution: len(solution.paired_sources))
+    if best.needs_confirmation:
+        raise InvalidInputError(
+            f"cannot register the reference: no offset, rotation or scale matches its {best.reference_count} "
+            f"sources to the science image's {best.science_count}: "
+            "it shows another field, or this is an exposure without stars"
+        )
+    return best

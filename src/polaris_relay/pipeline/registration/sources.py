@@ -1,0 +1,73 @@
+"""Lists the sources of one image for registration, including faint, saturated and extended ones."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.pipeline.jit import compile_loop
+from polaris_relay.pipeline.plugin import Image, Pixels
+from polaris_relay.pipeline.subtraction.background import SkyLevel, subtract_background
+from polaris_relay.pipeline.subtraction.gaussian_filter import GaussianFilter
+from polaris_relay.pipeline.subtraction.peaks import find_peaks
+from polaris_relay.pipeline.subtraction.stars import (
+    MIN_RESOLVED_VARIANCE,
+    VARIANCE,
+    get_points,
+    measure_stars,
+)
+from polaris_relay.pipeline.subtraction.surfaces import Points
+
+_THRESHOLD_SIGMA = 6.0
+_MAX_DYNAMIC_RANGE = 1e5
+"""Highest value over the noise, for an image without noise."""
+_MAX_AREA_BINS = 200.0
+_MAX_SOURCE_COUNT = 500
+_POSITION_ERROR_PIXELS_AT_UNIT_SNR = 3.0
+_STAR_ERROR_PIXELS = 0.02
+_PEAK_ERROR_PIXELS = 0.3
+"""For a source that cannot be measured as a star: saturated, blended or cut off by the border."""
+
+
+class Sources(NamedTuple):
+    points: Points
+    """Brightest first."""
+    uncertainties: NDArray[np.float64]
+    """Of each position, in pixels."""
+
+
+@compile_loop
+def _bin_pixels(pixels: Pixels, level: np.float32, bins: Pixels) -> None:
+    """Add the excess over `level` of each finite pixel to its 2 x 2 bin."""
+    for row in range(2 * len(bins)):
+        line, output = pixels[row], bins[row // 2]
+        for column in range(output.size):
+            for index in range(2):
+                value = line[2 * column + index] - level
+                output[column] += value if abs(value) < math.inf else np.float32(0)
+
+
+def find_sources(image: Image, sky: SkyLevel) -> Sources:
+    bins = np.zeros([length // 2 for length in image.pixels.shape], np.float32)
+    if bins.size == 0:
+        return Sources(np.zeros(0, np.complex128), np.zeros(0))
+    _bin_pixels(image.pixels, np.float32(sky.level), bins)
+    bins = GaussianFilter(np.ones(2), np.zeros(2)).apply_in_place(bins)
+    is_undefined = ~np.isfinite(image.pixels[1::2, 1::2])
+    noise = np.maximum(subtract_background(bins, is_undefined).noise, bins.max() / _MAX_DYNAMIC_RANGE)
+    peaks = find_peaks(np.maximum(bins, 0, out=bins), noise, _THRESHOLD_SIGMA, _MAX_AREA_BINS, math.inf)
+    peaks = peaks[np.argsort(-peaks[:, 2], kind="stable")[: 2 * _MAX_SOURCE_COUNT]]
+    positions = 2 * peaks[:, :2] + 0.5
+    stars = measure_stars(
+        image.pixels, image.saturation, sky.min_plateau_pixels, positions, _MAX_SOURCE_COUNT
+    )
+    is_star = np.abs(get_points(stars) - get_points(positions)) < 1
+    points = np.where(is_star, get_points(stars), get_points(positions))
+    uncertainties = np.hypot(
+        np.where(is_star, _STAR_ERROR_PIXELS, _PEAK_ERROR_PIXELS),
+        _POSITION_ERROR_PIXELS_AT_UNIT_SNR * peaks[:, 3] / peaks[:, 2],
+    )
+    # Hot pixels stay where they are when the telescope turns, so they would confirm a wrong transform.
+    rows = np.flatnonzero(~(stars[:, VARIANCE].min(axis=1) <= MIN_RESOLVED_VARIANCE))[:_MAX_SOURCE_COUNT]
+    return Sources(points[rows], uncertainties[rows])

@@ -1,0 +1,58 @@
+"""Variation of the flux scale across an image, as thin cloud or vignetting causes it."""
+
+import cv2
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.pipeline.subtraction.background import compute_median
+from polaris_relay.pipeline.subtraction.stars import FLUX, Stars, get_points
+from polaris_relay.pipeline.subtraction.surfaces import Shape, Surface, fit_surface
+
+_MIN_STAR_COUNT = 12
+"""A fit to fewer stars would absorb their real changes."""
+_MIN_VARIATION = 0.015
+"""Median deviation of the logarithm of the flux scale, below which the subtraction's tolerance covers it."""
+_MAX_NEIGHBOR_RATIO = 0.8
+"""Difference between neighboring stars over their deviation from the median. Noise alone gives 1.4."""
+_RATIO_UNCERTAINTY = 0.03
+_GRID_CELLS_PER_AXIS = 64
+
+
+def _measure_deviation(values: NDArray[np.float64]) -> float:
+    return float(compute_median(np.abs(values - compute_median(values))))
+
+
+def has_flux_variation(after: Stars, before: Stars) -> bool:
+    """Test quickly whether the flux ratios of neighboring stars are correlated. Rows may be NaN."""
+    rows = np.flatnonzero(np.isfinite(after[:, FLUX]))
+    log_ratios, points = np.log(after[rows, FLUX] / before[rows, FLUX]), get_points(after[rows])
+    if len(rows) < _MIN_STAR_COUNT or (deviation := _measure_deviation(log_ratios)) < _MIN_VARIATION:
+        return False
+    distances = np.abs(points[:, None] - points)
+    np.fill_diagonal(distances, np.inf)
+    steps = np.abs(log_ratios - log_ratios[distances.argmin(axis=1)])
+    return bool(compute_median(steps) < _MAX_NEIGHBOR_RATIO * deviation)
+
+
+def fit_flux_variation(after: Stars, before: Stars, shape: Shape) -> Surface | None:
+    """Return the flux scale at a science point relative to its median, or None if it is uniform."""
+    if len(after) < _MIN_STAR_COUNT:
+        return None
+    points, uncertainties = get_points(after), np.full(len(after), _RATIO_UNCERTAINTY)
+    surface = fit_surface(points, np.log(after[:, FLUX] / before[:, FLUX]), uncertainties, shape)
+    if _measure_deviation(fitted := surface(points)) < _MIN_VARIATION:
+        return None
+    median = compute_median(fitted)
+    return lambda targets: np.exp(surface(targets) - median)
+
+
+def apply_flux_variation(pixels: Pixels, sky_level: float, variation: Surface, origin: complex) -> None:
+    """Scale the excess of `pixels` over `sky_level` in place. The first pixel is at science `origin`."""
+    y, x = (
+        (np.arange(_GRID_CELLS_PER_AXIS) + 0.5) * length / _GRID_CELLS_PER_AXIS for length in pixels.shape
+    )
+    factors = variation((origin + x + 1j * y[:, None]).ravel()).reshape(len(y), len(x))
+    pixels -= sky_level
+    pixels *= cv2.resize(factors.astype(np.float32), pixels.shape[::-1])
+    pixels += sky_level
