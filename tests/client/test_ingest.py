@@ -42,6 +42,7 @@ class ScriptedSummit:
         self.contents: dict[str, bytes] = {}
         self.before_status = lambda: None
         self.is_full = False
+        self.rank_relays = lambda name: RELAYS
         self.routes = [
             web.get("/v1/incarnation", self.get_incarnation),
             web.post("/v1/declarations", self.declare_object),
@@ -63,7 +64,10 @@ class ScriptedSummit:
     async def declare_object(self, request):
         self.declarations.append(msgspec.json.decode(await request.read(), type=api.Declaration))
         stored, names = self.get_file_keys(), [file.name for file in self.declarations[-1].files]
-        uploads = [api.Upload(name, name, RELAYS, stored.get(name), name not in stored) for name in names]
+        uploads = [
+            api.Upload(name, name, self.rank_relays(name), stored.get(name), name not in stored)
+            for name in names
+        ]
         return create_json_response(api.UploadPlan(uploads))
 
     async def put_file(self, request):
@@ -119,6 +123,27 @@ async def test_files_go_to_the_next_relay_when_the_first_is_paused(client, summi
     node_sockets["summit-relay-0"].listen()
     await client.ingest_image(paths, "image-1")
     assert summit.contents == read_contents(paths)
+
+
+@pytest.mark.parametrize("has_idle_sibling", [True, False])
+async def test_slow_relay_loses_files_only_to_a_sibling_that_has_finished_a_share(
+    client, summit, serve_node, tmp_path, has_idle_sibling
+):
+    slow_names = []
+
+    async def put_slowly(request):
+        slow_names.append(request.headers[api.TICKET_HEADER])
+        await asyncio.sleep(0.4)
+        return await summit.put_file(request)
+
+    await serve_node(
+        RELAYS[0], [web.put("/v1/files", put_slowly), web.get("/healthz", summit.get_incarnation)]
+    )
+    paths = [write_fits(tmp_path / "image" / f"{index}.fits", CCDNUM=index) for index in range(64)]
+    summit.rank_relays = lambda name: RELAYS[::-1] if has_idle_sibling and name == "0.fits" else RELAYS
+    await client.ingest_image(paths, "image-1")
+    assert summit.contents == read_contents(paths)
+    assert (len(slow_names) < len(paths) - 1) == has_idle_sibling
 
 
 async def test_retry_after_summit_disk_loss_uploads_again_with_the_original_token(client, summit, paths):

@@ -2,7 +2,10 @@
 
 import asyncio
 import logging
+import math
 import os
+import time
+from collections import Counter
 from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
@@ -31,6 +34,7 @@ _HEALTH_CHECK_INTERVAL_S = 0.5
 _STALL_TIMEOUT_S = 10.0
 """Limit on the wait for a relay that passes its health checks, plus the time to sync the file."""
 _MIN_SYNC_BYTES_PER_S = 20e6
+_MIN_STRAGGLER_GRACE_S = 1.0
 
 
 def _choose_concurrency(paths: list[Path]) -> tuple[int, int]:
@@ -50,6 +54,29 @@ class _RelayQueue:
 
 RelayQueues = WeakValueDictionary[tuple[str, int], _RelayQueue]
 """By relay name and number of concurrent uploads."""
+
+
+class _ShareProgress:
+    """Finds the relays that need over twice as long for their share as half of the relays did."""
+
+    def __init__(self, uploads: Iterable[Upload]) -> None:
+        self._start_time = time.monotonic()
+        self._pending_counts = Counter(name for upload in uploads for name in upload.relays[:1])
+        self._straggler_time = math.inf
+
+    def record_upload(self, upload: Upload) -> None:
+        self._pending_counts[upload.relays[0]] -= 1
+        if 2 * len(+self._pending_counts) <= len(self._pending_counts):
+            now = time.monotonic()
+            grace_s = max(now - self._start_time, _MIN_STRAGGLER_GRACE_S)
+            self._straggler_time = min(self._straggler_time, now + grace_s)
+
+    def list_substitutes(self, upload: Upload, relay_name: str) -> set[str]:
+        """If `relay_name` is a straggler, return the later relays of `upload` that have finished a share."""
+        if time.monotonic() < self._straggler_time or not self._pending_counts[relay_name]:
+            return set()
+        later_names = upload.relays[upload.relays.index(relay_name) + 1 :]
+        return {name for name in later_names if self._pending_counts.get(name) == 0}
 
 
 class FileUploader:
@@ -99,13 +126,17 @@ class FileUploader:
         await self.check_digests(upload.stored for upload in uploads if upload.stored is not None)
         self._relay_errors.clear()
         needed = {upload.name: upload for upload in uploads if upload.is_needed}
+        local_uploads = [needed[name] for name in self.paths_by_name if name in needed]
+        shares = _ShareProgress(local_uploads)
         failed_names = []
 
-        async def attempt_upload(name: str) -> None:
-            if not await self._upload_file(needed[name]):
-                failed_names.append(name)
+        async def attempt_upload(upload: Upload) -> None:
+            if await self._upload_file(upload, shares):
+                shares.record_upload(upload)
+            else:
+                failed_names.append(upload.name)
 
-        transfers = (attempt_upload(name) for name in self.paths_by_name if name in needed)
+        transfers = map(attempt_upload, local_uploads)
         await run_with_progress(transfers, len(self.paths_by_name), self._on_progress)
         if failed_names:
             raise RetryableError("; ".join(map(str, self._relay_errors.values())))
@@ -114,7 +145,7 @@ class FileUploader:
         future = self._file_keys[name]
         return future.result() if future.done() else await asyncio.wrap_future(future)
 
-    async def _upload_file(self, upload: Upload) -> bool:
+    async def _upload_file(self, upload: Upload, shares: _ShareProgress) -> bool:
         """Return whether one of `upload.relays` stored the file."""
         for relay_name in upload.relays:
             key = relay_name, self._upload_count
@@ -125,7 +156,8 @@ class FileUploader:
                 file = await self._get_file_key(upload.name)
                 if queue.error:
                     self._relay_errors[relay_name] = queue.error
-                if relay_name in self._relay_errors:
+                substitutes = shares.list_substitutes(upload, relay_name) - self._relay_errors.keys()
+                if substitutes or relay_name in self._relay_errors:
                     continue
                 try:
                     await self._send_file(relay_name, file, upload.ticket)

@@ -1,0 +1,52 @@
+"""Relays whose pipeline runs are slow, on a virtual clock. Of four relays, 1 and 3 own a file each."""
+
+import pytest
+
+from polaris_relay.custody.relay.instructions import RunTask
+from polaris_relay.testbed.simulation import camera
+from polaris_relay.testbed.simulation.cluster import BASE, MAIN, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
+
+
+def delay_tasks(cluster, relay, delay_s):
+    run_instruction = relay.create_callback(relay._run_instruction)
+    relay._run_instruction = lambda instruction: cluster.scheduler.call_later(
+        delay_s * isinstance(instruction, RunTask), run_instruction, instruction
+    )
+
+
+def publish_at_base(task_delays_s):
+    """Return the seconds until the commit and the number of backup tasks, given each base relay's delay."""
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, relays_per_site=len(task_delays_s)))
+    cluster.wait_until(lambda: not cluster.ledgers[BASE].machine.state.holdings.misplaced, "the reference")
+    cluster.ledgers[MAIN].pause_process()
+    for index, delay_s in enumerate(task_delays_s):
+        delay_tasks(cluster, cluster.relays[f"base-relay-{index}"], delay_s)
+    start_time = cluster.scheduler.now
+    submission = cluster.submit_object()
+    cluster.wait_for_commit()
+    latency_s = cluster.scheduler.now - start_time
+    cluster.ledgers[MAIN].resume_process()
+    cluster.wait_for_convergence()
+    disks = [relay.disk for relay in cluster.relays.values() if relay.site == "base"]
+    cluster.wait_until(
+        lambda: all(sum(disk.holds_file(file) for disk in disks) == 1 for file in submission.files.values()),
+        "the release of the backup copies",
+    )
+    return latency_s, cluster.ledgers[BASE].machine.publisher.counters["backup_tasks"]
+
+
+@pytest.mark.parametrize("task_delays_s", [(0, 100), (100, 0), (0, 100, 0, 0)])
+def test_sibling_repeats_the_tasks_of_a_slow_relay(task_delays_s):
+    latency_s, backup_count = publish_at_base(task_delays_s)
+    assert latency_s < 6 and backup_count == 1
+
+
+@pytest.mark.parametrize("task_delays_s", [(0, 1), (10, 10), (8, 12), (30, 40), (0, 10, 0, 12)])
+def test_similarly_loaded_relays_start_no_backup_task(task_delays_s):
+    assert publish_at_base(task_delays_s)[1] == 0
+
+
+def test_image_of_one_file_meets_its_deadline_on_a_slow_relay(monkeypatch):
+    monkeypatch.setattr(camera, "_FILE_SIZES", {"D0.fits": 1000})
+    assert sorted(publish_at_base(delays_s)[1] for delays_s in [(0, 100), (100, 0)]) == [0, 1]
