@@ -122,3 +122,16 @@ def test_backlog_of_tasks_runs_oldest_first_without_resolved_images():
             run.callback(None, 10.0)
     assert [image_id for image_id, _ in itertools.groupby(image_ids)] == ["new", "old", "new"]
     assert len(image_ids) == 200
+
+
+@pytest.mark.parametrize(("connection_time", "expected_priorities"), [(0.5, [Priority.CONTROL]), (2.0, [])])
+def test_request_that_just_precedes_its_target_is_queried_urgently(connection_time, expected_priorities):
+    core, outbox = create_core("summit-relay-0")
+    file = SampleFile().key
+    core.handle_message(Envelope("base-ledger", FileRequest({OWNER: [file]}, Urgency.BACKLOG, 0.0), 0.0), 0.0)
+    (lookup,) = core.take_instructions(0.0)
+    lookup.callback([FileCustody(file, file.all_blocks)], 0.0)
+    core.handle_tick(connection_time)
+    core.handle_view(create_view(OWNER), connection_time)
+    queries = take_messages(core, outbox, CustodyQuery, connection_time)
+    assert [query.priority for query in queries.values()] == expected_priorities

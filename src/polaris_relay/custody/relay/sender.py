@@ -5,7 +5,8 @@ because the ledger of a site that lacks a file requests it.
 """
 
 import random
-from collections.abc import Iterable
+from collections import deque
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -50,6 +51,15 @@ class _Push:
     peers_by_site: dict[str, str] = field(default_factory=dict)
 
 
+@dataclass(eq=False, slots=True)
+class _EarlyRequest:
+    """A request that arrived through a sibling before its target had connected."""
+
+    target: str
+    retry: Callable[[float], None]
+    expiry_time: float
+
+
 class FileSender:
     def __init__(
         self,
@@ -77,6 +87,7 @@ class FileSender:
         """Sites whose first relay has just connected."""
         self._downstream_sites: list[str] = []
         self._topology_time = 0.0
+        self._early_requests: deque[_EarlyRequest] = deque()
         self._suspect_files: dict[FileKey, None] = {}
 
     def push_file(
@@ -135,8 +146,13 @@ class FileSender:
         self._downstream_sites = downstream_sites
         self._topology_time = now
         self._route_pushes(now)
+        for request in [request for request in self._early_requests if request.target in self.queues]:
+            self._early_requests.remove(request)
+            request.retry(now)
 
     def handle_tick(self, now: float) -> None:
+        while self._early_requests and self._early_requests[0].expiry_time <= now:
+            self._early_requests.popleft()
         for site in [site for site, end_time in self._grace_end_times.items() if end_time <= now]:
             del self._grace_end_times[site]
             if not self.queues.keys() >= set(self._placement.list_relays(site)):
@@ -210,6 +226,8 @@ class FileSender:
         self, target: str, claimed: Urgency, claimed_readout: float, held: list[FileCustody], now: float
     ) -> None:
         if (queue := self._find_request_queue(target, now)) is None:
+            retry = partial(self._send_requested, target, claimed, claimed_readout, held)
+            self._early_requests.append(_EarlyRequest(target, retry, now + RECONNECTION_GRACE_S))
             return
         for custody in held:
             if custody.is_complete:

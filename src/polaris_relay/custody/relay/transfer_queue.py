@@ -30,6 +30,8 @@ SIGNAL_TIMEOUT_S = 15.0
 MIN_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 16.0
 MAX_FILES_PER_QUERY = 256
+FIRST_QUERY_FILES = 64
+"""The link idles until the first query is answered, so that query is small enough to be sent as copies."""
 QUERY_WINDOW_FILES = 2048
 """Files queried ahead of sending. It bounds the control traffic that a reconnection causes."""
 
@@ -101,6 +103,7 @@ class TransferQueue:
         self._timers: dict[Transfer, float] = {}
         """When to query again: the end of a backoff, or the timeout of a query or a custody signal."""
         self._arrival_indexes = itertools.count()
+        self._has_queried = False
 
     def get_transfer(self, file: FileKey) -> Transfer | None:
         return self._transfers.get(file.object_key, {}).get(file)
@@ -182,10 +185,13 @@ class TransferQueue:
                 self._create_query_id(),
                 [],
                 first.urgency <= Urgency.UNPROCESSED,
-                first.urgency.request_priority,
+                first.urgency.request_priority if self._has_queried else Priority.CONTROL,
             )
+            is_promoted = query.priority is not first.urgency.request_priority
+            max_file_count = FIRST_QUERY_FILES if is_promoted else MAX_FILES_PER_QUERY
+            self._has_queried = True
             transfer: Transfer | None = first
-            while transfer and transfer.urgency is first.urgency and len(query.files) < MAX_FILES_PER_QUERY:
+            while transfer and transfer.urgency is first.urgency and len(query.files) < max_file_count:
                 query.files.append(transfer.file)
                 transfer.query_ids = (*transfer.query_ids, query.query_id)[-MAX_UNANSWERED_QUERIES:]
                 self._timers[transfer] = now + QUERY_TIMEOUT_S * len(transfer.query_ids)
