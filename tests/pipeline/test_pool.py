@@ -131,6 +131,23 @@ async def test_timeouts_fail_a_detector_only_if_its_worker_was_not_starved(
         assert (await run_pair(pool, pairs[0], "logging")).status is expected
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="resident memory is read from /proc")
+async def test_idle_worker_faults_in_its_memory_for_a_large_file(tmp_path, pairs):
+    log_path = tmp_path / "calls"
+    async with start_pool(2, {"logging": {"log_path": str(log_path)}}) as pool:
+        await run_pair(pool, pairs[0], "logging")
+        statm_path = Path(f"/proc/{read_calls(log_path)[0][0]}/statm")
+
+        def read_resident_bytes() -> int:
+            return int(statm_path.read_text().split()[1]) * os.sysconf("SC_PAGESIZE")
+
+        expected_bytes = read_resident_bytes() + 128_000_000
+        for _ in range(2):
+            pool.prepare_worker(32_000_000)
+        assert (await run_pair(pool, pairs[0])).alert_count > 0
+        await wait_until(lambda: read_resident_bytes() > expected_bytes)
+
+
 async def test_pool_recovers_from_the_death_of_an_idle_worker_or_the_fork_server(tmp_path, pairs):
     log_path = tmp_path / "calls"
     async with start_pool(1, {"logging": {"log_path": str(log_path)}}) as pool:

@@ -29,7 +29,7 @@ from polaris_relay.model.custody_messages import (
     UploadFailed,
 )
 from polaris_relay.model.errors import PolarisError
-from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.network import Envelope, NetworkView, Outbox, Priority
 from polaris_relay.node.cutout_service import CutoutService
 from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
@@ -108,6 +108,8 @@ class RelayDriver:
         self._has_output.set()
 
     async def receive_chunk(self, peer: str, chunk: Chunk, data: ChunkData, sent_time: float) -> None:
+        if self._pool and chunk.start_block == 0 and chunk.file.object_key.kind is ObjectKind.IMAGE:
+            self._pool.prepare_worker(chunk.file.size)
         custody = await self._store.write_chunk(chunk, data)
         self._core.handle_chunk_stored(peer, chunk, custody, sent_time, time.monotonic())
         self._has_output.set()

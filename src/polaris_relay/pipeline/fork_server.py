@@ -18,7 +18,8 @@ import warnings
 from typing import NoReturn
 
 from polaris_relay.pipeline.jobs import FORK_REQUEST
-from polaris_relay.pipeline.worker import load_compiled_code, serve_jobs
+from polaris_relay.pipeline.warm_up import load_compiled_code
+from polaris_relay.pipeline.worker import serve_jobs
 
 WORKER_NICENESS = 10
 """Added to the relay's, so that forwarding and heartbeats go first when every core is busy."""

@@ -1,6 +1,7 @@
 """Messages between a relay and its worker processes: length-prefixed MessagePack on a socket pair.
 
-A worker sends one empty frame when it is ready, and then one reply for each job.
+A worker sends its process ID when it is ready, and then one reply for each job. An integer from the relay is
+a number of bytes to prefault, and has no reply.
 """
 
 import enum

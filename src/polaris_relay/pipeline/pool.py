@@ -32,6 +32,10 @@ _BASE_TIMEOUT_S = 15
 """Three attempts end within the 60 s deadline of the other detectors' alerts."""
 _BYTES_PER_EXTRA_SECOND = 10_000_000
 _MAX_START_BACKOFF_S = 60
+_MEMORY_PER_FILE_BYTE = 4.5
+"""Two float32 images and smaller arrays, for a file of 16 bits a pixel."""
+_MIN_PREFAULT_BYTES = 16 * 1024**2
+_MAX_PREFAULT_BYTES = 256 * 1024**2
 
 Order = tuple[int, float]
 
@@ -71,6 +75,18 @@ class WorkerPool:
         for worker in self._workers:
             worker.disconnect()
         await self._fork_server.stop()
+
+    def prepare_worker(self, file_size: int) -> None:
+        """Have one more idle worker fault in its memory while a science file of `file_size` is arriving.
+
+        On a virtual machine, the first use of that memory takes longer than the subtraction itself.
+        """
+        size_bytes = min(int(_MEMORY_PER_FILE_BYTE * file_size), _MAX_PREFAULT_BYTES)
+        if size_bytes < _MIN_PREFAULT_BYTES:
+            return
+        for worker in reversed(self._idle_workers):
+            if worker.request_prefault(size_bytes):
+                return
 
     async def run_task(
         self, task: DetectorTask, science_path: Path, reference_path: Path, order: Order

@@ -6,6 +6,7 @@ import os
 import socket
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import msgspec
@@ -17,6 +18,8 @@ _START_TIMEOUT_S = 180.0
 """The first start after an installation compiles the pixel loops, possibly on a busy machine."""
 _FORK_TIMEOUT_S = 20.0
 _STOP_TIMEOUT_S = 2.0
+_PREFAULT_INTERVAL_S = 60.0
+"""Below the idle time after which a worker releases its memory."""
 _READ_BUFFER_BYTES = 4 * 1024**2
 
 _WORKER_ENVIRONMENT = {
@@ -99,6 +102,7 @@ class WorkerProcess:
     def __init__(self, fork_server: ForkServer, index: int) -> None:
         self._fork_server, self._index = fork_server, index
         self._process_id = 0
+        self._next_prefault_time = 0.0
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
 
     async def connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
@@ -122,6 +126,15 @@ class WorkerProcess:
         if self._streams is not None:
             self._streams[1].close()
             self._streams = None
+
+    def request_prefault(self, size_bytes: int) -> bool:
+        """Have the idle worker fault in `size_bytes`. Returns False if it did so recently or has died."""
+        now = time.monotonic()
+        if now < self._next_prefault_time or self._streams is None or self._streams[1].is_closing():
+            return False
+        self._next_prefault_time = now + _PREFAULT_INTERVAL_S
+        self._streams[1].write(encode_frame(size_bytes))
+        return True
 
     async def run_job(self, job: Job, timeout_s: float, min_cpu_s: float) -> Reply:
         """A worker that got less than `min_cpu_s` within `timeout_s` is STARVED, unless it sleeps."""

@@ -1,8 +1,10 @@
 """A worker process: runs one job at a time, and reports every exception as a reply."""
 
+import contextlib
 import ctypes
 import functools
 import logging
+import mmap
 import os
 import select
 import socket
@@ -12,20 +14,18 @@ import msgspec
 import numpy as np
 
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
-from polaris_relay.model.fits_header import Header
 from polaris_relay.pipeline.cutouts import compute_cutouts
 from polaris_relay.pipeline.detection import run_pipeline
-from polaris_relay.pipeline.fits import rice
 from polaris_relay.pipeline.inputs import open_file_pair
 from polaris_relay.pipeline.jobs import FRAME_LENGTH, CorruptInputError, FailureKind, Job, Reply, encode_frame
-from polaris_relay.pipeline.plugin import Image
-from polaris_relay.pipeline.registry import BUILTIN_PIPELINE_ID, load_pipeline
+from polaris_relay.pipeline.registry import load_pipeline
 
 _MAX_REASON_LENGTH = 600
 _IDLE_TIMEOUT_S = 120.0
 """Above the cadence, so that a worker keeps its buffers only while images are arriving."""
 
 logger = logging.getLogger(__name__)
+_request_decoder = msgspec.msgpack.Decoder(Job | int)
 _get_pipeline = functools.cache(load_pipeline)
 
 
@@ -52,14 +52,10 @@ def run_job(job: Job) -> Reply:
         return _describe_failure(FailureKind.CRASH, f"{type(error).__name__}: {error}")
 
 
-def load_compiled_code() -> None:
-    """Run the decoder and the built-in pipeline once, so that forked workers share their machine code."""
-    heap = np.frombuffer(bytes(16), np.uint8)
-    rice.decode_tiles(heap, np.array([[8, 0]]), 1, 32, 32, 0, np.empty(1, np.float32))
-    frames = np.zeros((2, 64, 64), np.float32)
-    frames[:, 12::20, 12] = frames[0, 32, 40] = 1
-    science, reference = (Image(pixels, np.inf, Header({}), Path(), 0) for pixels in frames)
-    _get_pipeline(BUILTIN_PIPELINE_ID)(science, reference, {})
+def _prefault_heap(size_bytes: int) -> None:
+    """Touch each page of an array and free it. The allocator keeps the pages for the next job."""
+    with contextlib.suppress(MemoryError):
+        np.empty(size_bytes, np.uint8)[:: mmap.PAGESIZE] = 0
 
 
 def _release_memory_if_idle(connection: socket.socket) -> None:
@@ -71,8 +67,11 @@ def _release_memory_if_idle(connection: socket.socket) -> None:
 def serve_jobs(connection: socket.socket) -> None:
     """Send the process ID, then reply to the jobs on `connection` until the relay closes it."""
     connection.sendall(encode_frame(os.getpid()))
-    with connection.makefile("rb") as stream:
-        while prefix := stream.read(FRAME_LENGTH.size):
-            job = msgspec.msgpack.decode(stream.read(*FRAME_LENGTH.unpack(prefix)), type=Job)
-            connection.sendall(encode_frame(run_job(job)))
-            _release_memory_if_idle(connection)
+    # Reads are unbuffered, because `select` would not see a job that was read along with a prefault request.
+    while prefix := connection.recv(FRAME_LENGTH.size, socket.MSG_WAITALL):
+        request = _request_decoder.decode(connection.recv(FRAME_LENGTH.unpack(prefix)[0], socket.MSG_WAITALL))
+        if isinstance(request, Job):
+            connection.sendall(encode_frame(run_job(request)))
+        else:
+            _prefault_heap(request)
+        _release_memory_if_idle(connection)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import sys
 
-_PROGRAM = "from polaris_relay.pipeline.worker import load_compiled_code; load_compiled_code()"
+_PROGRAM = "from polaris_relay.pipeline.warm_up import load_compiled_code; load_compiled_code()"
 
 
 async def compile_pipeline() -> None:
