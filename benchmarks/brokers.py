@@ -1,7 +1,8 @@
 """Full-packet delivery to brokers on a local cluster, and its effect on the other subscribers.
 
-Frames have the stand-in size, and each image has 10,000 packets of the real size. Images alternate between
-none and all of the brokers being connected. Usage: python benchmarks/brokers.py
+By default frames have the stand-in size, and each image has 10,000 packets of the real size. Images
+alternate between none and all of the brokers being connected. For a deployed cluster, use
+`python -m polaris_relay.testbed.subscriber_load --broker-count 7`.
 """
 
 import argparse
@@ -11,12 +12,14 @@ import math
 import os
 import tempfile
 import time
+from dataclasses import replace
 from pathlib import Path
 
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.subscriber import GatewayAccess
 from polaris_relay.model.stream import PACKET_STREAM_PATH
 from polaris_relay.testbed.cluster import LocalCluster
+from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from polaris_relay.testbed.subscriber_load import SubscriberLoad, group_receive_times
 from polaris_relay.testbed.subscriber_load.mix import LoadFilter, create_standard_mix
@@ -51,9 +54,8 @@ async def measure_image(
         )
         broker_logs = await brokers.collect_logs()
     assert not await brokers.find_problems(broker_logs)
-    for (
-        log
-    ) in broker_logs:  # A reconnection repeats the packets of an unfinished batch, and fails this check.
+    # A reconnection repeats the packets of an unfinished batch, and fails this check.
+    for log in broker_logs:
         assert log.packet_count == sum(batch.total_alert_count for batch in log.batches), log
     receive_times = group_receive_times(await load.collect_logs())
     return {
@@ -66,10 +68,11 @@ async def measure_image(
 
 
 async def run_benchmark(options: argparse.Namespace, directory: Path) -> None:
-    sky = SyntheticSky(PROFILES["standin"], options.seed)
+    profile = replace(PROFILES[options.profile], detector_count=options.detectors, alert_count=options.alerts)
+    sky = SyntheticSky(profile, options.seed)
     reference_paths = sky.write_reference(directory / "reference", thread_count=8)
     async with (
-        LocalCluster(directory / "cluster") as cluster,
+        LocalCluster(directory / "cluster", ClusterOptions(options.profile, options.network)) as cluster,
         AsyncIngestClient(cluster.config, directory / "journal") as ingest,
     ):
         await ingest.add_reference(reference_paths, "reference")
@@ -85,6 +88,10 @@ async def run_benchmark(options: argparse.Namespace, directory: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--profile", choices=["standin", "full"], default="standin")
+    parser.add_argument("--network", choices=["netns", "proxy"])
+    parser.add_argument("--detectors", type=int, default=189)
+    parser.add_argument("--alerts", type=int, default=10_000, help="on all of --detectors together")
     parser.add_argument("--brokers", type=int, default=7)
     parser.add_argument("--subscribers", type=int, default=5000)
     parser.add_argument("--rounds", type=int, default=3)

@@ -11,9 +11,10 @@ import typer
 
 from polaris_relay.client.subscriber import GatewayAccess, get_gateway_access
 from polaris_relay.model.config_file import load_config
+from polaris_relay.model.stream import PACKET_STREAM_PATH, STREAM_PATH
 from polaris_relay.model.times import parse_time
 from polaris_relay.testbed.subscriber_load import SubscriberLoad, group_receive_times
-from polaris_relay.testbed.subscriber_load.mix import create_standard_mix
+from polaris_relay.testbed.subscriber_load.mix import LoadFilter, create_standard_mix
 
 
 async def _report_load(load: SubscriberLoad, batch_count: int, timeout_s: float) -> list[str]:
@@ -36,6 +37,7 @@ def run_load(
     batch_count: Annotated[int, typer.Option(help="Stop when every subscriber has this many batches.")],
     url: Annotated[list[str] | None, typer.Option(help="Gateways to start at. Default: all.")] = None,
     subscriber_count: int = 5000,
+    broker_count: Annotated[int, typer.Option(help="Run brokers on full packets instead of the mix.")] = 0,
     process_count: int = 8,
     start: str = "earliest",
     timeout_s: float = 3600.0,
@@ -43,9 +45,14 @@ def run_load(
 ) -> None:
     """Run the standard mix. Print a JSON line per image with the seconds from readout, by the wall clock."""
     urls, token, ca_path = get_gateway_access(load_config(config))
-    filters = create_standard_mix(subscriber_count, seed)
+    filters = [LoadFilter()] * broker_count or create_standard_mix(subscriber_count, seed)
+    path = PACKET_STREAM_PATH if broker_count else STREAM_PATH
     load = SubscriberLoad(
-        GatewayAccess(url or urls, token, ca_path), filters, process_count=process_count, start=start
+        GatewayAccess(url or urls, token, ca_path),
+        filters,
+        process_count=process_count,
+        start=start,
+        path=path,
     )
     problems = asyncio.run(_report_load(load, batch_count, timeout_s))
     typer.echo(json.dumps({"problem_count": len(problems), "problems": problems[:20]}))

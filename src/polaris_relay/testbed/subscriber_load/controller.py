@@ -16,7 +16,7 @@ from polaris_relay.client.subscriber import GatewayAccess
 from polaris_relay.model.alerts import concatenate_detections, encode_alerts
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch
 from polaris_relay.model.records import decode_record
-from polaris_relay.model.stream import BATCH_PATH, STREAM_PATH
+from polaris_relay.model.stream import BATCH_PATH, PACKET_STREAM_PATH, STREAM_PATH
 from polaris_relay.runtime.rpc import RpcChannel
 from polaris_relay.testbed.subscriber_load.mix import LoadFilter
 from polaris_relay.testbed.subscriber_load.worker import LoadWorker, ReceivedBatch, SubscriberLog
@@ -91,6 +91,10 @@ class SubscriberLoad:
                 problems[
                     f"received {len(log.batches)} batches for {distinct_count} of {image_count} images"
                 ] += 1
+            alert_count = sum(batch.total_alert_count for batch in log.batches)
+            is_broker = self._request[0] == PACKET_STREAM_PATH and log.load_filter == LoadFilter()
+            if is_broker and log.packet_count < alert_count:
+                problems[f"received {log.packet_count} packets with cutouts for {alert_count} alerts"] += 1
         summaries = [f"{count} subscribers: {problem}" for problem, count in problems.items()]
         return summaries + await self.find_wrong_deliveries(logs)
 
