@@ -69,4 +69,5 @@ def test_one_byte_ends_a_stall(relay: VirtualNode) -> None:
 def test_stall_that_the_other_end_reports_is_avoided_and_not_reported_back(relay: VirtualNode) -> None:
     receive_route(relay, BACKUP, PRIMARY, is_stalled=True)
     assert send_message(relay) == [BACKUP]
+    assert relay.link_state.create_report("base").routes[PRIMARY].estimate.is_stalled
     assert not relay.link_state.create_report("main").routes[PRIMARY].estimate.is_stalled

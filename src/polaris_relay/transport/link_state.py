@@ -6,7 +6,7 @@ Invariants:
 - A route is never reported to a site on its path, so the report of a dead link cannot circulate.
 - Only a site's own relays decide whether a link of that site is live.
 - A link is stalled if either end says so, because only one end notices a one-way failure promptly. Each end
-  reports its own observation alone, so a stall cannot sustain itself.
+  reports only its own observation to other sites, so a stall cannot sustain itself.
 """
 
 from msgspec.structs import replace
@@ -53,10 +53,17 @@ class LinkStateTable:
             path = (*route.path, self._config.nodes[channel.peer].site)
             if channel.link is not None and not self._is_adjacent(link) and receiving_site not in path:
                 routes.setdefault(link, LinkRoute(route.estimate, path))
+        if receiving_site == self._site:
+            estimates = self._apply_remote_stalls({link: route.estimate for link, route in routes.items()})
+            routes = {link: LinkRoute(estimates[link], route.path) for link, route in routes.items()}
         return LinkReport(routes)
 
     def compute_live_links(self) -> dict[str, LinkEstimate]:
-        links = self._merge_shares()
+        return self._apply_remote_stalls(self._merge_shares())
+
+    def _apply_remote_stalls(self, links: dict[str, LinkEstimate]) -> dict[str, LinkEstimate]:
+        """One report of a stall outweighs the others, which may predate the stall of their own channel."""
+        links = dict(links)
         for channel, link, route in self._list_routes():
             if channel.link is not None and route.estimate.is_stalled and link in links:
                 links[link] = replace(links[link], is_stalled=True)
