@@ -10,6 +10,7 @@ import random
 from cachetools import FIFOCache
 
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody
+from polaris_relay.custody.relay.link_reservation import LinkReservation
 from polaris_relay.custody.relay.sender import FileSender
 from polaris_relay.custody.relay.share_reporter import ShareReporter, StoreState
 from polaris_relay.custody.relay.task_scheduler import TaskScheduler
@@ -57,6 +58,7 @@ class RelayCore:
         self._instructions: list[Instruction] = []
         self._urgencies = UrgencyTracker(config.cluster.deadline_s)
         self._sender = FileSender(config, node_name, self._urgencies, outbox, self._instructions, rng)
+        self._reservation = LinkReservation(config, self._site)
         self._tasks = TaskScheduler(config, node_name, self._urgencies, outbox, self._instructions)
         self._reporter = ShareReporter(
             self._ledger, rng.randbytes(16), store, pipeline_ids, outbox, self._instructions
@@ -91,6 +93,8 @@ class RelayCore:
             return
         key = chunk.file.object_key
         urgency, readout = self._urgencies.rank_object(key, chunk.urgency, sent_time - chunk.age_s, now)
+        if urgency is Urgency.FRESH:
+            self._reservation.handle_fresh_chunk(chunk, readout, now)
         self._sender.push_file(
             custody, chunk.forwarding, urgency, readout, self._config.nodes[peer].site, now
         )
@@ -118,17 +122,19 @@ class RelayCore:
 
     def handle_view(self, view: NetworkView, now: float) -> None:
         self._sender.handle_view(view, now)
+        self._reservation.handle_view(view)
         was_ledger_live, self._is_ledger_live = self._is_ledger_live, self._ledger in view.live_peers
         if self._is_ledger_live and not was_ledger_live:
             self._reporter.send_report(now)
 
     def handle_tick(self, now: float) -> None:
         self._sender.handle_tick(now)
+        self._reservation.handle_tick(now)
         self._reporter.handle_tick(now)
 
     def get_pending_priority(self, peer: str) -> Priority | None:
         queue = self._sender.queues.get(peer)
-        return None if queue is None else queue.get_pending_priority()
+        return None if queue is None or self._reservation.is_reserved(peer) else queue.get_pending_priority()
 
     def list_pending_peers(self) -> list[str]:
         return [peer for peer in self._sender.queues if self.get_pending_priority(peer) is not None]
@@ -157,6 +163,7 @@ class RelayCore:
                 self._tasks.handle_request(request, envelope.sent_time)
             case ImageResolved(object_key):
                 self._urgencies.mark_resolved(object_key)
+                self._reservation.handle_image_resolved(object_key, now)
                 self._tasks.cancel_queued_tasks(object_key)
                 self._sender.demote_object(object_key, Urgency.BACKLOG)
             case ShareQuery() as query:
