@@ -68,3 +68,9 @@ def test_each_of_many_partners_has_room_for_slow_start_after_a_short_probe() -> 
 
 def test_unmeasured_slow_link_holds_less_than_three_seconds_of_data() -> None:
     assert compute_limits(1.25e6, 0.15, 1, is_measured=False).window_bytes < 3 * 1.25e6
+
+
+@pytest.mark.parametrize(("rate", "is_larger"), [(1.25e6, False), (20e6, True)])
+def test_bulk_chunks_anticipate_slow_start_only_on_a_fast_link(rate: float, is_larger: bool) -> None:
+    limits = compute_limits(rate, 0.15, 1, is_measured=False)
+    assert (limits.bulk_chunk_bytes > limits.chunk_bytes) == is_larger

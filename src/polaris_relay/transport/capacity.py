@@ -36,6 +36,7 @@ _SCHEDULING_DELAY_S = 0.15
 _MIN_STARTING_GAIN = 3
 _MAX_STARTING_GAIN = 16
 """The measured rate lags by three round trips, in which slow start multiplies the real one by eight."""
+_WINDOW_TO_CHUNK_RATE = 5
 _WINDOW_BYTES_PER_GAIN = 128 * 1024
 """Headroom for slow start grows with the link's rate, because excess bytes delay alerts on a slow link."""
 _SATURATED_INTERVAL_COUNT = 3
@@ -45,6 +46,8 @@ _SATURATED_INTERVAL_COUNT = 3
 class TransferLimits(NamedTuple):
     stream_count: int
     chunk_bytes: int
+    bulk_chunk_bytes: int
+    """Anticipates slow start, because the processor time of small chunks would limit it."""
     window_bytes: int
     """Soft limit on unacknowledged bytes."""
     unsent_bytes: int
@@ -78,14 +81,18 @@ def compute_limits(
         stream_count = max(stream_count, min(filled_count, FAST_CHANNEL_STREAM_COUNT))
         window_rate = window_rate if is_measured else max(window_rate, gain * rate_bytes_per_s)
     stream_rate = rate / stream_count
-    block_count = int(min(stream_rate * _CHUNK_DURATION_S, MAX_PAYLOAD_BYTES) / BLOCK_BYTES)
     window_s = _WINDOW_RTT_COUNT * rtt_s + _SCHEDULING_DELAY_S + 2 * excess_delay_s
     return TransferLimits(
         stream_count,
-        chunk_bytes=max(block_count, 1) * BLOCK_BYTES,
+        chunk_bytes=_compute_chunk_bytes(stream_rate),
+        bulk_chunk_bytes=_compute_chunk_bytes(max(rate, window_rate / _WINDOW_TO_CHUNK_RATE) / stream_count),
         window_bytes=min(max(int(window_rate * window_s), 2 * BLOCK_BYTES), _MAX_WINDOW_BYTES),
         unsent_bytes=int(min(max(stream_rate * _UNSENT_DURATION_S, 16 * 1024), MAX_PAYLOAD_BYTES)),
     )
+
+
+def _compute_chunk_bytes(stream_rate: float) -> int:
+    return max(int(min(stream_rate * _CHUNK_DURATION_S, MAX_PAYLOAD_BYTES) / BLOCK_BYTES), 1) * BLOCK_BYTES
 
 
 def _count_useful_streams(rate_bytes_per_s: float, rtt_s: float, partner_count: int) -> int:

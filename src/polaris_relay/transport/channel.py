@@ -35,6 +35,7 @@ _REVERSE_PROBE_SHARE = 0.25
 """Only batches travel upstream, and they need smaller windows than images."""
 _BULK_READ_AHEAD = 2
 """Chunks loading per stream. With one, a relay that is busy receiving starves the next hop."""
+_MAX_READ_AHEAD_BYTES = 48 * 1024**2
 _ACKNOWLEDGEMENT_REPEAT_COUNT = 3
 """Consecutive feedback frames use different streams, so a repeat bypasses a stream that lost a packet."""
 
@@ -68,7 +69,7 @@ class Channel:
         """Loading, ready and written transfers by ID, oldest first."""
         self.pending_bytes = [0] * len(Priority)
         """Size of `transfers` by class."""
-        self._unwritten_counts = [0] * len(Priority)
+        self._unwritten_bytes = [0] * len(Priority)
         self._ready_ids: list[deque[int]] = [deque() for _ in Priority]
         self._received_bytes = 0
         self._acknowledged_ids: deque[list[int]] = deque([[]], _ACKNOWLEDGEMENT_REPEAT_COUNT)
@@ -207,10 +208,16 @@ class Channel:
 
     def has_capacity(self, priority: Priority) -> bool:
         """Return whether a new transfer would be written promptly. Lower classes never count against it."""
-        read_ahead_count = self.limits.stream_count * (_BULK_READ_AHEAD if priority is Priority.BULK else 1)
+        limits = self.limits
+        stream_bytes = (
+            _BULK_READ_AHEAD * limits.bulk_chunk_bytes if priority is Priority.BULK else limits.chunk_bytes
+        )
+        read_ahead_bytes = min(
+            max(limits.stream_count * stream_bytes, 8 * limits.chunk_bytes), _MAX_READ_AHEAD_BYTES
+        )
         return (
             not any(self._ready_ids[: min(priority, Priority.ALERT) + 1])
-            and sum(self._unwritten_counts[: priority + 1]) < max(read_ahead_count, 8)
+            and sum(self._unwritten_bytes[: priority + 1]) < read_ahead_bytes
             and sum(self.pending_bytes[: priority + 1]) < self.limits.window_bytes
         )
 
@@ -258,7 +265,7 @@ class Channel:
         self._transfer_count += 1
         self.transfers[self._transfer_count] = transfer
         self.pending_bytes[transfer.priority] += transfer.size
-        self._unwritten_counts[transfer.priority] += 1
+        self._unwritten_bytes[transfer.priority] += transfer.cost_bytes
         return self._transfer_count
 
     def remove_transfer(self, transfer_id: int) -> Transfer:
@@ -266,7 +273,7 @@ class Channel:
         transfer = self.transfers.pop(transfer_id)
         self.pending_bytes[transfer.priority] -= transfer.size
         if transfer.stream is None:
-            self._unwritten_counts[transfer.priority] -= 1
+            self._unwritten_bytes[transfer.priority] -= transfer.cost_bytes
         elif transfer.stream in self.data_streams:
             self.data_streams[transfer.stream] -= transfer.size
         return transfer
@@ -293,7 +300,7 @@ class Channel:
     def _write_transfer(self, transfer_id: int, stream: Stream, now: float) -> None:
         transfer = self.transfers[transfer_id]
         transfer.stream, transfer.write_time = stream, now
-        self._unwritten_counts[transfer.priority] -= 1
+        self._unwritten_bytes[transfer.priority] -= transfer.cost_bytes
         self.data_streams[stream] += transfer.size
         self._probe_bytes -= transfer.size
         stream.set_unsent_limit(self.limits.unsent_bytes)

@@ -155,7 +155,10 @@ class Scheduler:
         peer = channel.spec.peer
         pending_priority = self._handler.get_pending_priority(peer)
         is_pending = pending_priority is not None and pending_priority <= priority
-        if is_pending and (chunk := self._handler.take_chunk(peer, channel.limits.chunk_bytes, priority)):
+        max_bytes = (
+            channel.limits.bulk_chunk_bytes if priority is Priority.BULK else channel.limits.chunk_bytes
+        )
+        if is_pending and (chunk := self._handler.take_chunk(peer, max_bytes, priority)):
             return Transfer(ChunkHeader(chunk, b"", now), priority, chunk.size)
         return self._duplicate_tail(channel, now) if priority is Priority.FRESH else channel.create_probe(now)
 

@@ -39,6 +39,11 @@ class Transfer:
     is_delivered: bool = False
     """Whether this transfer or its duplicate has been acknowledged."""
 
+    @property
+    def cost_bytes(self) -> int:
+        """Share of the read-ahead limit. The minimum bounds the number of tiny files that are loading."""
+        return max(self.size, 16 * 1024)
+
 
 def _get_fragment_key(fragment: Fragment) -> tuple[object, ...]:
     return (
