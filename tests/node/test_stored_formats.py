@@ -1,0 +1,85 @@
+"""Today's code opens everything that release 724a9bb stored.
+
+The archive has the data directories of a local cluster of that release, which was killed after a reference,
+three images and a restart of the summit. That release's stores then added a partial file and a register. It
+also has the camera's frames and journal, and the cursor of a subscriber after two images. Never write it
+again with later code.
+"""
+
+import contextlib
+import json
+import tarfile
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from polaris_relay.client.ingest import AsyncIngestClient
+from polaris_relay.client.journal import IngestJournal
+from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
+from polaris_relay.custody.ledger.durable_sets import DurableSets
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.node.store_process import run_store_process
+from polaris_relay.storage.batch_store import FileBatchStore
+from polaris_relay.storage.catalog import SqliteCatalog
+from polaris_relay.storage.register_store import FileRegisterStore
+from polaris_relay.testbed.cluster import LocalCluster
+from polaris_relay.testbed.cluster_config import ClusterOptions
+
+
+@pytest.fixture
+def expected(tmp_path):
+    """Extracts the archive into `tmp_path`, and returns the values that were recorded with it."""
+    with tarfile.open(Path(__file__).with_name("data-724a9bb.tar.xz")) as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # From Python 3.11.4.
+        archive.extractall(tmp_path)
+    return json.loads((tmp_path / "expected.json").read_text())
+
+
+async def test_relays_hold_every_file_and_block_without_a_repair(expected, tmp_path):
+    contents, partial_blocks = {}, []
+    for name in ("base-relay-0", "base-relay-1"):
+        async with run_store_process(name, tmp_path / "data" / name, None) as store:
+            assert len(store.manifests) == 4
+            for manifest in [await store.get_manifest(sequence) for sequence in store.manifests]:
+                for file in (entry.file for entry in manifest.entries):
+                    if path := await store.get_path(file):
+                        contents[manifest.object_id, file.name] = path.read_bytes()
+            (custody,) = await store.get_custody([msgspec.convert(expected["partial_file"], FileKey)])
+            partial_blocks += custody.blocks
+    assert contents == {path.parts[-2:]: path.read_bytes() for path in tmp_path.glob("frames/*/*")}
+    assert partial_blocks == [1]
+
+
+@pytest.mark.parametrize("node_name", ["base-ledger", "main-gateway-0"])
+def test_batches_keep_their_digests(expected, tmp_path, node_name):
+    with contextlib.closing(FileBatchStore(tmp_path / "data" / node_name)) as store:
+        batches = {batch.manifest.object_id: batch for batch in map(store.get_batch, store.sequences)}
+        assert {image_id: batch.digest for image_id, batch in batches.items()} == expected["batch_digests"]
+        assert store.get_summary("image-0").availability_time == batches["image-0"].publication_time
+
+
+def test_catalog_registers_and_ingest_journal_keep_their_records(expected, tmp_path):
+    directory = tmp_path / "data" / "base-ledger"
+    with contextlib.closing(SqliteCatalog(directory)) as catalog:
+        manifests = map(catalog.get_manifest, DurableSets(catalog)["complete"])
+        assert {manifest.object_id for manifest in manifests} == {"reference", *expected["batch_digests"]}
+    with contextlib.closing(FileRegisterStore(directory)) as store:
+        assert store.registers["image-2"].value.digest == expected["batch_digests"]["image-2"]
+    with contextlib.closing(IngestJournal(tmp_path / "ingest-journal.sqlite")) as journal:
+        assert journal.record_token("image-0", b"new") not in (b"new", None)
+
+
+async def test_cluster_resumes_the_cursor_and_subtracts_the_stored_reference(expected, tmp_path):
+    async with (
+        LocalCluster(tmp_path, ClusterOptions(profile="tiny")) as cluster,
+        AsyncIngestClient(cluster.config, tmp_path / "journal") as ingest,
+        AsyncSubscriber(
+            *get_gateway_access(cluster.config), cursor_file=tmp_path / "subscriber.cursor"
+        ) as subscriber,
+    ):
+        batches = aiter(subscriber)
+        assert (await anext(batches)).batch_digest == expected["batch_digests"]["image-2"]
+        await ingest.ingest_image(tmp_path / "frames" / "image-0", "new")
+        batch = await anext(batches)
+        assert (batch.image_id, batch.alert_count) == ("new", 2)
