@@ -7,6 +7,7 @@
 Every mode reports peak memory, and checks the alerts or the stored bytes. Linux only. Examples:
 
     python benchmarks/scale.py catalog --history 3650000 --backlog 4000 --directory /dev/shm
+    python benchmarks/scale.py catalog --backlog 200 --subscribers 5000 --workers 6 --directory /dev/shm
     python benchmarks/scale.py catch-up --backlog 200 --directory /dev/shm
     python benchmarks/scale.py files --file-count 20000 --file-kb 1
 """
@@ -15,35 +16,27 @@ import argparse
 import asyncio
 import contextlib
 import filecmp
-import itertools
 import math
 import os
-import re
-import statistics
 import sys
 import tempfile
 import time
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import Callable, Collection
 from pathlib import Path
 
+from scale_camera import TIMEOUT_S, Camera
 from scale_stores import Dataset, create_sequences, write_stores
+from scale_usage import report_usage
 
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
-from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.model.api import SiteStatus
-from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.config import NodeRole
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.records import decode_record
-from polaris_relay.storage.batch_store import get_batch_path
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
-from polaris_relay.testbed.network.conditions import DIRECTIONS, LinkChange
-from polaris_relay.testbed.sky import PROFILES, SyntheticExposure, SyntheticSky
-from polaris_relay.testbed.sky.scoring import score_results
+from polaris_relay.testbed.network.conditions import LinkChange
 
-PRIMARY_LINK, BACKUP_LINK = "base-main-primary", "base-main-backup"
+PRIMARY_LINK = "base-main-primary"
 RESTARTED_NODES = (
     "summit-ledger",
     "base-ledger",
@@ -53,63 +46,7 @@ RESTARTED_NODES = (
     "base-gateway-0",
 )
 SETTLING_S = 12
-MIN_SCORE = 0.98
 POLL_INTERVAL_S = 0.2
-TIMEOUT_S = 600
-
-
-def list_process_directories(cluster: LocalCluster, node_name: str) -> list[Path]:
-    """Return the /proc entries of the node and of its store process, without workers."""
-    pid = cluster.get_pid(node_name)
-    children = (
-        Path("/proc", child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-    )
-    stores = [child for child in children if "store_process" in (child / "cmdline").read_text()]
-    return [Path(f"/proc/{pid}"), *stores]
-
-
-def read_cpu_seconds(cluster: LocalCluster, node_name: str) -> float:
-    lines = ((directory / "stat").read_text() for directory in list_process_directories(cluster, node_name))
-    ticks = (int(value) for line in lines for value in line.rpartition(")")[2].split()[11:13])
-    return sum(ticks) / os.sysconf("SC_CLK_TCK")
-
-
-def read_peak_mib(cluster: LocalCluster, node_name: str) -> float:
-    texts = ((directory / "status").read_text() for directory in list_process_directories(cluster, node_name))
-    return sum(map(int, re.findall(r"VmHWM:\s+(\d+)", "".join(texts)))) / 1024
-
-
-def print_by_role(cluster: LocalCluster, label: str, get_value: Callable[[str], float]) -> None:
-    """Print the range of a figure over the nodes of each role. Worker processes are excluded."""
-    parts = []
-    for role in NodeRole:
-        values = [get_value(name) for name, node in cluster.config.nodes.items() if node.role is role]
-        parts.append(f"{role}={min(values):.1f}..{max(values):.1f}")
-    print(f"{label}:", *parts, f"load={os.getloadavg()[0]:.0f}", flush=True)
-
-
-@contextlib.asynccontextmanager
-async def report_usage(cluster: LocalCluster, label: str) -> AsyncIterator[None]:
-    start_time = time.monotonic()
-    cpu_s = {name: read_cpu_seconds(cluster, name) for name in cluster.config.nodes}
-    counters = {
-        direction: await cluster.get_link_counters(BACKUP_LINK, direction) for direction in DIRECTIONS
-    }
-    yield
-    if exited := [name for name in cluster.config.nodes if cluster.get_restart_count(name)]:
-        raise AssertionError(f"nodes exited during the measurement: {exited}")
-    elapsed_s = time.monotonic() - start_time
-    print_by_role(
-        cluster,
-        f"{label} cpu_percent",
-        lambda name: 100 * (read_cpu_seconds(cluster, name) - cpu_s[name]) / elapsed_s,
-    )
-    print_by_role(cluster, f"{label} peak_mib", lambda name: read_peak_mib(cluster, name))
-    rates = []
-    for direction, before in counters.items():
-        after = await cluster.get_link_counters(BACKUP_LINK, direction)
-        rates.append(f"{direction}={(after.delivered_bytes - before.delivered_bytes) * 8e-6 / elapsed_s:.2f}")
-    print(f"{label} backup_mbps:", *rates, flush=True)
 
 
 async def time_command(cluster: LocalCluster, *arguments: str) -> float:
@@ -150,58 +87,6 @@ def check_copies(cluster: LocalCluster, site: str, image_ids: Collection[str], p
                 matches.add((path.parent.name, path.name))
     if len(matches) != len(image_ids) * len(paths):
         raise AssertionError(f"files are missing or differ: site={site} identical_count={len(matches)}")
-
-
-class Camera:
-    """Ingests `standin` exposures, and times and checks their batches at a subscriber of the base site."""
-
-    def __init__(self, directory: Path, exposure_count: int) -> None:
-        sky = SyntheticSky(PROFILES["standin"], seed=1)
-        self._journal_directory = directory / "journal"
-        self._reference_paths = sky.write_reference(directory / "reference", thread_count=4)
-        self.exposures = [
-            sky.write_exposure(directory / f"exposure-{index}", index, thread_count=4)
-            for index in range(exposure_count)
-        ]
-        self.image_count = 0
-
-    async def add_reference(self, cluster: LocalCluster) -> None:
-        async with AsyncIngestClient(cluster.config, self._journal_directory) as client:
-            await client.add_reference(self._reference_paths, "reference", timeout_s=TIMEOUT_S)
-
-    async def report_latency(self, cluster: LocalCluster, label: str, arguments: argparse.Namespace) -> None:
-        access = cluster.list_gateway_urls("base"), cluster.subscriber_token, cluster.ca_path
-        latencies = []
-        async with (
-            report_usage(cluster, label),
-            AsyncIngestClient(cluster.config, self._journal_directory) as client,
-            AsyncSubscriber(*access) as subscriber,
-            contextlib.aclosing(aiter(subscriber)) as batches,
-            asyncio.timeout(TIMEOUT_S),
-        ):
-            await client.open_connections()
-            for exposure in itertools.islice(itertools.cycle(self.exposures), arguments.images):
-                next_batch = asyncio.ensure_future(anext(batches))
-                await asyncio.sleep(1)
-                self.image_count += 1
-                image_id, readout_time = f"fresh-{self.image_count}", time.time()
-                status = await client.ingest_image(exposure.paths, image_id, readout_time=readout_time)
-                batch = await next_batch
-                latencies.append(batch.lag_s)
-                await asyncio.sleep(max(1, readout_time + arguments.cadence_s - 1 - time.time()))
-                path = get_batch_path(
-                    cluster.list_data_directories("base-ledger")[0], status.manifests[0].sequence
-                )
-                check_batch(path, batch.batch_digest, exposure)
-        values = " ".join(f"{latency:.2f}" for latency in latencies)
-        print(f"{label} latency_s: median={statistics.median(latencies):.2f} all={values}", flush=True)
-
-
-def check_batch(path: Path, delivered_digest: str, exposure: SyntheticExposure) -> None:
-    committed = decode_record(path.read_bytes(), CommittedBatch)
-    score = score_results(committed.decode_batch().results, exposure.truth)
-    if committed.digest != delivered_digest or min(score.completeness, score.purity) < MIN_SCORE:
-        raise AssertionError(f"wrong batch: path={path} delivered_digest={delivered_digest} score={score}")
 
 
 def create_cluster(
@@ -323,6 +208,7 @@ def main() -> None:
     parser.add_argument("--backlog", type=int, default=0, help="60 MB images that main and archive lack")
     parser.add_argument("--images", type=int, default=8, help="new images of each latency measurement")
     parser.add_argument("--healthy", action="store_true", help="also time alerts before the primary is cut")
+    parser.add_argument("--subscribers", type=int, default=1, help="the first is at base, the second at main")
     parser.add_argument("--cadence-s", type=float, default=5)
     parser.add_argument("--idle-s", type=float, default=16)
     parser.add_argument("--workers", type=int, default=2, help="worker processes of each relay and gateway")

@@ -1,0 +1,68 @@
+"""CPU time, peak memory and backup link traffic of a local cluster, for scale.py. Linux only."""
+
+import contextlib
+import os
+import re
+import time
+from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+
+from polaris_relay.model.config import NodeRole
+from polaris_relay.testbed.cluster import LocalCluster
+from polaris_relay.testbed.network.conditions import DIRECTIONS
+
+BACKUP_LINK = "base-main-backup"
+
+
+def list_process_directories(cluster: LocalCluster, node_name: str) -> list[Path]:
+    """Return the /proc entries of the node and of its store process, without workers."""
+    pid = cluster.get_pid(node_name)
+    children = (
+        Path("/proc", child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    )
+    stores = [child for child in children if "store_process" in (child / "cmdline").read_text()]
+    return [Path(f"/proc/{pid}"), *stores]
+
+
+def read_cpu_seconds(cluster: LocalCluster, node_name: str) -> float:
+    lines = ((directory / "stat").read_text() for directory in list_process_directories(cluster, node_name))
+    ticks = (int(value) for line in lines for value in line.rpartition(")")[2].split()[11:13])
+    return sum(ticks) / os.sysconf("SC_CLK_TCK")
+
+
+def read_peak_mib(cluster: LocalCluster, node_name: str) -> float:
+    texts = ((directory / "status").read_text() for directory in list_process_directories(cluster, node_name))
+    return sum(map(int, re.findall(r"VmHWM:\s+(\d+)", "".join(texts)))) / 1024
+
+
+def print_by_role(cluster: LocalCluster, label: str, get_value: Callable[[str], float]) -> None:
+    """Print the range of a figure over the nodes of each role. Worker processes are excluded."""
+    parts = []
+    for role in NodeRole:
+        values = [get_value(name) for name, node in cluster.config.nodes.items() if node.role is role]
+        parts.append(f"{role}={min(values):.1f}..{max(values):.1f}")
+    print(f"{label}:", *parts, f"load={os.getloadavg()[0]:.0f}", flush=True)
+
+
+@contextlib.asynccontextmanager
+async def report_usage(cluster: LocalCluster, label: str) -> AsyncIterator[None]:
+    start_time = time.monotonic()
+    cpu_s = {name: read_cpu_seconds(cluster, name) for name in cluster.config.nodes}
+    counters = {
+        direction: await cluster.get_link_counters(BACKUP_LINK, direction) for direction in DIRECTIONS
+    }
+    yield
+    if exited := [name for name in cluster.config.nodes if cluster.get_restart_count(name)]:
+        raise AssertionError(f"nodes exited during the measurement: {exited}")
+    elapsed_s = time.monotonic() - start_time
+    print_by_role(
+        cluster,
+        f"{label} cpu_percent",
+        lambda name: 100 * (read_cpu_seconds(cluster, name) - cpu_s[name]) / elapsed_s,
+    )
+    print_by_role(cluster, f"{label} peak_mib", lambda name: read_peak_mib(cluster, name))
+    rates = []
+    for direction, before in counters.items():
+        after = await cluster.get_link_counters(BACKUP_LINK, direction)
+        rates.append(f"{direction}={(after.delivered_bytes - before.delivered_bytes) * 8e-6 / elapsed_s:.2f}")
+    print(f"{label} backup_mbps:", *rates, flush=True)
