@@ -24,8 +24,10 @@ from polaris_relay.testbed.gateway_harness import GatewayHarness
 from polaris_relay.testbed.subscriber_load import SubscriberLoad, group_receive_times
 from polaris_relay.testbed.subscriber_load.mix import LoadFilter, create_distinct_filters, create_standard_mix
 
-CASES = ("standard", "unfiltered", "distinct", "crowded", "interference", "kill", "pause")
+CASES = ("standard", "unfiltered", "distinct", "crowded", "burst", "interference", "kill", "pause")
 DELIVERY_TIMEOUT_S = 60
+BURST_BATCH_COUNT = 15
+"""Batches committed at once in the burst case, as after an outage. Every seventh is crowded."""
 
 
 def measure_process_group(group_id: int) -> tuple[float, int]:
@@ -50,7 +52,8 @@ class FanoutRun:
 
     def commit_batch(self, age_s: float = 0.0) -> tuple[str, float]:
         """Return the image ID and the monotonic time of the commit."""
-        alert_count = 40_000 if self.case == "crowded" else 10_000
+        is_crowded = self.case == "crowded" or (self.case == "burst" and self.batch_count % 7 == 6)
+        alert_count = 40_000 if is_crowded else 10_000
         batch = create_random_batch(
             f"MC_O_20270108_{self.batch_count:06}", alert_count, self.options.seed + self.batch_count
         )
@@ -92,10 +95,11 @@ class FanoutRun:
     async def deliver_images(self, load: SubscriberLoad) -> dict[str, float]:
         """Return the commit times by image ID. A failover case has one image, interrupted by the fault."""
         commit_times: dict[str, float] = {}
+        batches_per_commit = BURST_BATCH_COUNT if self.case == "burst" else 1
         is_failover = self.case in ("kill", "pause")
         for _ in range(1 if is_failover else self.options.images):
             await asyncio.sleep(self.options.interval_s)
-            commit_times.update([self.commit_batch()])
+            commit_times.update(self.commit_batch() for _ in range(batches_per_commit))
             if is_failover:
                 await asyncio.sleep(0.1)
                 await self.gateway.kill() if self.case == "kill" else self.gateway.pause()
