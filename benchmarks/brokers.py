@@ -71,8 +71,9 @@ async def run_benchmark(options: argparse.Namespace, directory: Path) -> None:
     profile = replace(PROFILES[options.profile], detector_count=options.detectors, alert_count=options.alerts)
     sky = SyntheticSky(profile, options.seed)
     reference_paths = sky.write_reference(directory / "reference", thread_count=8)
+    cluster_options = ClusterOptions(profile=options.profile, network=options.network)
     async with (
-        LocalCluster(directory / "cluster", ClusterOptions(options.profile, options.network)) as cluster,
+        LocalCluster(directory / "cluster", cluster_options) as cluster,
         AsyncIngestClient(cluster.config, directory / "journal") as ingest,
     ):
         await ingest.add_reference(reference_paths, "reference")
