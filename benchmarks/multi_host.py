@@ -19,7 +19,7 @@ from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import get_gateway_access
-from polaris_relay.custody.placement import rank_positions
+from polaris_relay.custody.placement import interleave_index, rank_positions
 from polaris_relay.model.api import Declaration, DeclaredFile, Milestone, ObjectStatus
 from polaris_relay.model.batch import Batch
 from polaris_relay.model.config_file import load_config
@@ -40,7 +40,8 @@ ConfigOption = Annotated[Path, typer.Option()]
 
 
 def list_host_detectors(detector_count, host_index, host_count):
-    return [index for index in range(detector_count) if rank_positions(index, host_count)[0] == host_index]
+    owners = (rank_positions(interleave_index(index), host_count)[0] for index in range(detector_count))
+    return [index for index, owner in enumerate(owners) if owner == host_index]
 
 
 async def fetch_batch(gateways, image_id):

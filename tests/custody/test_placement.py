@@ -3,7 +3,7 @@ from collections import Counter
 
 import pytest
 
-from polaris_relay.custody.placement import rank_positions
+from polaris_relay.custody.placement import interleave_index, rank_positions
 
 DETECTOR_COUNT = 189
 
@@ -30,3 +30,14 @@ def test_files_of_a_dead_relay_spread_over_all_others():
 def test_an_upgrade_moves_no_file_at_a_site_of_up_to_16_relays(relay_count, expected_digest):
     rankings = [rank_positions(index, relay_count) for index in range(20_000)]
     assert hashlib.sha256(repr(rankings).encode()).hexdigest()[:12] == expected_digest
+
+
+@pytest.mark.parametrize("relay_count", [4, 8, 16, 19])
+def test_each_source_relay_spreads_an_even_share_over_several_peers(relay_count):
+    pairs = [
+        (rank_positions(interleave_index(index), relay_count)[0], rank_positions(index, relay_count)[0])
+        for index in range(DETECTOR_COUNT)
+    ]
+    even_share = DETECTOR_COUNT / relay_count
+    assert max(Counter(sender for sender, _ in pairs).values()) < even_share + 2.5
+    assert max(Counter(pairs).values()) < 0.4 * even_share

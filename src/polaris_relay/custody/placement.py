@@ -8,7 +8,7 @@ import functools
 import hashlib
 from collections.abc import Container
 
-from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import FileEntry
 
@@ -17,6 +17,7 @@ REFERENCE_COPY_COUNT = 2
 _MAX_STRIDED_RELAYS = 16
 """Beyond this, a relay has fewer of a camera's files than the stride, so striding is uneven."""
 _TABLE_SIZE = 4096
+_INTERLEAVED_BLOCK_SIZE = 8
 
 
 def rank_positions(placement_index: int, relay_count: int) -> list[int]:
@@ -57,9 +58,19 @@ def _build_owner_table(relay_count: int) -> list[tuple[int, int]]:
     return table
 
 
+def interleave_index(placement_index: int) -> int:
+    """Return the index that the source site uses. Permuting within blocks keeps its shares even.
+
+    Each source relay then sends to several relays, so no single pair of hosts limits an image.
+    """
+    block, offset = divmod(placement_index, _INTERLEAVED_BLOCK_SIZE)
+    return block * _INTERLEAVED_BLOCK_SIZE + (offset + block) % _INTERLEAVED_BLOCK_SIZE
+
+
 class Placement:
     def __init__(self, config: ClusterConfig) -> None:
         self._processing_sites = config.processing_sites
+        self._source_site = config.get_site(SiteRole.SOURCE)
         self._relays = {
             site: [
                 name for name in config.list_nodes(site, NodeRole.RELAY) if not config.nodes[name].draining
@@ -72,13 +83,15 @@ class Placement:
         return self._relays[site]
 
     def compute_layout_id(self, site: str) -> str:
-        """Return a stored identifier that changes whenever a file of `site` may have a new owner."""
+        """Return a stored identifier whose change makes `site` rebalance every object at once."""
         relays = self._relays[site]
         layout = [*relays, "/table"] if len(relays) > _MAX_STRIDED_RELAYS else relays
         return hashlib.sha256(" ".join(layout).encode()).hexdigest()[:16]
 
     def rank_relays(self, site: str, placement_index: int) -> list[str]:
         relays = self._relays[site]
+        if site == self._source_site:
+            placement_index = interleave_index(placement_index)
         return [relays[position] for position in rank_positions(placement_index, len(relays))]
 
     def choose_relay(self, site: str, placement_index: int, live_relays: Container[str]) -> str | None:

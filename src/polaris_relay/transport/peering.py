@@ -64,12 +64,16 @@ def _list_link_specs(config: ClusterConfig, node_name: str, link: str) -> list[C
 
 
 def _list_partners(config: ClusterConfig, site: str, remote_site: str) -> list[tuple[str, str]]:
-    """A file keeps its relay index between sites, unless one of the larger site's extra relays has it."""
+    """A file keeps its relay index between sites, unless one of the larger site's extra relays has it.
+
+    The source site interleaves its files, so any of its relays may send to any other relay.
+    """
     local_relays, remote_relays = (
         [name for name in config.list_nodes(end, NodeRole.RELAY) if not config.nodes[name].draining]
         for end in (site, remote_site)
     )
-    shared_count = min(len(local_relays), len(remote_relays))
+    is_interleaved = config.get_site(SiteRole.SOURCE) in (site, remote_site)
+    shared_count = 0 if is_interleaved else min(len(local_relays), len(remote_relays))
     return [
         (local, remote)
         for local_index, local in enumerate(local_relays)
