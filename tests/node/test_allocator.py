@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-PROGRAM = """
+TRIMMING_PROGRAM = """
 import os, time
 from concurrent.futures import ThreadPoolExecutor
 from polaris_relay.node.allocator import retain_freed_buffers, start_heap_trimming
@@ -22,8 +22,26 @@ buffers = buffers[24]
 while get_resident_mib() > initial_mib + 8:
     time.sleep(0.05)
 """
+COLLECTION_PROGRAM = """
+import gc, threading, weakref
+from polaris_relay.node.allocator import start_periodic_collection
+
+start_periodic_collection(interval_s=0.05)
+initial_count = gc.get_stats()[0]["collections"]
+decoded_entries = [[] for _ in range(10_000)]
+assert gc.get_stats()[0]["collections"] == initial_count
+cycle, is_collected = threading.Event(), threading.Event()
+cycle.next = cycle
+weakref.finalize(cycle, is_collected.set)
+del cycle
+is_collected.wait()
+"""
 
 
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="requires glibc")
 def test_buffers_freed_around_a_live_one_return_to_the_kernel():
-    subprocess.run([sys.executable, "-c", PROGRAM], check=True, timeout=30)
+    subprocess.run([sys.executable, "-c", TRIMMING_PROGRAM], check=True, timeout=30)
+
+
+def test_cycles_are_collected_on_a_timer_and_not_for_each_message():
+    subprocess.run([sys.executable, "-c", COLLECTION_PROGRAM], check=True, timeout=30)

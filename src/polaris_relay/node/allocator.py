@@ -1,15 +1,19 @@
-"""Settings of glibc's allocator. With another C library these functions do nothing.
+"""Settings of the garbage collector, and of the allocator if it is glibc's.
 
 Freed buffers stay in the process for the next chunks, and go back to the kernel at intervals, so that the
 peak of a catch-up does not stay resident. See journal/memory-growth.md.
 """
 
 import ctypes
+import gc
 import platform
 import threading
 import time
+from collections.abc import Callable
+from functools import partial
 
-TRIM_INTERVAL_S = 30.0
+RELEASE_INTERVAL_S = 30.0
+_YOUNG_GENERATION_OBJECTS = 50_000
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
 _M_ARENA_MAX = -8
@@ -26,15 +30,28 @@ def retain_freed_buffers() -> None:
         _glibc.mallopt(_M_TRIM_THRESHOLD, _MAX_RETAINED_BYTES)
 
 
-def start_heap_trimming(interval_s: float = TRIM_INTERVAL_S) -> None:
+def start_heap_trimming(interval_s: float = RELEASE_INTERVAL_S) -> None:
     """Return free pages to the kernel every `interval_s`. Call this before other threads start."""
-
-    def trim_heap(glibc: ctypes.CDLL) -> None:
-        while True:
-            time.sleep(interval_s)
-            glibc.malloc_trim(0)
-
     if _glibc is not None:
         # malloc_trim leaves the free top of every arena but the main one resident.
         _glibc.mallopt(_M_ARENA_MAX, 1)
-        threading.Thread(target=trim_heap, args=(_glibc,), name="heap-trimming", daemon=True).start()
+        _call_periodically(partial(_glibc.malloc_trim, 0), interval_s)
+
+
+def start_periodic_collection(interval_s: float = RELEASE_INTERVAL_S) -> None:
+    """Collect reference cycles every `interval_s`, and rarely in between. Call this after the imports.
+
+    With the default thresholds, collections took over half of the time of a relay with a backlog.
+    """
+    gc.freeze()
+    gc.set_threshold(_YOUNG_GENERATION_OBJECTS)
+    _call_periodically(gc.collect, interval_s)
+
+
+def _call_periodically(function: Callable[[], object], interval_s: float) -> None:
+    def repeat_call() -> None:
+        while True:
+            time.sleep(interval_s)
+            function()
+
+    threading.Thread(target=repeat_call, name="memory-release", daemon=True).start()

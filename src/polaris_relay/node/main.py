@@ -20,7 +20,7 @@ from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.config_file import get_node
 from polaris_relay.model.credentials import create_server_context
 from polaris_relay.model.errors import ConfigError, ConflictError
-from polaris_relay.node.allocator import start_heap_trimming
+from polaris_relay.node.allocator import start_heap_trimming, start_periodic_collection
 from polaris_relay.node.logs import configure_logging, exit_after_crash, handle_loop_exception
 from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.watchdog import monitor_event_loop, monitor_progress, start_watchdog
@@ -43,6 +43,7 @@ def run_node(config: ClusterConfig, node_name: str, log_level: str = "info") -> 
     raise_open_file_limit()
     # Only this role's modules are imported, which bounds start-up time and memory.
     run_role = getattr(importlib.import_module(f"polaris_relay.node.{node.role}"), f"run_{node.role}")
+    start_periodic_collection()
     with lock_data_directory(Path(node.data_directory)):
         logger.info("node starting", extra={"pid": os.getpid(), "data_directory": node.data_directory})
         run_under_watchdog(lambda: run_role(config, node_name), config.cluster.watchdog_timeout_s)

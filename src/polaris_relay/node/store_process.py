@@ -16,7 +16,7 @@ import threading
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from polaris_relay.node.allocator import retain_freed_buffers, start_heap_trimming
+from polaris_relay.node.allocator import retain_freed_buffers, start_heap_trimming, start_periodic_collection
 from polaris_relay.node.logs import configure_logging, exit_after_crash
 from polaris_relay.storage.file_store import FileStore
 from polaris_relay.storage.process.server import serve_store
@@ -46,6 +46,7 @@ def main() -> None:
     configure_logging(*sys.argv[1:])
     retain_freed_buffers()
     start_heap_trimming()
+    start_periodic_collection()
     threading.excepthook = lambda arguments: exit_after_crash(arguments.exc_value)
     # A terminal or systemd signals the whole group. The relay then closes the store.
     for signal_number in (signal.SIGINT, signal.SIGTERM):
