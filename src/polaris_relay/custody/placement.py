@@ -6,7 +6,7 @@ the files that the new relay takes. See journal/placement.md.
 
 import functools
 import hashlib
-from collections.abc import Container
+from collections.abc import Container, Sequence
 
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.identifiers import ObjectKind
@@ -20,7 +20,8 @@ _TABLE_SIZE = 4096
 _INTERLEAVED_BLOCK_SIZE = 8
 
 
-def rank_positions(placement_index: int, relay_count: int) -> list[int]:
+@functools.lru_cache(_TABLE_SIZE)
+def rank_positions(placement_index: int, relay_count: int) -> Sequence[int]:
     """Return a permutation of range(relay_count), most preferred first."""
     if relay_count <= _MAX_STRIDED_RELAYS:
         owner, index_at_owner = _find_strided_owner(placement_index, relay_count)
