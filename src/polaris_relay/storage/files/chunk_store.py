@@ -11,6 +11,7 @@ Invariants:
 import contextlib
 import itertools
 import logging
+import os
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -25,7 +26,12 @@ from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.ranges import EMPTY_RANGES
 from polaris_relay.storage.files.complete_files import CompleteFiles
 from polaris_relay.storage.files.counters import StoreCounters
-from polaris_relay.storage.files.digests import hash_file, is_chunk_valid, read_chunk_data
+from polaris_relay.storage.files.digests import (
+    compute_block_digests,
+    hash_file,
+    is_chunk_valid,
+    read_chunk_data,
+)
 from polaris_relay.storage.files.disk_space import DiskSpace
 from polaris_relay.storage.files.file_index import FileIndex
 from polaris_relay.storage.files.layout import StoreLayout, format_partial_name, list_directory
@@ -303,6 +309,11 @@ class ChunkStore:
             if partial and data is None and not chunk.blocks - partial.blocks:
                 partial.verify_blocks()  # The file was truncated.
             return data
+        if file.block_count == 1:  # One read gives both the payload and its block digest.
+            with open_descriptor(path) as descriptor, contextlib.suppress(OSError):
+                payload = os.pread(descriptor, file.size, 0)
+                if blake3(payload).digest() == file.digest:
+                    return ChunkData(compute_block_digests(payload), payload)
         block_digests = self.complete.get_block_digests(file, path)
         if block_digests is None:
             return None

@@ -12,7 +12,9 @@ import errno
 import logging
 import threading
 from collections import OrderedDict
+from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -31,6 +33,12 @@ _DIGEST_CACHE_ENTRY_BYTES = 600
 _DIGEST_CACHE_FILES = 2048
 """Limits the cache for small files, whose digests are cheap to compute again."""
 _MAX_KNOWN_DIRECTORIES = 4096
+
+
+class StagedFile(NamedTuple):
+    file: FileKey
+    source: Path
+    block_digests: bytes
 
 
 class _BlockDigestCache:
@@ -91,18 +99,27 @@ class CompleteFiles:
 
     def install_file(self, file: FileKey, source: Path, block_digests: bytes) -> None:
         """Give the synced, verified content at `source` its final name. `file` must not be held yet."""
-        is_alternate = self.find_primary_content(file) is not None
-        path = self._layout.get_file_path(file, is_alternate)
-        self._move_file(source, path)
+        self.install_files([StagedFile(file, source, block_digests)])
+
+    def install_files(self, staged_files: Sequence[StagedFile]) -> None:
+        """Like `install_file`, with one sync of each directory."""
+        paths: list[Path] = []
         try:
-            durable.sync_directory(path.parent)
+            for file, source, _ in staged_files:
+                path = self._layout.get_file_path(file, self.find_primary_content(file) is not None)
+                self._move_file(source, path)
+                paths.append(path)
+            for directory in {path.parent for path in paths}:
+                durable.sync_directory(directory)
         except OSError:
-            # The name may not be on the device, and a later sync would not say so.
-            path.unlink(missing_ok=True)
+            # The names may not be on the device, and a later sync would not say so.
+            for path in paths:
+                path.unlink(missing_ok=True)
             raise
-        self._index.add_entry(file, is_alternate, path.stat().st_mtime_ns)
-        self._digest_cache.put_digests(file, block_digests)
-        self._counters.increment("stored_files")
+        for (file, _, block_digests), path in zip(staged_files, paths, strict=True):
+            self._index.add_entry(file, self._is_alternate(file, path), path.stat().st_mtime_ns)
+            self._digest_cache.put_digests(file, block_digests)
+            self._counters.increment("stored_files")
 
     def claim_primary_path(self, file: FileKey) -> None:
         """Move `file` from its alternate path to its primary path, and any bytes there to their alternate."""

@@ -9,7 +9,7 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey
 
 
 class FileLock(threading.Condition):
-    """Not reentrant. A thread holds at most one FileLock."""
+    """Not reentrant. A thread that holds a FileLock never waits for another."""
 
     def __init__(self) -> None:
         super().__init__(threading.Lock())

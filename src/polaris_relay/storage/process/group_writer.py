@@ -1,5 +1,6 @@
 """Group commit: the chunks of a file that wait for a thread share one call and one sync.
 
+Single-block files that alerts do not depend on form groups across files.
 No chunk is delayed for the sake of a group, so groups form only while every writer thread is busy.
 """
 
@@ -15,8 +16,11 @@ from polaris_relay.storage.files.partial_file import ChunkWrite
 from polaris_relay.storage.process.channel import MAX_SHARED_PAYLOAD_BYTES, PoolName
 from polaris_relay.storage.process.client import Call, StoreClient
 from polaris_relay.storage.process.server import StoreOperations, share_payload
+from polaris_relay.storage.space import is_needed_for_alerts
 
-_GroupKey = tuple[FileKey, Urgency]
+_MAX_GROUP_CHUNKS = 64
+
+_GroupKey = tuple[FileKey | None, Urgency]
 
 
 @dataclass(slots=True)
@@ -25,6 +29,10 @@ class _Group:
     writes: list[ChunkWrite]
     size: int
 
+    def has_capacity(self, chunk: Chunk) -> bool:
+        is_open = not self.call.is_started and len(self.writes) < _MAX_GROUP_CHUNKS
+        return is_open and self.size + chunk.size <= MAX_SHARED_PAYLOAD_BYTES
+
 
 class GroupWriter:
     def __init__(self, client: StoreClient) -> None:
@@ -32,16 +40,18 @@ class GroupWriter:
         self._newest_groups: dict[_GroupKey, _Group] = {}
 
     async def write_chunk(self, chunk: Chunk, data: ChunkData) -> FileCustody:
-        key = (chunk.file, chunk.urgency)
+        is_small = chunk.file.block_count == 1 and not is_needed_for_alerts(chunk.urgency)
+        key = (None if is_small else chunk.file, chunk.urgency)
         write = (replace(chunk, forwarding=None), replace(data, payload=share_payload(data.payload)))
         group = self._newest_groups.get(key)
-        if group and not group.call.is_started and group.size + chunk.size <= MAX_SHARED_PAYLOAD_BYTES:
+        if group and group.has_capacity(chunk):
             group.writes.append(write)
             group.size += chunk.size
         else:
             pool = PoolName.URGENT_WRITE if chunk.urgency is Urgency.FRESH else PoolName.BULK_WRITE
             writes = [write]
-            call = self._client.submit_call(pool, StoreOperations.write_chunks, writes)
+            method = StoreOperations.write_small_files if is_small else StoreOperations.write_chunks
+            call = self._client.submit_call(pool, method, writes)
             group = self._newest_groups[key] = _Group(call, writes, chunk.size)
             call.result.add_done_callback(functools.partial(self._remove_group, key))
         index = len(group.writes) - 1

@@ -29,6 +29,7 @@ from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.digests import Buffer
 from polaris_relay.storage.files.maintenance import Maintenance
 from polaris_relay.storage.files.partial_file import ChunkWrite
+from polaris_relay.storage.files.small_files import SmallFileWriter
 from polaris_relay.storage.files.upload import Upload
 from polaris_relay.storage.process.channel import (
     CHANNEL_POOLS,
@@ -67,6 +68,7 @@ class StoreOperations:
         reserve.maintain()
         self._store = self._resources.enter_context(contextlib.closing(ChunkStore(directory, capacity_bytes)))
         self._maintenance = Maintenance(self._store, reserve)
+        self._small_files = SmallFileWriter(self._store)
         self._is_initialized = True
 
     def close_store(self) -> None:
@@ -77,6 +79,9 @@ class StoreOperations:
 
     def write_chunks(self, writes: list[ChunkWrite]) -> list[FileCustody]:
         return self._store.write_chunks(writes)
+
+    def write_small_files(self, writes: list[ChunkWrite]) -> list[FileCustody]:
+        return self._small_files.write_files(writes)
 
     def write_upload_part(self, upload_id: int, file: FileKey, part: Buffer) -> None:
         if upload_id not in self._uploads:

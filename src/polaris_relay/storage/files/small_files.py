@@ -1,0 +1,85 @@
+"""Stores a batch of single-block files, which share their writeback and one sync of each directory.
+
+Invariants:
+- A file is reported only after the syncs of its content and its name, and its lock is held until then.
+- Locks are acquired without waiting, so holding several cannot deadlock.
+- A file that is locked, known or invalid takes the single-file path, as does the whole batch after an error.
+"""
+
+import contextlib
+import logging
+import os
+import threading
+from collections.abc import Sequence
+
+from blake3 import blake3
+
+from polaris_relay.model import durable
+from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody
+from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.storage.files.chunk_store import ChunkStore
+from polaris_relay.storage.files.complete_files import StagedFile
+from polaris_relay.storage.files.digests import is_chunk_valid
+from polaris_relay.storage.files.partial_file import ChunkWrite
+
+logger = logging.getLogger(__name__)
+
+
+class SmallFileWriter:
+    def __init__(self, store: ChunkStore) -> None:
+        self._store = store
+        self._semaphore = threading.Semaphore(2)
+        """More threads would spend their time passing the interpreter lock at each system call."""
+
+    def write_files(self, writes: Sequence[ChunkWrite]) -> list[FileCustody]:
+        """Each of `writes` is a whole file that alerts do not depend on."""
+        stored: set[FileKey] = set()
+        try:
+            with self._semaphore:
+                stored = self._write_batch(writes)
+        except (OSError, RetryableError) as error:
+            logger.debug("storing files one by one: file_count=%d: %s", len(writes), error)
+        return [
+            FileCustody(chunk.file, chunk.blocks)
+            if chunk.file in stored
+            else self._store.write_chunks([(chunk, data)])[0]
+            for chunk, data in writes
+        ]
+
+    def _write_batch(self, writes: Sequence[ChunkWrite]) -> set[FileKey]:
+        store, staged_files, descriptors = self._store, [], []
+        durable.create_directory(store.layout.partial_directory)
+        with contextlib.ExitStack() as resources, contextlib.ExitStack() as rollback:
+            for chunk, data in writes:
+                if not self._reserve_file(chunk, data, resources):
+                    continue
+                path = store.layout.get_partial_path(chunk.file)
+                descriptor = resources.enter_context(
+                    durable.open_descriptor(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+                )
+                rollback.callback(path.unlink, missing_ok=True)
+                durable.write_at_offset(descriptor, data.payload, 0)
+                # This starts writeback, so that the first sync's journal commit covers every file.
+                durable.drop_cached_pages(descriptor)
+                descriptors.append(descriptor)
+                staged_files.append(StagedFile(chunk.file, path, data.block_digests))
+            for descriptor in descriptors:
+                durable.sync_file(descriptor)
+            store.complete.install_files(staged_files)
+            rollback.pop_all()
+        store.counters.increment("stored_bytes", sum(staged.file.size for staged in staged_files))
+        return {staged.file for staged in staged_files}
+
+    def _reserve_file(self, chunk: Chunk, data: ChunkData, resources: contextlib.ExitStack) -> bool:
+        """Return whether the file is valid and new. `resources` then holds its lock and its disk space."""
+        store, file = self._store, chunk.file
+        lock = store.locks.get_lock(file)
+        is_valid = is_chunk_valid(chunk, data) and blake3(data.payload).digest() == file.digest
+        if not (is_valid and lock.acquire(blocking=False)):
+            return False
+        resources.push(lock)
+        if store.partials.get_loaded(file) or store.complete.find_path(file):
+            return False
+        resources.enter_context(store.space.admit_file(file, chunk.urgency))
+        return True

@@ -1,0 +1,46 @@
+import asyncio
+from unittest.mock import Mock
+
+import pytest
+
+from polaris_relay.model import durable
+from polaris_relay.model.custody_messages import Refusal
+from tests.storage.samples import SampleFile, read_content
+from tests.storage.test_file_store_write_failures import fail_system_calls
+
+SAMPLES = [SampleFile(f"{index}.bin", size=index * 100) for index in range(100)]
+
+
+async def write_samples(store, samples=SAMPLES):
+    return await asyncio.gather(*(store.write_chunk(*sample.create_chunk()) for sample in samples))
+
+
+async def test_small_files_share_directory_syncs_and_survive_a_restart(open_store, monkeypatch):
+    store, sync_directory = await open_store(), Mock(wraps=durable.sync_directory)
+    monkeypatch.setattr(durable, "sync_directory", sync_directory)
+    assert all(custody.is_complete for custody in await write_samples(store))
+    assert 0 < sync_directory.call_count < len(SAMPLES) / 2
+    store = await open_store()
+    assert [await read_content(store, sample) for sample in SAMPLES] == [sample.content for sample in SAMPLES]
+
+
+async def test_batch_with_a_duplicate_another_version_and_wrong_bytes(open_store):
+    store, other_version, absent = await open_store(), SampleFile("99.bin", 500, seed=1), SampleFile(size=500)
+    samples = [*SAMPLES, SAMPLES[-1], other_version]
+    writes = [sample.create_chunk() for sample in samples]
+    writes.append((absent.create_chunk()[0], other_version.create_chunk()[1]))
+    *custodies, refused = await asyncio.gather(*(store.write_chunk(*write) for write in writes))
+    assert all(custody.is_complete for custody in custodies)
+    assert (refused.refusal, await read_content(store, absent)) == (Refusal.CHECKSUM_MISMATCH, None)
+    assert [await read_content(store, sample) for sample in samples] == [sample.content for sample in samples]
+    assert store.counters["stored_files"] == len(SAMPLES) + 1
+
+
+@pytest.mark.parametrize("system_call", ["fdatasync", "fsync"])
+async def test_no_file_of_a_batch_is_held_after_a_failed_sync(open_store, system_call):
+    store = await open_store()
+    await write_samples(store, [SampleFile()])
+    with fail_system_calls(system_call):
+        assert {custody.refusal for custody in await write_samples(store)} == {Refusal.STORAGE_FAILURE}
+    assert {await read_content(store, sample) for sample in SAMPLES} == {None}
+    assert all(custody.is_complete for custody in await write_samples(store))
