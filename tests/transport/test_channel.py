@@ -5,7 +5,7 @@ from polaris_relay.model.network import Priority
 from polaris_relay.transport.capacity import FAST_CHANNEL_STREAM_COUNT
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.congestion import TcpStatistics
-from polaris_relay.transport.frames import ChunkHeader, Fragment
+from polaris_relay.transport.frames import ChunkHeader, Fragment, Padding
 from tests.transport.harness import BACKUP, PRIMARY, create_chunk, create_message
 from tests.transport.virtual_node import RTT_S, VirtualNode
 
@@ -88,3 +88,10 @@ def test_retired_stream_stays_open_until_its_transfers_are_acknowledged(
     assert not channel.retirement.close_stream(stream)
     node.receive_feedback(channel, acknowledged_ids=list(channel.transfers))
     assert channel.retirement.close_stream(stream)
+
+
+def test_empty_frames_follow_the_last_bulk_chunk(node: VirtualNode, channel: Channel) -> None:
+    node.handler.queues.clear()
+    node.handler.add_chunks(PEER, [create_chunk(0, Urgency.BACKLOG)])
+    node.scheduler.schedule_peer(PEER, 0.0)
+    assert [type(frame.header) for frame in node.frames[channel]] == [ChunkHeader, Padding]

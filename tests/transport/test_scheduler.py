@@ -119,9 +119,9 @@ def test_probe_pads_only_partner_channels_up_to_their_share_of_the_limit() -> No
 @pytest.mark.parametrize(
     ("statistics", "expected_count"),
     [
-        (TcpStatistics(1000, 10, 0.001), 1),
-        (TcpStatistics(1000, 10, 0.05), 0),
-        (TcpStatistics(1000, 200, 0), 0),
+        (TcpStatistics(1000, 10, 0.001, 1_000_000), 1),
+        (TcpStatistics(1000, 10, 0.05, 1_000_000), 0),
+        (TcpStatistics(1000, 200, 0, 1_000_000), 0),
     ],
 )
 def test_blocked_stream_restarts_only_on_an_underused_link(
@@ -153,9 +153,10 @@ def test_image_after_idleness_restarts_its_stream_under_the_limit_that_an_overfl
 
 def test_pacing_limit_applies_to_bulk_and_not_to_alerts(node: VirtualNode) -> None:
     channel = node.get_channel(PEER, PRIMARY)
-    channel.estimator.capacity = 1e6
+    next(iter(channel.data_streams)).congestion.statistics = TcpStatistics(1000, 200, 0.05, 1_000_000)
     node.handler.add_chunks(PEER, BACKLOG)
-    node.take_frames(channel)
+    for node.now in (0.0, 1.0):
+        node.take_frames(channel)
     assert all(stream.congestion.pacing_limit < math.inf for stream in channel.data_streams)
     node.router.send_message(PEER, create_message(400_000), Priority.ALERT, 0.0)
     node.take_frames(channel)

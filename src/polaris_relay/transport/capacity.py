@@ -47,7 +47,7 @@ class TransferLimits(NamedTuple):
     stream_count: int
     chunk_bytes: int
     bulk_chunk_bytes: int
-    """Anticipates slow start, because the processor time of small chunks would limit it."""
+    """Anticipates slow start on an unmeasured link, because small chunks cost processor time."""
     window_bytes: int
     """Soft limit on unacknowledged bytes."""
     unsent_bytes: int
@@ -75,6 +75,8 @@ def compute_limits(
     if not is_measured and rtt_s > LONG_RTT_S:
         window_rate = max(rate, _MIN_STARTING_GAIN * rate_bytes_per_s)
         stream_count = max(stream_count, math.ceil(LINK_STREAM_COUNT / partner_count))
+    # The streams that slow start adds do not shrink fresh chunks, so a stand-in file is still sent whole.
+    chunk_bytes = _compute_chunk_bytes(rate / stream_count)
     if not has_overflowed and rtt_s > LONG_RTT_S:
         gain = min(rate_bytes_per_s * partner_count * rtt_s / _WINDOW_BYTES_PER_GAIN, _MAX_STARTING_GAIN)
         filled_count = int(gain * rate_bytes_per_s * rtt_s / _MIN_STREAM_WINDOW_BYTES)
@@ -84,7 +86,7 @@ def compute_limits(
     window_s = _WINDOW_RTT_COUNT * rtt_s + _SCHEDULING_DELAY_S + 2 * excess_delay_s
     return TransferLimits(
         stream_count,
-        chunk_bytes=_compute_chunk_bytes(stream_rate),
+        chunk_bytes,
         bulk_chunk_bytes=_compute_chunk_bytes(max(rate, window_rate / _WINDOW_TO_CHUNK_RATE) / stream_count),
         window_bytes=min(max(int(window_rate * window_s), 2 * BLOCK_BYTES), _MAX_WINDOW_BYTES),
         unsent_bytes=int(min(max(stream_rate * _UNSENT_DURATION_S, 16 * 1024), MAX_PAYLOAD_BYTES)),

@@ -105,7 +105,6 @@ class Channel:
         self.session_id = session_id
         self.monitor.start_session(now)
         self.estimator.start_session()
-        self._pacer.load.start_session()
 
     def end_session(self) -> list[Transfer]:
         """Close every stream, and return the transfers that were not acknowledged."""
@@ -115,6 +114,8 @@ class Channel:
         self.monitor.end_session()
         self.ended_session_count += 1
         self._clear_session()
+        self._pacer.load.clear_session()
+        self.update_limits()
         return transfers
 
     def count_required_streams(self, *, is_control: bool) -> int:
@@ -235,16 +236,15 @@ class Channel:
                 self._pacer.limit_streams(self.data_streams, Priority.BULK, self._count_chunk_streams())
 
     def pad_tails(self, now: float) -> None:
-        """Follow unacknowledged urgent data with empty frames.
+        """Follow unacknowledged urgent data, and the end of bulk data, with empty frames.
 
         TCP detects a lost packet when a later one arrives. With nothing behind it, a lost last packet or
         retransmission would wait for the retransmission timeout.
         """
-        if (
-            self.rtt_s > LONG_RTT_S
-            and any(self.pending_bytes[: Priority.BULK])
-            and now >= self._next_padding_time
-        ):
+        if self.rtt_s <= LONG_RTT_S or now < self._next_padding_time or not self.transfers:
+            return
+        is_bulk_tail = not any(self._unwritten_bytes) and self.has_capacity(Priority.BULK)
+        if is_bulk_tail or any(self.pending_bytes[: Priority.BULK]):
             self._next_padding_time = now + _TAIL_PADDING_INTERVAL_S
             for stream, unacknowledged_bytes in self.data_streams.items():
                 if unacknowledged_bytes and stream.is_writable:
@@ -258,7 +258,8 @@ class Channel:
         if len(self.data_streams) < LINK_STREAM_COUNT / self.spec.partner_count:
             return None
         self._probe_start_time = min(self._probe_start_time, now)
-        return Transfer(Padding(), Priority.BULK, self.limits.chunk_bytes, bytes(self.limits.chunk_bytes))
+        size = min(self.limits.chunk_bytes, self.limits.bulk_chunk_bytes)
+        return Transfer(Padding(), Priority.BULK, size, bytes(size))
 
     def add_transfer(self, transfer: Transfer) -> int:
         """Reserve window for `transfer`, and return its ID. IDs are unique across sessions."""

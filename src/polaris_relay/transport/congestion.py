@@ -9,6 +9,7 @@ import enum
 import math
 import socket
 import struct
+from collections import deque
 from typing import NamedTuple
 
 from polaris_relay.transport.capacity import LONG_RTT_S
@@ -25,10 +26,16 @@ _UNLIMITED_PACING_RATE = 2**32 - 1
 _MIN_PACING_BYTES_PER_S = 32 * 1024
 
 _FRESH_PACING_GAIN = 1.3
-_MIN_PACING_GAIN = 1.15
-_MAX_PACING_GAIN = 100.0
+_OVERFLOW_PACING_GAIN = 1.05
+_LOSSY_PACING_GAIN = 1.2
+"""Without a queue the loss may be random, and the limit must leave room for its retransmissions."""
+_MAX_PACING_GAIN = 2.5
+"""A limit that the streams do not approach is not raised, so it still holds at the end of slow start."""
 _UNDERUSED_SAMPLE_COUNT = 3
 """A restart during loss recovery costs a few round trips, which a short burst would not regain."""
+_RATE_SAMPLE_COUNT = 10
+"""Spans the slow start that follows a retransmission timeout, whose retransmissions look like loss."""
+_OVERFLOW_SAMPLE_COUNT = 3
 _GAIN_GROWTH = 0.15
 """For each consecutive underused sample, so a channel takes over a sibling's share in three round trips."""
 _BACKGROUND_LOSS_RATIO = 0.025
@@ -50,6 +57,7 @@ class TcpStatistics(NamedTuple):
 class LinkLoad(enum.Enum):
     UNDERUSED = enum.auto()
     FULL = enum.auto()
+    LOSSY = enum.auto()
     OVERFLOWING = enum.auto()
 
 
@@ -61,9 +69,9 @@ def classify_load(samples: list[TcpStatistics], previous_sent_count: int) -> Lin
     # At the end of a burst, few segments are sent besides the retransmissions of the previous round trip.
     retransmitted_count = sum(sample.retransmitted_segments for sample in samples)
     loss_ratio = retransmitted_count / max(sent_count, previous_sent_count)
-    if loss_ratio >= _MAX_RANDOM_LOSS_RATIO:
-        return LinkLoad.OVERFLOWING
     delay_s = sum(sample.queue_delay_s * sample.sent_segments for sample in samples) / sent_count
+    if loss_ratio >= _MAX_RANDOM_LOSS_RATIO:
+        return LinkLoad.LOSSY if delay_s < _EMPTY_QUEUE_DELAY_S else LinkLoad.OVERFLOWING
     max_delay_s = _SHORT_QUEUE_DELAY_S if loss_ratio < _BACKGROUND_LOSS_RATIO else _EMPTY_QUEUE_DELAY_S
     return LinkLoad.UNDERUSED if delay_s < max_delay_s else LinkLoad.FULL
 
@@ -75,19 +83,18 @@ class LoadTracker:
         self.max_delivery_rate = 0.0
         """In bytes per second. Zero where TCP does not see the link."""
         self.sample_time = -math.inf
-        self._pacing_gain = _MAX_PACING_GAIN
+        self._pacing_limit = math.inf
+        self._recent_rates: deque[float] = deque(maxlen=_RATE_SAMPLE_COUNT)
         self.has_overflowed = False
         """Whether the link's queue has overflowed in this session, and since it was last underused."""
         self._sent_count = self._underused_count = 0
         self._is_backlogged = False
 
-    def compute_pacing_limit(self, capacity: float | None, *, is_fresh: bool) -> float:
+    def get_pacing_limit(self, *, is_fresh: bool) -> float:
         """Return the limit for the chunks of the whole channel, in bytes per second."""
-        if is_fresh:
-            return max(self._pacing_gain, _FRESH_PACING_GAIN) * (self.max_delivery_rate or math.inf)
-        return self._pacing_gain * (capacity or self.max_delivery_rate or math.inf)
+        return max(self._pacing_limit, _FRESH_PACING_GAIN * self.max_delivery_rate if is_fresh else 0.0)
 
-    def start_session(self) -> None:
+    def clear_session(self) -> None:
         self.has_overflowed = False
         self.mark_idle()
 
@@ -102,23 +109,34 @@ class LoadTracker:
         """Return whether the link is persistently underused. The first sample is only a baseline."""
         previous_time, self.sample_time = self.sample_time, now
         was_backlogged, self._is_backlogged = self._is_backlogged, True
-        if previous_time == -math.inf:
-            return False
+        delivery_rate = sum(sample.delivered_bytes for sample in samples) / (now - previous_time)
+        if not delivery_rate:
+            return False  # The baseline, or a cut link.
         load = classify_load(samples, self._sent_count)
         self._sent_count = sum(sample.sent_segments for sample in samples)
-        delivery_rate = sum(sample.delivered_bytes for sample in samples) / (now - previous_time)
         self.max_delivery_rate = max(self.max_delivery_rate, delivery_rate)
+        self._recent_rates.append(delivery_rate)
         is_underused = was_backlogged and load is LinkLoad.UNDERUSED
-        self._underused_count = self._underused_count + 1 if is_underused else 0
+        self._underused_count = min(self._underused_count + 1, _UNDERUSED_SAMPLE_COUNT) if is_underused else 0
         # Light traffic has too few segments to tell overflow from random loss.
-        if load is LinkLoad.OVERFLOWING and (was_backlogged or 2 * delivery_rate > self.max_delivery_rate):
-            self._pacing_gain, self.has_overflowed = _MIN_PACING_GAIN, True
-        elif was_backlogged:
+        is_loaded = was_backlogged or 2 * delivery_rate > self.max_delivery_rate
+        if load in (LinkLoad.LOSSY, LinkLoad.OVERFLOWING) and is_loaded:
+            self._handle_overflow(load)
+        elif was_backlogged and self._pacing_limit < _MAX_PACING_GAIN * delivery_rate:
             growth = 1.01 + _GAIN_GROWTH * self._underused_count
-            self._pacing_gain = min(self._pacing_gain * growth, _MAX_PACING_GAIN)
-        is_persistent = self._underused_count >= _UNDERUSED_SAMPLE_COUNT
+            self._pacing_limit = growth * max(self._pacing_limit, delivery_rate)
+        is_persistent = self._underused_count == _UNDERUSED_SAMPLE_COUNT
         self.has_overflowed &= not is_persistent
         return is_persistent
+
+    def _handle_overflow(self, load: LinkLoad) -> None:
+        self.has_overflowed = True
+        if load is LinkLoad.LOSSY:
+            self._pacing_limit = _LOSSY_PACING_GAIN * max(self._recent_rates)
+        else:
+            self._pacing_limit = _OVERFLOW_PACING_GAIN * max(
+                list(self._recent_rates)[-_OVERFLOW_SAMPLE_COUNT:]
+            )
 
 
 class CongestionControl:

@@ -170,7 +170,7 @@ async def _read_hello(connection: ssl.SSLSocket) -> Hello:
 
 
 async def _connect_repeatedly(spec: ChannelSpec, timeout_s: float) -> socket.socket:
-    """Start an attempt every _DIAL_INTERVAL_S, and return the first connection."""
+    """Start an attempt every _DIAL_INTERVAL_S, or two to a partner, and return the first connection."""
     result: asyncio.Future[socket.socket] = asyncio.get_running_loop().create_future()
 
     async def attempt_connection() -> None:
@@ -186,7 +186,7 @@ async def _connect_repeatedly(spec: ChannelSpec, timeout_s: float) -> socket.soc
     try:
         while not result.done():
             attempts.start_task(attempt_connection())
-            await asyncio.wait([result], timeout=_DIAL_INTERVAL_S)
+            await asyncio.wait([result], timeout=_DIAL_INTERVAL_S / (2 if spec.is_partner else 1))
     finally:
         await attempts.close()
     return result.result()

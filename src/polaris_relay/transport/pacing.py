@@ -44,9 +44,7 @@ class Pacer:
     def limit_streams(self, streams: Collection[Stream], priority: Priority, stream_count: int) -> None:
         rate = math.inf
         if priority > Priority.ALERT:
-            rate = self.load.compute_pacing_limit(
-                self._estimator.capacity, is_fresh=priority is Priority.FRESH
-            )
+            rate = self.load.get_pacing_limit(is_fresh=priority is Priority.FRESH)
         for stream in streams:
             stream.congestion.set_pacing_limit(rate / stream_count)
 

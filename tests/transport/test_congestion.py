@@ -1,0 +1,26 @@
+import pytest
+
+from polaris_relay.transport.congestion import LoadTracker, TcpStatistics
+
+OVERFLOW = TcpStatistics(1000, 200, 0.05, 1_000_000)
+CUT = TcpStatistics(30, 30, 0.05, 0)
+
+
+def compute_bulk_limit(*samples: TcpStatistics) -> float:
+    tracker = LoadTracker()
+    for now, sample in enumerate((OVERFLOW, OVERFLOW, *samples)):
+        tracker.add_sample([sample], now)
+    return tracker.get_pacing_limit(is_fresh=False)
+
+
+def test_limit_survives_a_cut_and_the_slow_start_after_it() -> None:
+    slow_start = [TcpStatistics(1000, 10, 0.0, 10_000 * 2**index) for index in range(6)]
+    assert compute_bulk_limit(*[CUT] * 15, *slow_start) == pytest.approx(1.05e6)
+
+
+def test_limit_follows_a_shrinking_share() -> None:
+    assert compute_bulk_limit(*[OVERFLOW._replace(delivered_bytes=500_000)] * 3) == pytest.approx(525_000)
+
+
+def test_limit_doubles_in_three_round_trips_on_an_underused_link() -> None:
+    assert compute_bulk_limit(*[TcpStatistics(1000, 10, 0.0, 1_000_000)] * 3) > 2e6
