@@ -88,3 +88,13 @@ file size, up to eight, and at most 8 uploads per relay, which halves the comman
 hashing thread, and 0.65 s with 8 uploads too, at 1.56, 1.14 and 1.01 CPU seconds. Its first file is stored after 0.31 s,
 against 0.08 s through the Python API. Importing without garbage collection gained 53 ms in one comparison and 8 ms in
 the next, and was not kept.
+
+## A file that stays truncated
+
+The watcher took a closed, truncated FITS file after 120 s under its image's ID. Nothing is ever overwritten, so that image
+kept the truncated bytes, and a writer that resumed got `ID+2`. Never taking the file would lose the only bytes of a camera
+that crashed, and a longer timeout only moves the problem. It is now archived as `ID+truncated`, which leaves its name in
+`ID` free. A file that lacks only its final padding keeps `ID`, because some writers never add it.
+
+The watcher submits each image a second time to confirm that it is saved, possibly hours later. That read the files again
+without checking them, so it could send a file that was being rewritten. It now skips those that have changed.

@@ -92,7 +92,7 @@ At 09c71b5 the slowest of the 551 images with a path took 6.6 s, at a load avera
 One of 2,000 new simulator schedules failed at 09c71b5 (seed 9001839). `base` had read a batch back and deleted its
 register, but a full disk delayed that commit. Both batch files then rotted, and the delayed deletion removed the last
 copy. Since c75e02a a failed commit cancels its deletions, and the same 2,000 schedules pass with an unchanged checker.
-Bit rot in both files after the deletion, before a third ledger has the batch, still loses it.
+Bit rot in both files after the deletion, before a third ledger has the batch, still lost it: see `batch-restoration.md`.
 
 ## What this does not show
 
