@@ -12,6 +12,30 @@ Unprovoked channel failures still occurred: one in each of five runs at load 68 
 one machine, and two when a saturated link fell from 1,000 to 10 Mb/s. We did not establish the cause of each. After
 the first we gave non-partner channels three control streams instead of two, which did not remove them.
 
+## Stalls
+
+Every silent cut in the middle of an image cost the whole 2 s timeout before base published, and the image's chunks then
+filled the other route just ahead of the batch.
+
+| Option | Verdict |
+| --- | --- |
+| A shorter `link_timeout_s` | Not tried. A false timeout closes up to 36 streams and moves files, and they already occur at 2 s. |
+| Send every batch on every route | Not built. It occupies the 10 Mb/s links for each image, and does not make base publish sooner. |
+| A second state, *stalled*, after 2.5 heartbeat intervals (0.625 s) | Chosen. It closes nothing and moves only messages, so a false one costs little. |
+
+One lost heartbeat leaves a gap of at most 0.6 s, and a link is stalled only when all its channels are. Stalled links
+stay in use where there is no other route, so a starved host loses no message. In a one-way cut the side that still
+receives hears its peer for some time longer, so it adopts the other end's report, which arrives over any other path.
+
+By itself this took the slowest image of `link-faults` from 6.38 to 3.69 s (journal/headline-latency.md).
+
+The first version had a bug that only the timing showed. A relay gave its ledger the first report of a remote link, and
+that could be an old one from a channel that was itself stalled. After an ocean cut main therefore believed in the route
+through archive until the timeout, and kept its subscribers. Now one report of a stall outweighs the others.
+
+The price: a gateway reports that it is not current when all routes have been silent for 0.6 s, so an ocean outage of
+0.6 to 2 s now moves its subscribers, where before they waited.
+
 ## Reconnection
 
 Keeping streams through an outage would leave them in exponential back-off, so a failed channel closes all of them.

@@ -31,6 +31,38 @@ a slow stream holds a small share. The slow messages come soon after the link be
 first took 2.4 to 5.2 s before and 1.1 to 2.9 s after. The price is 0.1 s on the median, and queue overflow of 27%
 instead of 12% with a message every 2 s.
 
+## An empty link for the batch
+
+Strict priority applies only to what TCP does not have yet, and a channel's window is 0.75 s of the backup. The batch
+shared the link and its 50 ms queue with those chunks and their retransmissions.
+
+Seconds from the commit at base to the batch at main's ledger, mean and maximum of eight images on each route. The
+roofline with 25% parity is 0.44 s on the backup and 0.52 s through archive. One run each, three clusters at once on
+11 cores, `netns`, MTU 1500, an image every 4 s.
+
+| Variant | Backup | Through archive | MB of images at main after 70 s |
+| --- | --- | --- | --- |
+| Unchanged | 1.47, 1.63 | 1.32, 1.74 | 34 |
+| At most 1.7 round trips of the batch in flight | 1.53, 1.79 | 1.55, 1.83 | 32 |
+| One round trip of chunks in flight while an image is fresh | 0.73, 0.96 | 0.86, 1.04 | 43 |
+| Both | 0.81, 1.32 | 0.86, 1.28 | 42 |
+| No chunks while an image is fresh (chosen) | 0.55, 0.85 | 0.64, 0.71 | 42 |
+| The same, with the limit on the batch | 0.68, 0.72 | 0.81, 1.12 | 41 |
+
+I expected the burst of 28 fragments to overflow the queue, and a limit on it to help. It only adds a round trip. I also
+expected the pause to cost throughput. It did not here, probably because the overflow had wasted as much. At the real
+cadence the link is idle for about 1 s in 35.
+
+The experiment paused any slow channel with fresh chunks. That would delay a small image that main could have published,
+and a slow summit link. `custody/relay/link_reservation.py` therefore pauses only at base, only for an image that cannot
+cross within `failover_threshold_s`, and for no longer than that.
+
+Archive's ledger used to fetch each batch from the source with the least delay, which on the detour is base: a second
+copy on the slow link, beside main's. It now ranks sources by transfer time, and waits for main. All rows above include
+that change. It was not timed alone: the one detour image before it took 1.90 s, against the 1.32 s of the first row.
+
+Not solved: when the primary stalls while a backlog is using the backup, that one batch still meets a full link.
+
 ## Library
 
 | Library | Encode / decode 1.5 MB, ms | Outcome |
