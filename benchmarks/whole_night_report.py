@@ -128,7 +128,7 @@ def list_stage_ages(ages_s):
 def print_slowest_images(night):
     traces = {trace["image_id"]: trace["ages_s"] for trace in night.records["trace"]}
     columns = ["minute", *STAGE_COLUMNS, "first_sub", "last_sub"]
-    print("\nThe slowest images, in seconds from readout (nan: the ledger restarted before the trace)")
+    print("\nThe slowest images, in seconds from readout (nan: after the trace, or lost in a restart)")
     print(f"{'image':11}{'field':12}" + "".join(f"{column:>10}" for column in columns), " faults")
     for index in np.argsort(-night.last_s)[:SLOWEST_IMAGE_COUNT]:
         image, readout_time = night.images[index], night.readout_times[index]

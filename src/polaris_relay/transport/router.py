@@ -28,7 +28,8 @@ from polaris_relay.transport.link_state import LinkStateTable
 from polaris_relay.transport.routing import estimate_transfer_s, find_tree_path, list_neighbors
 from polaris_relay.transport.transfer import FragmentQueue
 
-_REMEMBERED_ID_COUNT = 50_000
+_REMEMBERED_ID_COUNT = 10_000
+"""Seconds of messages at the busiest node. A later copy is delivered again, which every protocol allows."""
 _MAX_PARITY_DURATION_S = 0.1
 """All parity is sent only where it occupies the route for less time than a retransmission would take."""
 _SLOW_ROUTE_PARITY_RATIO = 0.25

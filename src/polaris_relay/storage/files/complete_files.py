@@ -32,7 +32,7 @@ _DIGEST_CACHE_ENTRY_BYTES = 600
 """Approximate memory of one cache entry, without its digests."""
 _DIGEST_CACHE_FILES = 2048
 """Limits the cache for small files, whose digests are cheap to compute again."""
-_MAX_KNOWN_DIRECTORIES = 4096
+_MAX_KNOWN_DIRECTORIES = 256
 
 
 class StagedFile(NamedTuple):
