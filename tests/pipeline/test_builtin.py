@@ -200,3 +200,11 @@ def test_source_at_the_border_has_its_position_and_flux(tmp_path, position):
     detections = detect_in_arrays(tmp_path, observe_sources([*stars, source], 1), observe_sources(stars, 2))
     assert_detections_match(detections, [source], 0.15)
     assert detections["psfFlux"][0] == pytest.approx(source[2], rel=0.04)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_flux_scale_from_a_few_faint_stars_gives_no_alert_on_a_bright_one(tmp_path, seed):
+    stars = [(40, 50, 3e5), (200, 60, 2000), (90, 190, 2000), (180, 210, 2000), (130, 110, 2000)]
+    assert (
+        len(detect_in_arrays(tmp_path, observe_sources(stars, seed), observe_sources(stars, seed + 100))) == 0
+    )

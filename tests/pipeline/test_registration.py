@@ -204,3 +204,19 @@ assert cv2.getNumThreads() == 1
 """
     paths = write_field(tmp_path, {"angle": 30, "scale": 1.6}, "absent")
     subprocess.run([sys.executable, "-c", program, *paths], check=True, cwd=Path(__file__).parents[2])
+
+
+def test_five_stars_register_a_reference_without_a_wcs(tmp_path):
+    stars = np.array([(70, 90, 5e4), (230, 200, 8e4), (110, 240, 2e4), (190, 60, 3e4), (60, 170, 4e4)])
+    science = write_frame(tmp_path / "science.fits", [*stars, TRANSIENT], None)
+    reference = write_frame(
+        tmp_path / "reference.fits", project_stars(stars, create_wcs(), create_wcs(angle=99)), None
+    )
+    assert_detections_match(get_detections(process_files(science, reference)), [TRANSIENT])
+
+
+def test_rotated_wcs_that_none_of_three_stars_confirms_fails(tmp_path):
+    stars = np.array([(70, 90, 5e4), (230, 200, 8e4), (110, 240, 2e4)])
+    science = write_frame(tmp_path / "science.fits", stars, create_wcs())
+    reference = write_frame(tmp_path / "reference.fits", stars * (0.5, 1, 1), create_wcs(angle=90))
+    assert "another field" in process_files(science, reference).reason

@@ -5,6 +5,7 @@ import math
 
 import numpy as np
 from numpy import float32, uint64
+from numpy.typing import NDArray
 
 from polaris_relay.pipeline.jit import compile_loop
 from polaris_relay.pipeline.plugin import Image, Pixels
@@ -12,15 +13,18 @@ from polaris_relay.pipeline.registration.transforms import Transform, measure_sc
 from polaris_relay.pipeline.subtraction.background import SkyLevel
 from polaris_relay.pipeline.subtraction.surfaces import Points
 
+Weights = tuple[float32, float32, float32, float32]
+
 _TILE_PIXELS = 32
 """The transform is evaluated at the corners of tiles of this size, and interpolated between them."""
+_TILE_AREA = _TILE_PIXELS**2
 _MAX_SAMPLES_PER_AXIS = 4
 _SAMPLE_SPACING_PIXELS = 1.3
 """An output pixel that spans more input pixels than this is the mean of several samples."""
 
 
 @compile_loop
-def _compute_weights(fraction: float32) -> tuple[float32, float32, float32, float32]:
+def _compute_weights(fraction: float32) -> Weights:
     rest = float32(1) - fraction
     outer = float32(-0.5) * fraction * rest
     first, last = outer * rest, outer * fraction
@@ -28,9 +32,10 @@ def _compute_weights(fraction: float32) -> tuple[float32, float32, float32, floa
 
 
 @compile_loop
-def _interpolate_block(pixels: Pixels, start: uint64, stride: uint64, dx: float32, dy: float32) -> float32:
-    """Interpolate the 4 x 4 block at flat index `start`, at (`dx`, `dy`) from its pixel (1, 1)."""
-    weights_x, weights_y = _compute_weights(dx), _compute_weights(dy)
+def _interpolate_block(
+    pixels: Pixels, start: uint64, stride: uint64, weights_x: Weights, weights_y: Weights
+) -> float32:
+    """Interpolate the 4 x 4 block at flat index `start`."""
     value = float32(0)
     for row in range(4):
         index = start + uint64(row) * stride
@@ -60,10 +65,36 @@ def _interpolate_with_checks(
         if (column - x) ** 2 + (row - y) ** 2 <= 0.5:  # Each input pixel is this near to some sample.
             nearby_maximum = max(nearby_maximum, value)
         block[index] = value
-    value = _interpolate_block(block, uint64(0), uint64(4), float32(x - left), float32(y - top))
+    weights_x, weights_y = _compute_weights(float32(x - left)), _compute_weights(float32(y - top))
+    value = _interpolate_block(block, uint64(0), uint64(4), weights_x, weights_y)
     if maximum >= saturation or (maximum > bright_level and maximum_count >= min_plateau_pixels):
         return maximum if value > maximum or nearby_maximum == maximum else value
     return value
+
+
+@compile_loop
+def _locate_samples(above: Points, below: Points, points: NDArray[np.float64], weights: Pixels) -> None:
+    """Fill in x and y and the eight weights of each sample of a tile, in a loop that is vectorized."""
+    top_left, top_step, bottom_left, bottom_step = (
+        above[0],
+        above[1] - above[0],
+        below[0],
+        below[1] - below[0],
+    )
+    for index in range(_TILE_AREA):
+        across, down = index % _TILE_PIXELS / _TILE_PIXELS, index // _TILE_PIXELS / _TILE_PIXELS
+        point = (top_left + top_step * across) * (1 - down) + (bottom_left + bottom_step * across) * down
+        points[index], points[_TILE_AREA + index] = point.real, point.imag
+    for index in range(2 * _TILE_AREA):
+        values = _compute_weights(float32(points[index] - np.floor(points[index])))
+        for tap in range(4):
+            weights[2 * _TILE_AREA * tap + index] = values[tap]
+
+
+@compile_loop
+def _get_weights(weights: Pixels, index: int) -> Weights:
+    stride = 2 * _TILE_AREA
+    return weights[index], weights[index + stride], weights[index + 2 * stride], weights[index + 3 * stride]
 
 
 @compile_loop
@@ -71,23 +102,26 @@ def _resample_tiles(
     pixels: Pixels, corners: Points, limits: tuple[float, float, int], output: Pixels
 ) -> None:
     height, width = pixels.shape
-    flat_pixels, block, size = pixels.reshape(pixels.size), np.empty(16, float32), _TILE_PIXELS
+    flat_pixels, block = pixels.reshape(pixels.size), np.empty(16, float32)
+    points, weights = np.empty(2 * _TILE_AREA), np.empty(8 * _TILE_AREA, float32)
     check_level = min(limits[0], limits[1] / 2)
     for tile_row, tile_column in np.ndindex(corners.shape[0] - 1, corners.shape[1] - 1):
-        above, below = corners[tile_row, tile_column:], corners[tile_row + 1, tile_column:]
-        for row in range(tile_row * size, min((tile_row + 1) * size, height)):
-            point = above[0] + (below[0] - above[0]) * (row % size / size)
-            step = (above[1] + (below[1] - above[1]) * (row % size / size) - point) * (1 / size)
-            for column in range(tile_column * size, min((tile_column + 1) * size, width)):
-                x, y, value = point.real, point.imag, float32(math.nan)
+        _locate_samples(corners[tile_row, tile_column:], corners[tile_row + 1, tile_column:], points, weights)
+        top, left = tile_row * _TILE_PIXELS, tile_column * _TILE_PIXELS
+        for row in range(min(_TILE_PIXELS, height - top)):
+            for column in range(min(_TILE_PIXELS, width - left)):
+                index = row * _TILE_PIXELS + column
+                x, y, value = points[index], points[_TILE_AREA + index], float32(math.nan)
                 if 1 <= x < width - 2 and 1 <= y < height - 2:
                     start = uint64((int(y) - 1) * width + int(x) - 1)
-                    dx, dy = float32(x - int(x)), float32(y - int(y))
-                    value = _interpolate_block(flat_pixels, start, uint64(width), dx, dy)
+                    weights_x, weights_y = (
+                        _get_weights(weights, index),
+                        _get_weights(weights, _TILE_AREA + index),
+                    )
+                    value = _interpolate_block(flat_pixels, start, uint64(width), weights_x, weights_y)
                 if not value < check_level and -1 < x < width and -1 < y < height:
                     value = _interpolate_with_checks(pixels, x, y, limits, block)
-                output[uint64(row), uint64(column)] = value
-                point += step
+                output[uint64(top + row), uint64(left + column)] = value
 
 
 def _list_sample_offsets(scale: float) -> Points:

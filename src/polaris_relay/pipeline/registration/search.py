@@ -22,16 +22,19 @@ from polaris_relay.pipeline.registration.transforms import (
     create_wcs_transform,
     fit_affine,
     flag_inside,
+    get_translation,
 )
 from polaris_relay.pipeline.registration.triangles import find_nearest, find_similarity
 from polaris_relay.pipeline.subtraction.matching import Match
-from polaris_relay.pipeline.subtraction.surfaces import Points, fit_surface
+from polaris_relay.pipeline.subtraction.surfaces import Points, Shape, fit_surface
 
 _PAIR_RADII_PIXELS = (3.0, 3.0, 2.0, 1.5)
 """For each round of pairing and fitting."""
 _CONFIRMATION_RADIUS_PIXELS = 1.0
 _MIN_CONFIRMED_SHARE = 0.1
 _CONCLUSIVE_SHARE = 0.7
+_MIN_COMPLETE_PAIRS = 5
+"""So few pairs confirm a transform if they leave hardly a source of either image unpaired."""
 _TRIANGLE_STAR_COUNT = 3
 _CHANCE_RADIUS_PIXELS = 1.5
 """Above the confirmation radius, because a fit pulls chance pairs together."""
@@ -58,14 +61,17 @@ class Registration:
         return len(self.paired_sources) - self.chance_count
 
     def is_confirmed(self, share: float) -> bool:
-        required_count = share * min(self.science_count, self.reference_count)
-        return len(self.paired_sources) >= _TRIANGLE_STAR_COUNT and self.significant_count > required_count
+        counts, pair_count = (self.science_count, self.reference_count), len(self.paired_sources)
+        if pair_count >= max(_MIN_COMPLETE_PAIRS, _CONCLUSIVE_SHARE * max(counts)):
+            return True
+        return pair_count >= _TRIANGLE_STAR_COUNT and self.significant_count > share * min(counts)
 
-    @property
-    def needs_confirmation(self) -> bool:
+    def needs_confirmation(self, shape: Shape) -> bool:
         counts = self.science_count, self.reference_count
-        has_many = min(counts) >= _TRIANGLE_STAR_COUNT and sum(counts) >= _MIN_UNPAIRED_SOURCES
-        return has_many or self.reference_count >= _MIN_UNPAIRED_REFERENCE_SOURCES
+        is_doubtful = sum(counts) >= _MIN_UNPAIRED_SOURCES or get_translation(self.transform, shape) is None
+        if is_doubtful and min(counts) - len(self.paired_sources) >= _TRIANGLE_STAR_COUNT:
+            return True
+        return self.reference_count >= _MIN_UNPAIRED_REFERENCE_SOURCES
 
 
 def _bound_chance_count(expected_count: float, trial_count: int) -> int:
@@ -159,7 +165,7 @@ def find_registration(science: Image, reference: Image, match: Match) -> Registr
             f"{_measure_separation_degrees(science, reference):.3g} degrees apart"
         )
     best = max(solutions[: len(priors)], key=lambda solution: len(solution.paired_sources))
-    if best.needs_confirmation:
+    if best.needs_confirmation(shape):
         raise InvalidInputError(
             f"cannot register the reference: no offset, rotation or scale matches its {best.reference_count} "
             f"sources to the science image's {best.science_count}: "

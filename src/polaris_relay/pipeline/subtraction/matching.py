@@ -53,6 +53,8 @@ class Match:
     """`psf_variance` minus that of the reference. Negative if the science image is sharper."""
     star_positions: NDArray[np.float64]
     """Science (x, y) of the stars that did not change, brightest first."""
+    flux_scale_error: float = 0.0
+    """Relative standard deviation of `flux_scale` from the sky noise."""
     is_uniform: bool = False
     """Whether enough stars show that `offset` and `flux_scale` hold all over the image."""
     flux_variation: Surface | None = None
@@ -113,6 +115,17 @@ def _vote_on_offset(science_stars: Stars, reference_stars: Stars) -> Vector | No
     return offsets[votes.argmax()] if votes.max(initial=0) >= required_votes else None
 
 
+def _estimate_ratio_errors(
+    skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars
+) -> NDArray[np.float64]:
+    """Return the relative error of each flux ratio. A free width and background double a matched filter's."""
+    science_errors, reference_errors = (
+        2 * sky.noise * np.sqrt(2 * np.pi * stars[:, VARIANCE].sum(axis=1)) / stars[:, FLUX]
+        for sky, stars in zip(skies, (after, before), strict=True)
+    )
+    return np.asarray(np.hypot(science_errors, reference_errors))
+
+
 def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars) -> Match:
     # The brighter half has the smaller measurement errors.
     count = max(len(after) // 2, 9)
@@ -125,6 +138,9 @@ def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars)
         psf_variance=compute_median(after[:, VARIANCE].T),
         excess_variance=change[VARIANCE],
         star_positions=after[:, POSITION],
+        flux_scale_error=float(
+            compute_median(_estimate_ratio_errors(skies, after, before)) / len(after) ** 0.5
+        ),
     )
 
 
@@ -171,7 +187,8 @@ def match_known_stars(
     before = _measure_image(reference, previous.reference_sky, positions - offset, len(positions))
     is_usable = _select_usable(np.minimum(after, before))
     after, before = after[is_usable], before[is_usable]
-    if variation := fit_flux_variation(after, before, science.pixels.shape):
+    ratio_errors = _estimate_ratio_errors(skies, after, before)
+    if variation := fit_flux_variation(after, before, ratio_errors, science.pixels.shape):
         before[:, FLUX] *= variation(get_points(after))
     after, before = _pair_constant_stars(after[:_STAR_COUNT], before[:_STAR_COUNT])
     if len(after) == 0:

@@ -27,6 +27,7 @@ _WING_WIDTH = 2.3
 _TOLERANCE_PER_MEDIAN_RESIDUAL = 5.0
 _EXPECTED_NOISE_PEAK_SIGMA = 2.5
 _MIN_CALIBRATION_STARS = 2
+_FLUX_SCALE_SIGMA = 4.0
 
 
 @compile_loop
@@ -94,7 +95,10 @@ def predict_residuals(
     min_tolerance: float,
 ) -> Column:
     """Return the largest score that an unchanged sky explains at each position of `difference`."""
-    tolerances = np.full(x.size, max(min_tolerance, _calibrate_tolerance(difference, match, noise)))
+    scale_tolerance = _FLUX_SCALE_SIGMA * match.flux_scale_error
+    tolerances = np.full(
+        x.size, max(min_tolerance, scale_tolerance, _calibrate_tolerance(difference, match, noise))
+    )
     # At the border, the filters lack the pixels that an offset or a change of seeing moves into the image.
     mismatch = np.abs(match.offset - np.rint(match.offset)).max() + np.abs(match.excess_variance).max()
     height, width = difference.score.shape

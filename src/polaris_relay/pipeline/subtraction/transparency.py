@@ -15,7 +15,7 @@ _MIN_VARIATION = 0.015
 """Median deviation of the logarithm of the flux scale, below which the subtraction's tolerance covers it."""
 _MAX_NEIGHBOR_RATIO = 0.8
 """Difference between neighboring stars over their deviation from the median. Noise alone gives 1.4."""
-_RATIO_UNCERTAINTY = 0.03
+_MIN_RATIO_UNCERTAINTY = 0.02
 _GRID_CELLS_PER_AXIS = 64
 
 
@@ -35,11 +35,13 @@ def has_flux_variation(after: Stars, before: Stars) -> bool:
     return bool(compute_median(steps) < _MAX_NEIGHBOR_RATIO * deviation)
 
 
-def fit_flux_variation(after: Stars, before: Stars, shape: Shape) -> Surface | None:
+def fit_flux_variation(
+    after: Stars, before: Stars, ratio_errors: NDArray[np.float64], shape: Shape
+) -> Surface | None:
     """Return the flux scale at a science point relative to its median, or None if it is uniform."""
     if len(after) < _MIN_STAR_COUNT:
         return None
-    points, uncertainties = get_points(after), np.full(len(after), _RATIO_UNCERTAINTY)
+    points, uncertainties = get_points(after), np.hypot(ratio_errors, _MIN_RATIO_UNCERTAINTY)
     surface = fit_surface(points, np.log(after[:, FLUX] / before[:, FLUX]), uncertainties, shape)
     if _measure_deviation(fitted := surface(points)) < _MIN_VARIATION:
         return None
