@@ -37,6 +37,23 @@ Two changes were to the synthetic sky and not to the pipeline, and they raise th
 - Changes were first on a 17-pixel grid. With every cell filled and poor seeing no sky remained, the noise estimate rose
   by half, and completeness fell to 88% on such a detector. The grid is now 22 pixels.
 
+## Limits that were wrong results
+
+False alerts in each of six frames of 800 x 800 pixels with 300 stars:
+
+| Condition | 724a9bb | Now | Change |
+| --- | --- | --- | --- |
+| Flux scale varies by 30% across the frame | 14 to 43 | 0 to 1 | A polynomial flux scale, fitted if the ratios of neighboring stars are correlated |
+| By 60% | 48 to 139 | 0 to 1 | The same |
+| Distortion of 1 or 4 pixels at the edge | 6 to 134 | 0 | [Registration](registration.md) |
+| Exposure 100 times as long, so that the bright stars saturate | 279 to 287 | 0 | Stars that are measurable in both images (6 to 26 left), and the saturation tolerance in both directions |
+| Seeing varies by 20% or 50% | 0 to 2 | 0 to 2 | None: the calibrated tolerance covers it |
+| Stars trailed by 3 or 5 pixels | 0 | 0 | None |
+| Sky of 9 counts | 0 to 2 | 0 to 2 | None |
+
+At the border, a source merged with its mirror image, and `psfFlux` was 20% to 40% too high. Fitting the mirrored profile
+gives fluxes within 4% and positions within 0.15 pixels.
+
 ## What remains
 
 Over 48 stand-in exposures of six seeds, with 4,000 to 40,000 changes, completeness was 99.04% to 99.79% and purity at

@@ -62,3 +62,41 @@ target of 45 is missed on a busy machine; an idle one was not measured. About ha
 
 Two more changes showed no gain together (median 265 ms against 270 ms, within the noise) and were dropped: subtracting inside the filter
 loop, and decoding the last two codes of each Rice block from one load.
+
+## The first image
+
+A worker's first full-size file took 1.1 s, of which 0.9 s was in the kernel, against 0.2 s later. The virtual machine's
+host backs a page on its first touch, at 0.3 to 0.7 GB/s, and a worker touched four arrays of 64 MB and one of 16 MB.
+
+| Version | First file, four alternating runs (ms) | Next two files (ms) |
+| --- | --- | --- |
+| 724a9bb | 1,017, 969, 801, 761 | 209 to 237 |
+| Filters in place, a bit for each visited pixel, and the 128-lane decoder | 634, 214, 780, 482 | 138 to 257 |
+| And the memory faulted in 1.5 s earlier | 188, 189, 203, 160 | 172 to 198 |
+
+Filtering in place overwrites the pixels that the saturation test reads, so one more pass (4 ms an image) first lists the
+bright ones. That pass also finds undefined pixels, which used to repeat both filters. By itself the change took a file
+from 201 to 288 ms down to 177 to 214 ms (separate runs), and two workers from 650 to 382 MiB.
+
+The fault-in starts with the first chunk of a large science file, for one idle worker a file. It moves the cost off the
+critical path and does not remove it. Doing it when a worker starts would hold 140 MB for each worker of a stand-in
+cluster, and would not help after the two idle minutes that release the memory.
+
+`benchmarks/pipeline.py --profile full --detectors 16 --workers 2`, three alternating runs at load average 43 to 54, in
+core-seconds scaled to 189 detectors. The first image counts the memory of 24 workers.
+
+| Version | First image | Later images |
+| --- | --- | --- |
+| 724a9bb | 63.9, 58.0, 64.6 | 36.9 to 42.2, median 40.5 |
+| Now | 39.2, 43.2, 41.6 | 26.5 to 35.6, median 32.0 |
+
+## Cutouts at real size
+
+A request decodes both files for up to 128 alerts. All cutouts of an image with 10,000 alerts cost 17 to 20 core-seconds
+(28 to 29 at 724a9bb; 16 detectors, scaled).
+
+With 40,000 alerts on four detectors, a subtraction takes 0.35 s, at 99.7% completeness and 100% purity. Sending their
+3.1 GB of packets to one broker took these CPU seconds: 42 in the pipeline workers, 11 in each of two relays, 13 in the
+gateway's main process, 11 in its worker and 12 in the broker. Eight requests run at once, so no stage needs more than a
+35 s cadence, provided that a gateway worker serves at most three brokers. That was not seen end to end: the whole cluster
+ran on two cores, and took 81 and 115 s. A cache of decoded images would save only the workers' time, and was not built.

@@ -27,8 +27,23 @@ inlining gave 105 ms.
 
 A code's position depends on the length of the one before it. A load with byte swap and shift takes about 7 cycles, and
 each code about 3 more, so three codes a load cost 5.3 cycles a pixel. With the prefix sum that is about 30 ms at an
-assumed 3.5 GHz. The decoder is at twice that on a busy machine. Interleaving two tiles might close the gap; it was not
-tried.
+assumed 3.5 GHz. That decoder was at twice that on a busy machine.
+
+## Several tiles at once
+
+The bound holds for one tile only, and tiles are independent. Medians of 11 to 15 alternating runs, at load average 40:
+
+| Decoder | ms | One tile at a time, same run |
+| --- | --- | --- |
+| Two tiles interleaved in scalar code | 31 | 41 |
+| One tile in each SIMD lane, 16, 32 or 64 lanes | 32 to 36 | 36 |
+| 128 lanes | 20 | 37 |
+| 128 lanes, with the bit shift moved into the vector loop (chosen) | 19 | 37 |
+| The same, compiled for AVX2 only | 35 | 36 |
+
+32 lanes were expected to be enough. The likely reason why they are not is that the compiler's vector loop for this
+processor handles more lanes than that in one iteration. AVX2 has no vector count of leading zeros, so it gains nothing.
+Writing the lanes back as rows takes 5 of the 19 ms. A file of fewer than six tiles is now decoded one code at a time.
 
 ## Why there is no cache of decoded references
 

@@ -1,0 +1,82 @@
+# Registering the reference
+
+## Problem
+
+The subtraction corrected a translation only. On a 4,000 x 4,000 detector with 500 changes, a reference rotated by 0.05
+degrees gave a purity of 85%, and one rotated by 7.3 degrees gave 4,328 alerts at 10%. An offset of 2,500 pixels failed
+too, because stars came from every eighth strip of rows and the two samples shared too few. A reference of another field
+gave an alert for every star.
+
+## Design
+
+| Question | Choice | Alternative |
+| --- | --- | --- |
+| When to register | Only if fewer than 60% of the 40 bright stars are within 0.15 pixels of one offset | Always reading both WCS solutions costs 0.5 ms of a stand-in file's 5 ms, and misses a wrong header |
+| WCS or stars | Both are candidates, and the count of paired sources decides | Trusting the WCS fails on pointing errors and copied headers |
+| Without a WCS | Similar triangles of neighboring sources, at five depths | Voting on offsets handles small angles only |
+| Interpolation | Catmull-Rom in numba, which keeps undefined pixels from spreading and saturated tops flat | OpenCV's `remap` does neither; it was not timed |
+| Plug-ins | They call `register_reference` | Resampling for every plug-in would break one that reprojects by WCS itself |
+
+## The pipeline ID
+
+Manifests pin `builtin-1`, and the summit keeps pinning the ID of its last image until an operator activates another.
+
+| Option | Consequence |
+| --- | --- |
+| `builtin-2`, with the old code kept | Upgraded clusters go on giving false alerts until someone activates it, and the old code stays for good |
+| `builtin-2`, with `builtin-1` removed | Stored images without a batch never get one |
+| `builtin-2` as the default, with `builtin-1` as an alias | An image pinned to `builtin-2` waits at a site that is not upgraded, which may be the only reachable one |
+| Keep `builtin-1` (chosen) | Sites can differ during an upgrade |
+
+The commit protocol already publishes one batch when sites differ. On 1,134 aligned stand-in files, 1,132 results were
+byte-identical to those of 724a9bb.
+
+## What failed
+
+Each row was found on random frames of 128 to 600 pixels with 10 to 400 stars, any angle, flips, scales of 0.6 to 2,
+offsets of up to 30%, saturation without a card, sky gradients and one transient.
+
+| Version | Symptom | Change |
+| --- | --- | --- |
+| Sources from the existing search by pixel contrast | 25 of 200 unrelated fields were accepted, and 2 of 200 aligned ones refused: it misses faint, wide and saturated stars | Peaks of a binned and filtered image; 3 accepted, none refused |
+| Chance pairs bounded by 5 standard deviations | Those 3: the best of thousands of triangles pairs more | A Poisson bound that counts the trials |
+| Undefined pixels counted as a difference of 0 | Up to 144 false alerts: with less than half of the image defined, the median noise was near 0 | Background and noise from defined samples only, and equal backgrounds before filling |
+| Unweighted fit to peak positions | 19 of 200 frames had false alerts, mostly dipoles: faint, blended and truncated sources bent the polynomial | Star centroids, weights and a Cauchy loss, with the pixel area as the default flux scale; 4 of 200 |
+| A saturated top widened to every sample whose 2 x 2 block touched it | 8 alerts for M13 against itself rotated by 90 degrees | Only samples within 0.71 pixels |
+| An unconfirmed WCS applied to fewer than 12 sources | With a pointing error of 15 pixels, 20 of 300 frames had false alerts | Refuse from 3 unpaired sources, accept 5 pairs that leave few unpaired, and add the flux scale's error to the tolerance; 4 of 300 |
+
+## Result
+
+300 frames with seeds that were first used after the last change:
+
+| Reference | 724a9bb: false alerts | Now: only the transient | Refused | False alerts |
+| --- | --- | --- | --- | --- |
+| Aligned | 7 | 296 | 0 | 4 |
+| Transformed, WCS error 0.3 pixels | 276 | 296 | 0 | 4 |
+| Transformed, WCS error 15 pixels | not run | 281 | 13 | 6 |
+| Transformed, no WCS | not run | 279 | 13 | 8 |
+| Another field, no WCS | 300 | | 299 | 1 |
+
+In an earlier set, every refused frame of the right field had at most 18 stars.
+
+A full-size detector at 0.05, 7.3, 61 (flipped), 90 and 203 degrees, and at offsets of 2,500 and 3,600 pixels, had a
+purity of 100%. Completeness was 99.6% or more with full overlap, and otherwise about the share of the overlap.
+
+Real references were rotated with scipy by 0.13, 1.7, 23, 90 and 211 degrees or flipped, with and without a WCS:
+
+| Pair | Alerts, aligned | 724a9bb, transformed | Now |
+| --- | --- | --- | --- |
+| DECam | 1 | 0 to 33 | 0 to 2 |
+| JWST | 5 to 7 | 3 to 254 | 1 to 7 |
+| M13 against itself | 0 | 1 to 403 | 0 |
+| SAAO against itself | 0 | 0 to 50 | 0 to 12 |
+
+The SAAO frame at 0.13 degrees got worse, from 0 alerts to 12. The cause was not established; both images have the same
+noise there, so small errors of the interpolation are significant.
+
+## Cost
+
+A full-size detector takes 0.39 to 0.53 s of CPU with resampling and 0.14 s without, so an image whose every reference
+is rotated costs about 80 core-seconds. Computing the weights of a tile in a separate, vectorized loop took the resampling
+from 192 to 246 ms down to 144 to 157 ms. The rest is 16 scalar loads a pixel. The tests for alignment and the other new
+steps cost an aligned stand-in file what the faster decoder gains: 5.5 ms against 5.4 ms, side by side on one core.
