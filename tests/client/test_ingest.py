@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import Counter
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -267,3 +268,13 @@ async def test_overlapping_images_share_upload_slots_and_one_health_check(
     assert request_counts == expected_counts
     is_released.set()
     await uploads
+
+
+async def test_poll_interval_grows_with_the_files_of_all_waiting_images(client, summit, paths, monkeypatch):
+    scale_interval = Mock(return_value=1.0)
+    monkeypatch.setattr("polaris_relay.client.ingest.scale_retry_interval", scale_interval)
+    arguments = create_declaration(KEY, paths), paths, api.Milestone.HELD
+    await asyncio.gather(client.submit_object(*arguments), client.submit_object(*arguments))
+    await client.submit_object(*arguments)
+    file_counts = [call.args[1] for call in scale_interval.call_args_list]
+    assert (file_counts[0], file_counts[-1]) == (2 * len(paths), len(paths))
