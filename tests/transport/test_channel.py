@@ -95,3 +95,12 @@ def test_empty_frames_follow_the_last_bulk_chunk(node: VirtualNode, channel: Cha
     node.handler.add_chunks(PEER, [create_chunk(0, Urgency.BACKLOG)])
     node.scheduler.schedule_peer(PEER, 0.0)
     assert [type(frame.header) for frame in node.frames[channel]] == [ChunkHeader, Padding]
+
+
+def test_at_most_one_probe_waits_ahead_of_a_later_chunk() -> None:
+    node = VirtualNode("base-relay-0", link_probe_mb=128, data_stream_count=16)
+    channel = node.get_channel(PEER, PRIMARY)
+    for stream in channel.data_streams:
+        stream.is_writable = False
+    node.take_frames(channel)
+    assert len(channel.transfers) == 1

@@ -23,4 +23,13 @@ def test_limit_follows_a_shrinking_share() -> None:
 
 
 def test_limit_doubles_in_three_round_trips_on_an_underused_link() -> None:
-    assert compute_bulk_limit(*[TcpStatistics(1000, 10, 0.0, 1_000_000)] * 3) > 2e6
+    assert (
+        compute_bulk_limit(
+            *[TcpStatistics(1000, 10, 0.0, size) for size in (1_000_000, 1_200_000, 1_500_000)]
+        )
+        > 2e6
+    )
+
+
+def test_limit_grows_slowly_while_the_queue_is_short_but_not_empty() -> None:
+    assert compute_bulk_limit(*[TcpStatistics(1000, 10, 0.02, 1_000_000)] * 3) < 1.2e6

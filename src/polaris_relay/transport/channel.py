@@ -28,6 +28,7 @@ from polaris_relay.transport.retirement import StreamRetirement
 from polaris_relay.transport.transfer import Stream, Transfer
 
 _TAIL_PADDING_INTERVAL_S = 0.02
+_PROBE_PAYLOAD = bytes(64 * 1024)
 _PROBE_DURATION_S = 4.0
 _UNMEASURED_PROBE_DURATION_S = 30.0
 """Urgent traffic or a busy host can interrupt a measurement."""
@@ -224,7 +225,7 @@ class Channel:
 
     def observe_load(self, now: float) -> None:
         """Call after each scheduling pass, when free capacity means that there was nothing to send."""
-        if self.has_capacity(self.lowest_written):
+        if self.has_capacity(self.lowest_written) and not any(self._ready_ids[: self.lowest_written + 1]):
             self.estimator.mark_idle()
             self._pacer.load.mark_application_limited()
         if not self.transfers:
@@ -255,11 +256,14 @@ class Channel:
         duration_s = _PROBE_DURATION_S if self.estimator.capacity else _UNMEASURED_PROBE_DURATION_S
         if not self.is_kept_warm or self._probe_bytes <= 0 or now >= self._probe_start_time + duration_s:
             return None
-        if len(self.data_streams) < LINK_STREAM_COUNT / self.spec.partner_count:
+        # Padding is never queued behind other data, where it would precede the chunks that come later.
+        if (
+            self._unwritten_bytes[Priority.BULK]
+            or len(self.data_streams) < LINK_STREAM_COUNT / self.spec.partner_count
+        ):
             return None
         self._probe_start_time = min(self._probe_start_time, now)
-        size = min(self.limits.chunk_bytes, self.limits.bulk_chunk_bytes)
-        return Transfer(Padding(), Priority.BULK, size, bytes(size))
+        return Transfer(Padding(), Priority.BULK, len(_PROBE_PAYLOAD), _PROBE_PAYLOAD)
 
     def add_transfer(self, transfer: Transfer) -> int:
         """Reserve window for `transfer`, and return its ID. IDs are unique across sessions."""

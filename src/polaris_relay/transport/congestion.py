@@ -29,7 +29,7 @@ _FRESH_PACING_GAIN = 1.3
 _OVERFLOW_PACING_GAIN = 1.05
 _LOSSY_PACING_GAIN = 1.2
 """Without a queue the loss may be random, and the limit must leave room for its retransmissions."""
-_MAX_PACING_GAIN = 2.5
+_MAX_PACING_GAIN = 1.4
 """A limit that the streams do not approach is not raised, so it still holds at the end of slow start."""
 _UNDERUSED_SAMPLE_COUNT = 3
 """A restart during loss recovery costs a few round trips, which a short burst would not regain."""
@@ -56,6 +56,8 @@ class TcpStatistics(NamedTuple):
 
 class LinkLoad(enum.Enum):
     UNDERUSED = enum.auto()
+    SHORT_QUEUE = enum.auto()
+    """Or the jitter of a busy host. It counts as underuse unless the pacing limit explains it."""
     FULL = enum.auto()
     LOSSY = enum.auto()
     OVERFLOWING = enum.auto()
@@ -72,8 +74,10 @@ def classify_load(samples: list[TcpStatistics], previous_sent_count: int) -> Lin
     delay_s = sum(sample.queue_delay_s * sample.sent_segments for sample in samples) / sent_count
     if loss_ratio >= _MAX_RANDOM_LOSS_RATIO:
         return LinkLoad.LOSSY if delay_s < _EMPTY_QUEUE_DELAY_S else LinkLoad.OVERFLOWING
-    max_delay_s = _SHORT_QUEUE_DELAY_S if loss_ratio < _BACKGROUND_LOSS_RATIO else _EMPTY_QUEUE_DELAY_S
-    return LinkLoad.UNDERUSED if delay_s < max_delay_s else LinkLoad.FULL
+    if delay_s < _EMPTY_QUEUE_DELAY_S:
+        return LinkLoad.UNDERUSED
+    is_queue_short = delay_s < _SHORT_QUEUE_DELAY_S and loss_ratio < _BACKGROUND_LOSS_RATIO
+    return LinkLoad.SHORT_QUEUE if is_queue_short else LinkLoad.FULL
 
 
 class LoadTracker:
@@ -116,14 +120,17 @@ class LoadTracker:
         self._sent_count = sum(sample.sent_segments for sample in samples)
         self.max_delivery_rate = max(self.max_delivery_rate, delivery_rate)
         self._recent_rates.append(delivery_rate)
+        is_paced = self._pacing_limit < _MAX_PACING_GAIN * delivery_rate
+        if load is LinkLoad.SHORT_QUEUE and not is_paced:
+            load = LinkLoad.UNDERUSED
         is_underused = was_backlogged and load is LinkLoad.UNDERUSED
         self._underused_count = min(self._underused_count + 1, _UNDERUSED_SAMPLE_COUNT) if is_underused else 0
         # Light traffic has too few segments to tell overflow from random loss.
         is_loaded = was_backlogged or 2 * delivery_rate > self.max_delivery_rate
         if load in (LinkLoad.LOSSY, LinkLoad.OVERFLOWING) and is_loaded:
             self._handle_overflow(load)
-        elif was_backlogged and self._pacing_limit < _MAX_PACING_GAIN * delivery_rate:
-            growth = 1.01 + _GAIN_GROWTH * self._underused_count
+        elif was_backlogged and is_paced:
+            growth = (1.04 if load is LinkLoad.SHORT_QUEUE else 1.01) + _GAIN_GROWTH * self._underused_count
             self._pacing_limit = growth * max(self._pacing_limit, delivery_rate)
         is_persistent = self._underused_count == _UNDERUSED_SAMPLE_COUNT
         self.has_overflowed &= not is_persistent
