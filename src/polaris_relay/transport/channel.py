@@ -231,7 +231,7 @@ class Channel:
         if not self.transfers:
             self._pacer.load.mark_idle()
         elif LONG_RTT_S < self.rtt_s <= now - self._pacer.load.sample_time:
-            self._pacer.sample_load(self.data_streams, now)
+            self._pacer.sample_load(self.data_streams, self.lowest_written, now)
             if self.lowest_written is Priority.BULK:
                 # On a slow link, a stream's next write can be seconds away.
                 self._pacer.limit_streams(self.data_streams, Priority.BULK, self._count_chunk_streams())

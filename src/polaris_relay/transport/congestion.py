@@ -31,8 +31,8 @@ _LOSSY_PACING_GAIN = 1.2
 """Without a queue the loss may be random, and the limit must leave room for its retransmissions."""
 _MAX_PACING_GAIN = 1.4
 """A limit that the streams do not approach is not raised, so it still holds at the end of slow start."""
-_UNDERUSED_SAMPLE_COUNT = 3
-"""A restart during loss recovery costs a few round trips, which a short burst would not regain."""
+_UNDERUSED_SAMPLE_COUNT = 6
+"""An overflow is forgotten if the link is still underused after its streams have been restarted."""
 _RATE_SAMPLE_COUNT = 10
 """Spans the slow start that follows a retransmission timeout, whose retransmissions look like loss."""
 _OVERFLOW_SAMPLE_COUNT = 3
@@ -90,7 +90,7 @@ class LoadTracker:
         self._pacing_limit = math.inf
         self._recent_rates: deque[float] = deque(maxlen=_RATE_SAMPLE_COUNT)
         self.has_overflowed = False
-        """Whether the link's queue has overflowed in this session, and since it was last underused."""
+        """Whether the link's queue has overflowed in this session, and since its last lasting underuse."""
         self._sent_count = self._underused_count = 0
         self._is_backlogged = False
 
@@ -109,13 +109,13 @@ class LoadTracker:
         """Record that the sender had nothing to send, so that an empty queue says nothing of the streams."""
         self._is_backlogged = False
 
-    def add_sample(self, samples: list[TcpStatistics], now: float) -> bool:
-        """Return whether the link is persistently underused. The first sample is only a baseline."""
+    def add_sample(self, samples: list[TcpStatistics], now: float) -> int:
+        """Return the number of consecutive underused samples. The first sample is only a baseline."""
         previous_time, self.sample_time = self.sample_time, now
         was_backlogged, self._is_backlogged = self._is_backlogged, True
         delivery_rate = sum(sample.delivered_bytes for sample in samples) / (now - previous_time)
         if not delivery_rate:
-            return False  # The baseline, or a cut link.
+            return 0  # The baseline, or a cut link.
         load = classify_load(samples, self._sent_count)
         self._sent_count = sum(sample.sent_segments for sample in samples)
         self.max_delivery_rate = max(self.max_delivery_rate, delivery_rate)
@@ -124,17 +124,18 @@ class LoadTracker:
         if load is LinkLoad.SHORT_QUEUE and not is_paced:
             load = LinkLoad.UNDERUSED
         is_underused = was_backlogged and load is LinkLoad.UNDERUSED
-        self._underused_count = min(self._underused_count + 1, _UNDERUSED_SAMPLE_COUNT) if is_underused else 0
+        self._underused_count = self._underused_count + 1 if is_underused else 0
         # Light traffic has too few segments to tell overflow from random loss.
         is_loaded = was_backlogged or 2 * delivery_rate > self.max_delivery_rate
         if load in (LinkLoad.LOSSY, LinkLoad.OVERFLOWING) and is_loaded:
             self._handle_overflow(load)
         elif was_backlogged and is_paced:
-            growth = (1.04 if load is LinkLoad.SHORT_QUEUE else 1.01) + _GAIN_GROWTH * self._underused_count
+            growth = (1.04 if load is LinkLoad.SHORT_QUEUE else 1.01) + min(
+                _GAIN_GROWTH * self._underused_count, 0.5
+            )
             self._pacing_limit = growth * max(self._pacing_limit, delivery_rate)
-        is_persistent = self._underused_count == _UNDERUSED_SAMPLE_COUNT
-        self.has_overflowed &= not is_persistent
-        return is_persistent
+        self.has_overflowed &= self._underused_count < _UNDERUSED_SAMPLE_COUNT
+        return self._underused_count
 
     def _handle_overflow(self, load: LinkLoad) -> None:
         self.has_overflowed = True

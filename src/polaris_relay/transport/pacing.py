@@ -15,6 +15,8 @@ from polaris_relay.transport.transfer import Stream
 
 _RESTART_IDLE_S = 2.0
 """After this idle time an image starts all streams at the same rate, instead of at their stale estimates."""
+_RESTART_SAMPLE_COUNT = 3
+"""A restart during loss recovery costs a few round trips, which a short burst would not regain."""
 _MAX_MODEL_AGE_S = 8.0
 """After 10 s, BBR's PROBE_RTT would stop all streams together for 0.2 s and two round trips."""
 
@@ -48,10 +50,15 @@ class Pacer:
         for stream in streams:
             stream.congestion.set_pacing_limit(rate / stream_count)
 
-    def sample_load(self, streams: Collection[Stream], now: float) -> None:
-        """Restart the blocked streams if the link is persistently underused."""
-        if self.load.add_sample([stream.congestion.sample_statistics() for stream in streams], now):
+    def sample_load(self, streams: Collection[Stream], priority: Priority, now: float) -> None:
+        """Restart the blocked streams if the link is underused. `priority` is the lowest class being sent."""
+        underused_count = self.load.add_sample(
+            [stream.congestion.sample_statistics() for stream in streams], now
+        )
+        is_persistent = underused_count >= _RESTART_SAMPLE_COUNT
+        if is_persistent:
             self._estimator.mark_idle()  # The rate is that of the streams or the hosts, not of the link.
+        if is_persistent or (underused_count and priority is Priority.BULK and self.load.has_overflowed):
             for stream in streams:
                 if not stream.is_writable and stream.congestion.has_left_startup():
                     stream.congestion.restart_startup()
