@@ -10,8 +10,10 @@ from collections.abc import Iterator
 
 from polaris_relay.model.errors import ConfigError
 
-_KEEPALIVE_IDLE_S = 30
+_KEEPALIVE_IDLE_S = 5
 """Keeps idle data streams in the tables of stateful firewalls."""
+_KEEPALIVE_INTERVAL_S = 1
+"""Linux resets a stream that has an unanswered probe after _STALL_TIMEOUT_MS of silence. Ten probes fit."""
 _RECEIVE_BUFFER_BYTES = 4 * 1024**2
 _SEND_BUFFER_BYTES = 4 * 1024**2
 _STALL_TIMEOUT_MS = 15_000
@@ -49,6 +51,7 @@ def _configure_socket(connection: socket.socket) -> None:
     connection.setblocking(False)
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     set_tcp_option(connection, "TCP_KEEPIDLE", _KEEPALIVE_IDLE_S)
+    set_tcp_option(connection, "TCP_KEEPINTVL", _KEEPALIVE_INTERVAL_S)
     set_tcp_option(connection, "TCP_USER_TIMEOUT", _STALL_TIMEOUT_MS)
     set_tcp_option(connection, "TCP_NODELAY", 1)
     if _is_large_send_buffer_allowed():
