@@ -1,6 +1,8 @@
 import pytest
+from msgspec.structs import replace
 
 from polaris_relay.custody.relay.link_reservation import LinkReservation
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.network import LinkEstimate, NetworkView
 from tests.transport.harness import BACKUP, CONFIG, create_chunk
 
@@ -41,3 +43,15 @@ def test_fast_link_small_image_or_other_site_reserves_nothing(
     reservation = create_reservation(site, rate_bytes_per_s)
     reservation.handle_fresh_chunk(create_chunk(0, block_count=block_count), 0.0, 0.2)
     assert not any(map(reservation.is_reserved, CONFIG.nodes))
+
+
+@pytest.mark.parametrize("cadence_s", [1, 2, 3, 5, 7])
+def test_frequent_images_leave_half_of_the_time_for_files(cadence_s: int) -> None:
+    reservation, samples = create_reservation(), []
+    for now in range(420):
+        if now % cadence_s == 0:
+            file = replace(LARGE_CHUNK.file, object_key=ObjectKey(ObjectKind.IMAGE, f"image-{now}"))
+            reservation.handle_fresh_chunk(replace(LARGE_CHUNK, file=file), now, now)
+        reservation.handle_tick(now)
+        samples.append(reservation.is_reserved("main-relay-0"))
+    assert 0.25 < sum(samples) / len(samples) <= 0.5

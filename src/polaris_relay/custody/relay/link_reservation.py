@@ -4,9 +4,12 @@ Priorities cannot recall chunks that TCP already has, and those triple a batch's
 image is too large to reach the primary site in time, the standby's relays send no chunk towards that site
 until the batch is on its way. See journal/transport-messages.md.
 
-Invariant: one image reserves the link once, for at most `failover_threshold_s`.
+Invariants:
+- One image reserves the link once, for at most `failover_threshold_s`.
+- The link is then free for at least as long, so files move at any cadence.
 """
 
+import math
 from dataclasses import dataclass
 
 from cachetools import FIFOCache
@@ -26,6 +29,7 @@ _RECENT_IMAGE_COUNT = 2
 
 @dataclass
 class _Image:
+    start_time: float
     release_time: float
     received_bytes: int = 0
 
@@ -35,6 +39,8 @@ class LinkReservation:
         self._config = config
         self._site = site
         self._images: FIFOCache[ObjectKey, _Image] = FIFOCache(_RECENT_IMAGE_COUNT)
+        self._reserving_image: _Image | None = None
+        """The last image that was allowed to reserve the link."""
         self._slow_site: str | None = None
         """The next site on the route to the primary site, if that route is slow."""
         self._max_share_bytes = 0.0
@@ -54,8 +60,9 @@ class LinkReservation:
             self._slow_site, self._max_share_bytes = path[1], rate * config.cluster.failover_threshold_s
 
     def handle_fresh_chunk(self, chunk: Chunk, readout: float, now: float) -> None:
-        release_time = min(readout, now) + self._config.cluster.failover_threshold_s
-        self._images.setdefault(chunk.file.object_key, _Image(release_time)).received_bytes += chunk.size
+        if (key := chunk.file.object_key) not in self._images:
+            self._images[key] = self._admit_image(readout, now)
+        self._images[key].received_bytes += chunk.size
         self.handle_tick(now)
 
     def handle_image_resolved(self, key: ObjectKey, now: float) -> None:
@@ -64,6 +71,13 @@ class LinkReservation:
 
     def handle_tick(self, now: float) -> None:
         """An image is presumed as large as the previous one, so that not even its first chunk is sent."""
-        images = self._images.values()
-        is_large = any(image.received_bytes > self._max_share_bytes for image in images)
-        self._is_reserved = is_large and any(now < image.release_time for image in images)
+        is_large = any(image.received_bytes > self._max_share_bytes for image in self._images.values())
+        image = self._reserving_image
+        self._is_reserved = is_large and image is not None and now < image.release_time
+
+    def _admit_image(self, readout: float, now: float) -> _Image:
+        previous = self._reserving_image
+        if previous and now - previous.release_time < previous.release_time - previous.start_time:
+            return _Image(now, -math.inf)
+        self._reserving_image = _Image(now, min(readout, now) + self._config.cluster.failover_threshold_s)
+        return self._reserving_image
