@@ -207,5 +207,6 @@ class FileStore:
     async def _run_maintenance(self) -> None:
         while not self._client.is_stopped.is_set():
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+            self._client.release_idle_memory()
             with contextlib.suppress(RetryableError):
                 await self._run_in_pool(PoolName.QUERY, StoreOperations.run_maintenance)

@@ -10,13 +10,14 @@ import enum
 import mmap
 import pickle
 import struct
+import sys
 from collections.abc import Iterator
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 LENGTH_PREFIX = struct.Struct("=I")
 MAX_SHARED_PAYLOAD_BYTES = 4 * 1024**2
 """Payloads of one message beyond this size go through the socket."""
-_MEMORY_BYTES_PER_CHANNEL = MAX_SHARED_PAYLOAD_BYTES + 4096
+_MEMORY_BYTES_PER_CHANNEL = MAX_SHARED_PAYLOAD_BYTES + mmap.PAGESIZE
 
 
 class PoolName(enum.Enum):
@@ -60,6 +61,12 @@ def map_channel_memory(descriptor: int) -> list[memoryview]:
     """Return the shared memory of each channel."""
     memory, size = memoryview(mmap.mmap(descriptor, SHARED_MEMORY_BYTES)), _MEMORY_BYTES_PER_CHANNEL
     return [memory[offset : offset + size] for offset in range(0, SHARED_MEMORY_BYTES, size)]
+
+
+def release_channel_memory(memory: memoryview, channel_index: int) -> None:
+    """Return the pages of an item of `map_channel_memory` to the kernel. Its channel must be idle."""
+    if sys.platform == "linux":
+        cast(mmap.mmap, memory.obj).madvise(mmap.MADV_REMOVE, channel_index * len(memory), len(memory))
 
 
 def encode_message(message: object, memory: memoryview) -> bytes:

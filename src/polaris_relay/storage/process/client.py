@@ -9,10 +9,13 @@ Invariants:
 """
 
 import asyncio
+import contextlib
 import functools
+import math
 import os
 import pickle
 import socket
+import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -32,10 +35,13 @@ from polaris_relay.storage.process.channel import (
     encode_message,
     iterate_payloads,
     map_channel_memory,
+    release_channel_memory,
 )
 from polaris_relay.storage.process.server import StoreOperations
 
 _STOPPED_MESSAGE = "the file store has stopped"
+_IDLE_MEMORY_TIMEOUT_S = 45.0
+"""Above the camera's cadence, so that the channels that each image uses keep their pages."""
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -79,9 +85,10 @@ class _Pool:
 class _Channel(asyncio.Protocol):
     def __init__(self, client: "StoreClient", pool: _Pool, memory: memoryview) -> None:
         self.call: Call[Any] | None = None
+        self.memory_expiry_time = math.inf
         self._client = client
         self._pool = pool
-        self._memory = memory
+        self.memory = memory
         self._received = bytearray()
         self._sequence_sets = b""
 
@@ -94,14 +101,15 @@ class _Channel(asyncio.Protocol):
 
     def send_call(self, call: Call[Any]) -> None:
         self.call = call
-        self.transport.write(encode_message((call.method_name, call.arguments), self._memory))
+        self.memory_expiry_time = time.monotonic() + _IDLE_MEMORY_TIMEOUT_S
+        self.transport.write(encode_message((call.method_name, call.arguments), self.memory))
 
     def data_received(self, data: bytes) -> None:
         self._received += data
         body_bytes = len(self._received) - LENGTH_PREFIX.size
         if self.call is None or body_bytes < 0 or body_bytes < LENGTH_PREFIX.unpack_from(self._received)[0]:
             return
-        payloads = map(bytes, iterate_payloads(self._memory))
+        payloads = map(bytes, iterate_payloads(self.memory))
         reply = Reply(*pickle.loads(self._received[LENGTH_PREFIX.size :], buffers=payloads))
         self._received.clear()
         self._update_state(reply)
@@ -160,6 +168,13 @@ class StoreClient:
         pool.queued_calls.append(call)
         pool.start_calls()
         return call
+
+    def release_idle_memory(self) -> None:
+        for index, channel in enumerate(self._channels):
+            if channel.call is None and channel.memory_expiry_time <= time.monotonic():
+                channel.memory_expiry_time = math.inf
+                with contextlib.suppress(OSError):  # A sandboxed kernel may not implement it.
+                    release_channel_memory(channel.memory, index)
 
     def disconnect(self) -> None:
         """Fail every unfinished call, and make `serve_store` return."""
