@@ -33,3 +33,10 @@ def test_limit_doubles_in_three_round_trips_on_an_underused_link() -> None:
 
 def test_limit_grows_slowly_while_the_queue_is_short_but_not_empty() -> None:
     assert compute_bulk_limit(*[TcpStatistics(1000, 10, 0.02, 1_000_000)] * 3) < 1.2e6
+
+
+def test_random_loss_does_not_end_slow_start() -> None:
+    tracker = LoadTracker()
+    for index in range(8):
+        tracker.add_sample([TcpStatistics(1000, 80, 0.001, 10_000 * 2**index)], index)
+    assert not tracker.has_overflowed

@@ -116,13 +116,11 @@ class LoadTracker:
         delivery_rate = sum(sample.delivered_bytes for sample in samples) / (now - previous_time)
         if not delivery_rate:
             return 0  # The baseline, or a cut link.
-        load = classify_load(samples, self._sent_count)
+        is_paced = self._pacing_limit < _MAX_PACING_GAIN * delivery_rate
+        load = self._classify_sample(samples, delivery_rate, is_paced=is_paced)
         self._sent_count = sum(sample.sent_segments for sample in samples)
         self.max_delivery_rate = max(self.max_delivery_rate, delivery_rate)
         self._recent_rates.append(delivery_rate)
-        is_paced = self._pacing_limit < _MAX_PACING_GAIN * delivery_rate
-        if load is LinkLoad.SHORT_QUEUE and not is_paced:
-            load = LinkLoad.UNDERUSED
         is_underused = was_backlogged and load is LinkLoad.UNDERUSED
         self._underused_count = self._underused_count + 1 if is_underused else 0
         # Light traffic has too few segments to tell overflow from random loss.
@@ -136,6 +134,12 @@ class LoadTracker:
             self._pacing_limit = growth * max(self._pacing_limit, delivery_rate)
         self.has_overflowed &= self._underused_count < _UNDERUSED_SAMPLE_COUNT
         return self._underused_count
+
+    def _classify_sample(self, samples: list[TcpStatistics], rate: float, *, is_paced: bool) -> LinkLoad:
+        load = classify_load(samples, self._sent_count)
+        if load is LinkLoad.LOSSY and rate > _LOSSY_PACING_GAIN * max(self._recent_rates, default=0.0):
+            return LinkLoad.FULL  # With no queue and a rising rate, the loss is random.
+        return LinkLoad.UNDERUSED if load is LinkLoad.SHORT_QUEUE and not is_paced else load
 
     def _handle_overflow(self, load: LinkLoad) -> None:
         self.has_overflowed = True
