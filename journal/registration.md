@@ -11,7 +11,7 @@ gave an alert for every star.
 
 | Question | Choice | Alternative |
 | --- | --- | --- |
-| When to register | Only if fewer than 60% of the 40 bright stars are within 0.15 pixels of one offset | Always reading both WCS solutions costs 0.5 ms of a stand-in file's 5 ms, and misses a wrong header |
+| When to register | Only if fewer than 60% of the 40 bright stars are within 0.15 pixels of one offset; of 3 to 5 stars, all must be | Always reading both WCS solutions costs 0.5 ms of a stand-in file's 5 ms, and misses a wrong header |
 | WCS or stars | Both are candidates, and the count of paired sources decides | Trusting the WCS fails on pointing errors and copied headers |
 | Without a WCS | Similar triangles of neighboring sources, at five depths | Voting on offsets handles small angles only |
 | Interpolation | Catmull-Rom in numba, which keeps undefined pixels from spreading and saturated tops flat | OpenCV's `remap` does neither; it was not timed |
@@ -71,8 +71,26 @@ Real references were rotated with scipy by 0.13, 1.7, 23, 90 and 211 degrees or 
 | M13 against itself | 0 | 1 to 403 | 0 |
 | SAAO against itself | 0 | 0 to 50 | 0 to 12 |
 
-The SAAO frame at 0.13 degrees got worse, from 0 alerts to 12. The cause was not established; both images have the same
-noise there, so small errors of the interpolation are significant.
+The SAAO frame at 0.13 degrees got worse, from 0 alerts to 12. The next section has the cause and the fix.
+
+## Undersampled stars and the border
+
+The first guess, that the two SAAO images have the same noise, was at most a part of it: synthetic frames with independent
+noise failed too. There were two causes.
+
+- The frame's sharpest sources are about 1.5 pixels wide, so interpolation errs by 5 to 26% of their brightness. The error
+  depends on the position within a pixel, so the tolerance from the median star missed it. The tolerance is now at least
+  twice a star's spectrum at the Nyquist frequency, `2 exp(-pi^2 variance / 2)`. Smaller real changes of such stars are lost.
+- The tolerance at the border grew with the fractional offset, which is 0 after resampling and after a slight rotation
+  about the center. It now also counts the scatter of the stars' offsets, or half a pixel after resampling.
+
+| Case | Before | After |
+| --- | --- | --- |
+| Alerts for SAAO without a WCS at 0.05, 0.13, 0.3, 1.7 and 211 degrees | 3, 19, 4, 2, 5 | None |
+| Frames with a false alert, of 300 first used after the change | 23 | 7 |
+
+Of the 19 alerts, 4 were at the border. The 300 frames had 3 to 70 stars with a sigma of 0.5 to 1.6 pixels, angles of 0.01
+to 32 degrees and an exact WCS; every transient was found. All 339 results of `standin` and `tiny` files were unchanged.
 
 ## Cost
 
@@ -80,3 +98,9 @@ A full-size detector takes 0.39 to 0.53 s of CPU with resampling and 0.14 s with
 is rotated costs about 80 core-seconds. Computing the weights of a tile in a separate, vectorized loop took the resampling
 from 192 to 246 ms down to 144 to 157 ms. The rest is 16 scalar loads a pixel. The tests for alignment and the other new
 steps cost an aligned stand-in file what the faster decoder gains: 5.5 ms against 5.4 ms, side by side on one core.
+
+An aligned frame with fewer than 5 usable stars took the whole search: up to four candidates, each fitted four times to
+the same pairs. Now three stars that all agree skip it, unchanged pairs are not fitted again, and the search ends once
+every source of the reference is paired. A frame of 66 pixels and 3 stars went from 26.6, 28.9 and 28.6 ms to 11.7, 8.5 and
+11.1 ms, in alternating runs on busy cores. In single runs, the second change alone gave 20 ms and the first two 17 ms.
+Frames with 14 stars take 3 to 5 ms either way. With fewer than 3 usable stars both WCS solutions must still be read.

@@ -80,3 +80,10 @@ def test_rotated_reference_without_a_wcs_gives_few_alerts(tmp_path, names, angle
     pixels = np.nan_to_num(fits.getdata(SAMPLES / names[1]).astype(np.float64))[::parity]
     fits.writeto(tmp_path / "reference.fits", ndimage.rotate(pixels, angle, reshape=False, cval=np.nan))
     assert len(get_detections(process_files(SAMPLES / names[0], tmp_path / "reference.fits"))) < 10
+
+
+@pytest.mark.parametrize("angle", [0.05, 0.13, 0.3, 1.7, 211])
+def test_rotated_copy_of_a_frame_with_undersampled_sources_gives_no_alerts(tmp_path, angle):
+    pixels = fits.getdata(path := SAMPLES / "a8280271.fits").astype(np.float64)
+    fits.writeto(tmp_path / "reference.fits", ndimage.rotate(pixels, angle, reshape=False, cval=np.nan))
+    assert len(get_detections(process_files(path, tmp_path / "reference.fits"))) == 0

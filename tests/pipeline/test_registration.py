@@ -4,6 +4,7 @@ import io
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -13,7 +14,7 @@ from astropy.wcs import WCS
 from polaris_relay.pipeline.cutout_format import CutoutPosition
 from polaris_relay.pipeline.inputs import open_file_pair
 from polaris_relay.pipeline.jobs import FailureKind
-from polaris_relay.pipeline.registration import register_reference
+from polaris_relay.pipeline.registration import register_reference, search
 from tests.pipeline.frames import (
     TANGENT_WCS,
     assert_detections_match,
@@ -220,3 +221,34 @@ def test_rotated_wcs_that_none_of_three_stars_confirms_fails(tmp_path):
     science = write_frame(tmp_path / "science.fits", stars, create_wcs())
     reference = write_frame(tmp_path / "reference.fits", stars * (0.5, 1, 1), create_wcs(angle=90))
     assert "another field" in process_files(science, reference).reason
+
+
+@pytest.mark.parametrize("sigma", [0.45, 0.7, 1.0, 1.5])
+@pytest.mark.parametrize("angle", [0.05, 0.13, 0.3, 7])
+def test_rotation_gives_no_alert_on_undersampled_stars_or_at_the_border(tmp_path, sigma, angle):
+    stars = create_stars(1)
+    science = write_frame(tmp_path / "science.fits", [*stars, TRANSIENT], None, sigma)
+    reference_stars = project_stars(stars, create_wcs(), create_wcs(angle))
+    reference = write_frame(tmp_path / "reference.fits", reference_stars, None, sigma)
+    assert_detections_match(get_detections(process_files(science, reference)), [TRANSIENT])
+
+
+@pytest.mark.parametrize(("angle", "expected_search_count"), [(0, 0), (0.3, 1)])
+def test_three_aligned_stars_need_no_search(tmp_path, monkeypatch, angle, expected_search_count):
+    find_registration = Mock(wraps=search.find_registration)
+    monkeypatch.setattr("polaris_relay.pipeline.registration.find_registration", find_registration)
+    stars, reference_wcs = np.array([(70, 90, 5e4), (230, 200, 8e4), (110, 240, 2e4)]), create_wcs(angle)
+    science = write_frame(tmp_path / "science.fits", [*stars, TRANSIENT], create_wcs())
+    reference_stars = project_stars(stars, create_wcs(), reference_wcs)
+    reference = write_frame(tmp_path / "reference.fits", reference_stars, reference_wcs)
+    assert_detections_match(get_detections(process_files(science, reference)), [TRANSIENT])
+    assert find_registration.call_count == expected_search_count
+
+
+def test_search_ends_with_the_first_fit_that_pairs_every_source(tmp_path, monkeypatch):
+    monkeypatch.setattr(search, "fit_surface", fit_surface := Mock(wraps=search.fit_surface))
+    stars = [(70, 90, 5e4), (230, 200, 8e4)]
+    science = write_frame(tmp_path / "science.fits", [*stars, TRANSIENT], create_wcs())
+    reference = write_frame(tmp_path / "reference.fits", stars, create_wcs())
+    assert_detections_match(get_detections(process_files(science, reference)), [TRANSIENT])
+    assert fit_surface.call_count == 1

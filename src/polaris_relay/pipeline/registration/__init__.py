@@ -13,6 +13,18 @@ from polaris_relay.pipeline.subtraction.stars import get_positions
 
 __all__ = ["register_and_match", "register_reference"]
 
+_ERROR_PER_NYQUIST_AMPLITUDE = 2.0
+_MAX_SUBPIXEL_SHIFT = 0.5
+
+
+def _bound_resampling_error(match: Match, scale: float) -> float:
+    """No interpolation restores the part of a star's spectrum beyond the reference's Nyquist frequency.
+
+    The error depends on each star's position within its pixel, so a median over stars understates it.
+    """
+    reference_variance = (match.psf_variance - match.excess_variance).min() * scale**2
+    return float(_ERROR_PER_NYQUIST_AMPLITUDE * np.exp(-(np.pi**2) * reference_variance / 2))
+
 
 def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
     """Return a reference that differs from the grid of `science` by the returned match's `offset` only.
@@ -28,12 +40,12 @@ def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
         return reference, match_known_stars(science, reference, match, points, offset)
     reference = resample_image(reference, match.reference_sky, transform)
     match = match_known_stars(science, reference, match, points, np.zeros(2))
+    scale = measure_scale(transform, shape)
     if len(match.star_positions) == 0:
         # Another geometry implies other conditions, so whichever sources there are calibrate the tolerance.
-        match = replace(
-            match, flux_scale=measure_scale(transform, shape) ** 2, star_positions=get_positions(points)
-        )
-    return reference, match
+        match = replace(match, flux_scale=scale**2, star_positions=get_positions(points))
+    error = _bound_resampling_error(match, scale)
+    return reference, replace(match, offset_variation=_MAX_SUBPIXEL_SHIFT, resampling_error=error)
 
 
 def register_reference(science: Image, reference: Image) -> Image:

@@ -107,11 +107,14 @@ class _StarLists:
 
     def _refine_transform(self, initial: Transform, fitted_count: int) -> Registration:
         """`fitted_count` is the number of pairs that `initial` was computed from."""
-        transform = initial
+        transform, fitted_sources = initial, self._sources[:0]
         for radius in _PAIR_RADII_PIXELS:
             sources, errors, uncertainties = self._pair_stars(transform, radius)
             if len(sources) < 2:
                 break
+            if np.array_equal(sources, fitted_sources):
+                continue
+            fitted_sources = sources
             errors += transform(sources) - initial(sources)
             transform = add_transforms(initial, fit_surface(sources, errors, uncertainties, self._shape))
         inverse = fit_affine(transform(grid := create_grid(self._shape)), grid)
@@ -133,7 +136,9 @@ class _StarLists:
     def generate_solutions(self, priors: list[Transform]) -> Iterator[Registration]:
         """Yield the refined `priors`, and then their more costly corrections by triangles."""
         for prior in priors:
-            yield self._refine_transform(prior, 0)
+            yield (solution := self._refine_transform(prior, 0))
+            if len(solution.paired_sources) >= len(self._targets):
+                return  # No other transform can pair more.
         if min(len(self._sources), len(self._targets)) > _TRIANGLE_STAR_COUNT:
             for prior in priors:
                 yield self._refine_transform(self._correct_by_triangles(prior), _TRIANGLE_STAR_COUNT)

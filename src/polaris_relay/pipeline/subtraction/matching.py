@@ -32,6 +32,8 @@ ALIGNMENT_TOLERANCE_PIXELS = 0.15
 """A star that is displaced by this much leaves a residual of about 4% of its brightness."""
 _MIN_ALIGNED_STARS = 5
 _MIN_ALIGNED_SHARE = 0.6
+_MIN_UNANIMOUS_STARS = 3
+"""Enough if the reference has no other, and none of them can be a hot pixel."""
 _STAR_COUNT = 40
 _DEFAULT_PSF_VARIANCE = 1.5**2
 _FLUX_RATIO_TOLERANCE = 0.1
@@ -59,6 +61,10 @@ class Match:
     """Whether enough stars show that `offset` and `flux_scale` hold all over the image."""
     flux_variation: Surface | None = None
     """Factor on `flux_scale` at a science point."""
+    offset_variation: float = 0.0
+    """Fraction of a pixel by which the displacement between the files' grids departs from `offset`."""
+    resampling_error: float = 0.0
+    """Bound on the error of a resampled reference, relative to a star's brightness."""
 
 
 def _select_usable(stars: Stars) -> NDArray[np.bool_]:
@@ -131,6 +137,7 @@ def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars)
     count = max(len(after) // 2, 9)
     after, before = after[:count], before[:count]
     change = compute_median((after - before).T)
+    ratio_error = compute_median(_estimate_ratio_errors(skies, after, before))
     return Match(
         *skies,
         flux_scale=float(compute_median(after[:, FLUX] / before[:, FLUX])),
@@ -138,15 +145,17 @@ def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars)
         psf_variance=compute_median(after[:, VARIANCE].T),
         excess_variance=change[VARIANCE],
         star_positions=after[:, POSITION],
-        flux_scale_error=float(
-            compute_median(_estimate_ratio_errors(skies, after, before)) / len(after) ** 0.5
-        ),
+        flux_scale_error=float(ratio_error / len(after) ** 0.5),
+        # A rotation displaces the corners twice as far as the median star.
+        offset_variation=2 * float(compute_median(np.abs(get_points(after - before - change)))),
     )
 
 
 def _is_uniform(science_stars: Stars, reference_stars: Stars, offset: Vector) -> bool:
     errors = np.abs(get_points(science_stars - reference_stars) - complex(*offset))
     required_count = max(_MIN_ALIGNED_STARS, _MIN_ALIGNED_SHARE * len(errors))
+    if len(errors) >= _MIN_UNANIMOUS_STARS and (reference_stars[:, VARIANCE] > MIN_RESOLVED_VARIANCE).all():
+        required_count = min(required_count, len(errors))
     is_aligned = np.count_nonzero(errors < ALIGNMENT_TOLERANCE_PIXELS) >= required_count
     return bool(is_aligned) and not has_flux_variation(science_stars, reference_stars)
 

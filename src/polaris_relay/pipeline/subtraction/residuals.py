@@ -95,12 +95,11 @@ def predict_residuals(
     min_tolerance: float,
 ) -> Column:
     """Return the largest score that an unchanged sky explains at each position of `difference`."""
-    scale_tolerance = _FLUX_SCALE_SIGMA * match.flux_scale_error
-    tolerances = np.full(
-        x.size, max(min_tolerance, scale_tolerance, _calibrate_tolerance(difference, match, noise))
-    )
+    floor = max(min_tolerance, _FLUX_SCALE_SIGMA * match.flux_scale_error, match.resampling_error)
+    tolerances = np.full(x.size, max(floor, _calibrate_tolerance(difference, match, noise)))
     # At the border, the filters lack the pixels that an offset or a change of seeing moves into the image.
-    mismatch = np.abs(match.offset - np.rint(match.offset)).max() + np.abs(match.excess_variance).max()
+    subpixel_shift = np.abs(match.offset - np.rint(match.offset)).max() + match.offset_variation
+    mismatch = subpixel_shift + np.abs(match.excess_variance).max()
     height, width = difference.score.shape
     border_distances = np.minimum(np.minimum(x, width - 1 - x), np.minimum(y, height - 1 - y))
     tolerances += mismatch * np.exp(-0.5 * (border_distances / difference.source_sigma) ** 2)
