@@ -51,8 +51,43 @@ Scenario runs below used 60 MB frames and `netns` links on a shared machine at a
 
 ## Not fixed
 
+The first two have been fixed since: see [watchdog.md](watchdog.md) and [commit-time.md](commit-time.md).
+
 - An exception in an event loop callback or a background task is logged and does not stop the node. If the mesh's tick task
   failed, the watchdog would not notice.
 - `polaris report` takes latency from the publication time, which is when the batch was proposed. A commit that waits long
   for a quorum counts as on time there. Subscribers' `late` flags do not depend on it.
 - `client`, `gateway`, `model`, `node` and `transport` are still flat, with about 20 to 30 modules each.
+
+## Second review: the changes after 724a9bb
+
+A model that had written none of them read the changes to the source, except the Rice decoder's, and every change to an
+existing test.
+
+| Bug | Why no test saw it | Fix |
+| --- | --- | --- |
+| Images that came faster than one link reservation lasts kept a slow link reserved without a break, so no file or reference reached main while the camera ran. Without batches, that was 100% of the time at a cadence of 1 to 3 s. | Each test had one image, and the invariant bounded one reservation. | The link is free for as long as it was reserved. Nothing changes at a cadence of 6 s or more. |
+| False alerts on undersampled stars and at the border of a rotated reference | The synthetic stars were well sampled. | See [registration.md](registration.md). |
+
+**Upgrade.** `tests/node/test_site_faults.py` and `tests/gateway/test_cluster_cutouts.py` ran on clusters in which 7 of the
+14 nodes had 724a9bb on their `PYTHONPATH` and the others 0d2f7e0, and again with the two groups exchanged. All 18 passed.
+These runs are too short to retire a stream, which was checked by reading only: `StreamEnd` goes only to a peer that
+announces it. Batched small files are reported after the sync of both content and name, like any other file.
+
+No test was deleted, and no fault test had its limits, timing, workload or seed changed.
+
+| Changed test | Verdict |
+| --- | --- |
+| A file that stays truncated is expected under `ID+truncated` | Accepted: the behavior changed on purpose, the times stayed, and it also checks the completed file. |
+| A 1 Gb/s link has 32 streams only after an overflow | Accepted: narrower, but a new test covers the time before. |
+| Bulk reads per stream: at least 2, where it was more than 2 | Accepted: the read-ahead went from 4 to 2, and the bug it guards against was 1. |
+| Three pacing tests supply delivered bytes and pending chunks; one samples every 2 round trips, not 3 | Accepted: pacing has new inputs, and no assertion changed. |
+| The gateway harness gives its mock ledger a view with every link | Accepted: a live peer now needs a route, and the harness has no relays. |
+
+Known and not fixed:
+
+- Link reservation assumes that an image is spread evenly over base's relays. An image with fewer files than relays can
+  reserve a link that it would have crossed in time, and then waits for up to `failover_threshold_s`.
+- A late image repeats its `ProcessRequest` 1 ms later for each missing result of the images before it, including images
+  that cannot be processed. Behind 1,000 of those, a lost request costs 3 minutes. Fresh images are not affected.
+- Of 300 random rotated frames, 7 still have a false alert.
