@@ -71,7 +71,7 @@ def main() -> None:
     parser.add_argument("--relay", default="base-relay-1")
     parser.add_argument("--workers-only", action="store_true")
     parser.add_argument("--ocean-down", action="store_true")
-    parser.add_argument("--stop-s", type=float, default=1.5)
+    parser.add_argument("--stop-s", type=float, default=0.5)
     parser.add_argument("--run-s", type=float, default=0.02)
     parser.add_argument("--images", type=int, default=10)
     parser.add_argument("--cadence-s", type=float, default=8.0)
