@@ -51,7 +51,20 @@ def test_stalled_ocean_starts_failover_before_the_link_timeout():
     monitor.record_message(MAIN, now=10.0)
     monitor.update_view(NetworkView(live_links=dict.fromkeys(OCEAN_LINKS, link)))
     assert not monitor.is_live(MAIN, now=10.7)
-    assert FailoverPolicy(cluster.config, monitor).find_reason(0, 13.0, 10.7) is FailoverReason.UNREACHABLE
+    assert FailoverPolicy(cluster.config, monitor).find_reason(0, 10, 13, 10.7) is FailoverReason.UNREACHABLE
+
+
+@pytest.mark.parametrize(("start_time", "expected"), [(11.9, FailoverReason.UNREACHABLE), (12.1, None)])
+def test_base_does_not_wait_for_main_just_after_an_outage(start_time, expected):
+    config = RecordingCluster().config
+    monitor = PeerMonitor(config, BASE)
+    policy = FailoverPolicy(config, monitor)
+    for now, links in ((5.0, OCEAN_LINKS), (10.0, ()), (10.05, OCEAN_LINKS)):
+        monitor.update_view(NetworkView(live_links=dict.fromkeys(links, LinkEstimate(None, 0.15))))
+        monitor.record_message(MAIN, now)
+        policy.handle_tick(now)
+    monitor.record_message(MAIN, 12.5)
+    assert policy.find_reason(0, start_time, deadline=15.0, now=12.5) is expected
 
 
 @pytest.mark.parametrize("ledger", [BASE, MAIN])
@@ -75,8 +88,8 @@ def test_failover_reason_is_the_timeout_once_the_threshold_has_passed():
     config = RecordingCluster().config
     policy = FailoverPolicy(config, PeerMonitor(config, BASE))
     deadline = policy.compute_deadline(readout_time=10.0, start_time=10.0, manifest_time=10.0)
-    assert policy.find_reason(0, deadline, now=12.99) is not FailoverReason.TIMEOUT
-    assert policy.find_reason(0, deadline, now=13.0) is FailoverReason.TIMEOUT
+    assert policy.find_reason(0, 10.0, deadline, now=12.99) is not FailoverReason.TIMEOUT
+    assert policy.find_reason(0, 10.0, deadline, now=13.0) is FailoverReason.TIMEOUT
 
 
 @pytest.mark.parametrize(

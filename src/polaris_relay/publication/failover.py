@@ -1,10 +1,14 @@
 """When the standby site proposes its own batch. A wrong decision is harmless, because the commit decides."""
 
 import enum
+import math
 
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.publication.peers import PeerMonitor
 from polaris_relay.transport.routing import estimate_transfer_s
+
+_RECOVERY_S = 2.0
+"""After an outage, streams need about this long to connect and to leave slow start."""
 
 
 class FailoverReason(enum.StrEnum):
@@ -21,6 +25,15 @@ class FailoverPolicy:
         self._standby_site = config.get_site(SiteRole.STANDBY)
         self._primary_site = config.get_site(SiteRole.PRIMARY)
         self._primary_ledger = config.get_ledger(self._primary_site)
+        self._was_primary_live = False
+        self._outage_time = -math.inf
+        """When the primary was last unreachable, not counting the time before it first answered."""
+
+    def handle_tick(self, now: float) -> None:
+        if self._monitor.is_live(self._primary_ledger, now):
+            self._was_primary_live = True
+        elif self._was_primary_live:
+            self._outage_time = now
 
     def compute_deadline(self, readout_time: float, start_time: float, manifest_time: float) -> float:
         """Return the time until which the primary site alone may propose. All times are monotonic.
@@ -34,7 +47,9 @@ class FailoverPolicy:
             readout_time + threshold_s, start_time + threshold_s * 2 / 3, manifest_time + threshold_s / 2
         )
 
-    def find_reason(self, image_bytes: int, deadline: float, now: float) -> FailoverReason | None:
+    def find_reason(
+        self, image_bytes: int, start_time: float, deadline: float, now: float
+    ) -> FailoverReason | None:
         """Return why the standby site should propose now, or None if it should wait for the primary."""
         if now >= deadline:
             return FailoverReason.TIMEOUT
@@ -42,6 +57,8 @@ class FailoverPolicy:
             self._config, self._monitor.view, self._standby_site, self._primary_site, image_bytes
         )
         if transfer_s is None or not self._monitor.is_live(self._primary_ledger, now):
+            return FailoverReason.UNREACHABLE
+        if start_time < self._outage_time + _RECOVERY_S:
             return FailoverReason.UNREACHABLE
         # The primary's progress is unknown here, so the whole image is assumed to be still on its way.
         return FailoverReason.SLOW_ROUTE if now + transfer_s > deadline else None

@@ -126,6 +126,7 @@ class Publisher:
         if self._voter:
             self._voter.handle_tick(now)
         self._replicator.handle_tick(now)
+        self._policy.handle_tick(now)
         self._resolve_images()
         if self.is_recovered and not self._has_resumed:
             self._resume_accepted_images(now)
@@ -231,7 +232,8 @@ class Publisher:
     def _apply_failover_policy(self, image: _PendingImage, now: float) -> None:
         if image.failover_deadline is None:
             return
-        if reason := self._policy.find_reason(image.image_bytes, image.failover_deadline, now):
+        start_time = image.results.start_time
+        if reason := self._policy.find_reason(image.image_bytes, start_time, image.failover_deadline, now):
             image.failover_deadline = None
             self.counters[f"failovers_{reason}"] += 1
             logger.info("failing over: reason=%s", reason, extra={"image_id": image.manifest.object_id})
