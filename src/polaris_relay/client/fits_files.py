@@ -8,7 +8,8 @@ import contextlib
 import gzip
 import re
 import zlib
-from io import BufferedIOBase
+from collections.abc import Iterator
+from io import BufferedIOBase, BufferedReader, FileIO
 from pathlib import Path
 
 from polaris_relay.model.errors import InvalidInputError
@@ -23,6 +24,8 @@ from polaris_relay.model.identifiers import MAX_FILE_BYTES
 
 FITS_SUFFIX_PATTERN = re.compile(r"(\.(fits|fit|fts)(\.fz)?|\.fz)(\.gz)?$", re.IGNORECASE)
 
+_BUFFER_BYTES = 10 * FITS_BLOCK_BYTES
+"""Most headers take one read. During an upload, each system call costs a wait for the interpreter lock."""
 _PRIMARY_SIGNATURE = b"SIMPLE  ="
 _EXTENSION_SIGNATURE = b"XTENSION="
 _GZIP_SIGNATURE = b"\x1f\x8b"
@@ -64,10 +67,12 @@ def is_truncated(path: Path, *, requires_padding: bool = True) -> bool:
     return data_bytes == 0
 
 
-def _open_decompressed(path: Path) -> BufferedIOBase:
-    with path.open("rb") as file:
-        is_gzip = file.read(len(_GZIP_SIGNATURE)) == _GZIP_SIGNATURE
-    return gzip.open(path) if is_gzip else path.open("rb")
+@contextlib.contextmanager
+def _open_decompressed(path: Path) -> Iterator[BufferedIOBase]:
+    with BufferedReader(FileIO(path), _BUFFER_BYTES) as file:
+        is_gzip = file.peek().startswith(_GZIP_SIGNATURE)
+        with gzip.open(file) if is_gzip else file as decompressed:
+            yield decompressed
 
 
 def _read_header(file: BufferedIOBase, prefix: bytes) -> Header:

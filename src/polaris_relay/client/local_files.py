@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Iterator
+from io import DEFAULT_BUFFER_SIZE
 from pathlib import Path
 
 from blake3 import blake3
@@ -15,7 +16,8 @@ READ_BYTES = 1024 * 1024
 def read_blocks(path: Path, size: int) -> Iterator[bytes]:
     """Yield the content of `path`. Raises InvalidInputError if its size is not `size`."""
     try:
-        with path.open("rb") as file:
+        # An explicit buffer size saves the system call that tests for a terminal.
+        with path.open("rb", buffering=DEFAULT_BUFFER_SIZE) as file:
             for offset in range(0, size, READ_BYTES):
                 block = file.read(min(READ_BYTES, size - offset))
                 if (actual_size := os.fstat(file.fileno()).st_size) != size:
