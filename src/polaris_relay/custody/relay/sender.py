@@ -32,7 +32,7 @@ MAX_PUSHED_FILES = 16_384
 PUSH_LIFETIME_S = 600.0
 SUBSTITUTION_DELAY_S = 5.0
 """How long the topology must be stable before a request for an unreachable relay goes to its sibling."""
-RECONNECTION_GRACE_S = 1.0
+RECONNECTION_GRACE_S = 2.0
 """The relays of a site reconnect one by one. For this long after the first, a push waits for its own relay.
 
 Otherwise the first relay would get every waiting file, and lack most references (journal/site-recovery.md).
