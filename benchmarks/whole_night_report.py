@@ -94,6 +94,7 @@ def evaluate_checks(night, subscriber_count):
         "every copy verified": verified_sites == set(STANDARD_SITES),
         "alerts match the injected changes": night.image_count
         == sum(min(batch["completeness"], batch["purity"]) >= MIN_SHARE for batch in batches),
+        "the first and last images do not overlap": night.image_count >= 2 * WINDOWS["first"].stop,
         "99% within the deadline": np.mean(night.last_s <= DEADLINE_S) >= MIN_SHARE,
     }
 

@@ -11,7 +11,7 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.sequence import SequenceNumber
 
 _MANIFESTS_PER_DIRECTORY = 1000
-_MAX_CACHED_PATHS = 4096
+_MAX_CACHED_PATHS = 1024
 """Creating a Path costs more than the system call that uses it."""
 
 
