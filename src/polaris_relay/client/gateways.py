@@ -21,6 +21,9 @@ _REQUEST_STAGGER_S = 1.0
 _PROBE_TIMEOUT_S = 10.0
 """Outlasts the queue of TLS handshakes at a gateway to which thousands of subscribers move at once."""
 _PROBE_INTERVAL_S = 1.0
+_MAX_PROBE_INTERVAL_S = 4.0
+_PROBES_PER_GATEWAY = 30
+"""Polling then moves on within the site, in case only this one gateway is cut off."""
 _STANDBY_DELAY_RANGE_S = (2.0, 10.0)
 """Spreads out the standby handshakes of subscribers that connected at the same moment."""
 _STANDBY_INTERVAL_S = 25.0
@@ -60,15 +63,16 @@ def _create_tls_context(ca_certificate: str | Path | ssl.SSLContext | None) -> s
 
 
 class GatewayPool:
-    """The known gateways, in order of preference, and the connections to them."""
+    """The known gateways and the connections to them. The first of `urls` is preferred."""
 
     def __init__(
         self, urls: Sequence[str], token: str, ca_certificate: str | Path | ssl.SSLContext | None
     ) -> None:
         if not urls:
             raise InvalidInputError("expected at least one gateway URL")
-        self.urls = list(dict.fromkeys(map(parse_gateway_url, urls)))
-        self._preferred_url = self.urls[0]
+        self._preferred_url = parse_gateway_url(urls[0])
+        self.urls = [self._preferred_url]
+        self.add_urls([parse_gateway_url(url) for url in urls])
         self._headers = {"Authorization": f"Bearer {parse_header_value(token, 'token')}"}
         self._context = _create_tls_context(ca_certificate)
         self._session: aiohttp.ClientSession | None = None
@@ -80,7 +84,7 @@ class GatewayPool:
             self._session = None
 
     def add_urls(self, urls: Sequence[str]) -> None:
-        """Add advertised gateways in random order, so that a failed gateway's subscribers spread out."""
+        """Add gateways in random order, so that a failed gateway's subscribers spread out."""
         new_urls = list({url for url in urls if url.startswith("https://")}.difference(self.urls))
         self.urls += random.sample(new_urls, len(new_urls))
 
@@ -108,8 +112,7 @@ class GatewayPool:
         """Poll the other gateways until one reports that it is current, and return its URL."""
         while not (urls := [url for url in self.urls if url != excluded_url]):
             await asyncio.sleep(_PROBE_INTERVAL_S)
-        current_url, _ = await _race_requests(urls, self._wait_until_current)
-        return current_url
+        return await self._poll_gateways(urls)
 
     async def wait_for_failback(self, active_url: str) -> str:
         """Return the first configured URL once its gateway is current, unless it is `active_url`."""
@@ -144,17 +147,44 @@ class GatewayPool:
             reason = "connection closed" if is_closed else getattr(error, "strerror", None) or str(error)
             raise RetryableError(f"{url}: {reason or 'timeout'}") from error
 
-    async def _wait_until_current(self, url: str) -> None:
-        """Each gateway has its own polling loop, so that a silent one does not delay the others."""
-        while not await self._is_current(url):
-            await asyncio.sleep(_PROBE_INTERVAL_S * random.uniform(0.5, 1.5))
+    async def _poll_gateways(self, urls: list[str]) -> str:
+        """Return one of `urls` that is current. Only one gateway of each site is polled at a time.
+
+        Each site has its own polling loop, so that a silent one does not delay the others.
+        """
+        poll_count = 0
+        while True:
+            try:
+                url, status = await _race_requests(urls, self._fetch_status)
+            except PolarisError:
+                interval_s = min(len(urls) * _PROBE_INTERVAL_S, _MAX_PROBE_INTERVAL_S)
+            else:
+                if status.is_current:
+                    return url
+                poll_count += 1
+                urls = sorted(urls, key=url.__eq__, reverse=poll_count % _PROBES_PER_GATEWAY != 0)
+                if remote_urls := [other for other in urls if other != url and other in status.standby_urls]:
+                    local_urls = [other for other in urls if other not in remote_urls]
+                    return await self._poll_groups(remote_urls, local_urls)
+                interval_s = _PROBE_INTERVAL_S
+            await asyncio.sleep(interval_s * random.uniform(0.5, 1.5))
+
+    async def _poll_groups(self, *groups: list[str]) -> str:
+        by_first_url = {urls[0]: urls for urls in groups}
+        _, url = await _race_requests(list(by_first_url), lambda key: self._poll_gateways(by_first_url[key]))
+        return url
+
+    async def _fetch_status(self, url: str) -> Heartbeat:
+        try:
+            async with asyncio.timeout(_PROBE_TIMEOUT_S):
+                return msgspec.json.decode(await self._read_body(url, STATUS_PATH, {}), type=Heartbeat)
+        except (TimeoutError, msgspec.DecodeError, InvalidInputError) as error:
+            raise RetryableError(f"{url}: no valid reply to {STATUS_PATH}: {error!r}") from error
 
     async def _is_current(self, url: str) -> bool:
         try:
-            async with asyncio.timeout(_PROBE_TIMEOUT_S):
-                body = await self._read_body(url, STATUS_PATH, {})
-            return msgspec.json.decode(body, type=Heartbeat).is_current
-        except (PolarisError, TimeoutError, msgspec.DecodeError):
+            return (await self._fetch_status(url)).is_current
+        except PolarisError:
             return False
 
     async def _read_body(self, url: str, path: str, query: Mapping[str, str]) -> bytes:

@@ -1,0 +1,55 @@
+"""The choice among many gateways, with scripted status replies instead of connections."""
+
+import asyncio
+import ssl
+
+import msgspec
+import pytest
+
+from polaris_relay.client import gateways
+from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.stream import Heartbeat
+
+MAIN_URLS, BASE_URLS = (
+    [f"https://{site}-{index}.invalid" for index in range(4)] for site in ("main", "base")
+)
+CONTEXT = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+
+
+class ScriptedPool(gateways.GatewayPool):
+    def __init__(self, is_current=lambda url: False, failed_urls=()):
+        super().__init__(MAIN_URLS + BASE_URLS, "token", CONTEXT)
+        self.is_current, self.failed_urls, self.polled_urls = is_current, failed_urls, []
+
+    async def _read_body(self, url, path, query):
+        if url in self.failed_urls:
+            raise RetryableError(f"{url}: connection refused")
+        self.polled_urls.append(url)
+        standby_urls = BASE_URLS if url in MAIN_URLS else MAIN_URLS
+        return msgspec.json.encode(Heartbeat("", 0, url, self.is_current(url), [], standby_urls))
+
+
+@pytest.fixture(autouse=True)
+def shorten_intervals(monkeypatch):
+    monkeypatch.setattr(gateways, "_PROBE_INTERVAL_S", 0.001)
+
+
+def test_subscribers_with_the_same_list_fail_over_to_different_gateways():
+    orders = [ScriptedPool().urls for _ in range(300)]
+    assert {urls[0] for urls in orders} == {MAIN_URLS[0]}
+    assert {next(url for url in urls if url in BASE_URLS) for urls in orders} == set(BASE_URLS)
+
+
+async def test_outage_of_both_sites_polls_one_gateway_of_each(monkeypatch):
+    monkeypatch.setattr(gateways, "_PROBES_PER_GATEWAY", 10**9)
+    pool = ScriptedPool()
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(pool.find_current_gateway(MAIN_URLS[0]), 2.5)
+    assert pool.polled_urls
+    assert all(len(set(urls).intersection(pool.polled_urls)) <= 1 for urls in (MAIN_URLS, BASE_URLS))
+
+
+@pytest.mark.parametrize("current_url", [MAIN_URLS[3], BASE_URLS[3]])
+async def test_single_current_gateway_is_found_among_failed_and_cut_off_ones(current_url):
+    pool = ScriptedPool(current_url.__eq__, failed_urls=[MAIN_URLS[1], BASE_URLS[1]])
+    assert await asyncio.wait_for(pool.find_current_gateway(MAIN_URLS[0]), 20) == current_url
