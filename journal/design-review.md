@@ -61,8 +61,7 @@ The first two have been fixed since: see [watchdog.md](watchdog.md) and [commit-
 
 ## Second review: the changes after 724a9bb
 
-A model that had written none of them read the changes to the source, except the Rice decoder's, and every change to an
-existing test.
+A model that had written none of them read the changes to the source up to 2d9c76a, and every change to an existing test.
 
 | Bug | Why no test saw it | Fix |
 | --- | --- | --- |
@@ -84,8 +83,10 @@ No test was deleted, and no fault test had its limits, timing, workload or seed 
 | Three pacing tests supply delivered bytes and pending chunks; one samples every 2 round trips, not 3 | Accepted: pacing has new inputs, and no assertion changed. |
 | The gateway harness gives its mock ledger a view with every link | Accepted: a live peer now needs a route, and the harness has no relays. |
 
-Known and not fixed:
+Not fixed at 2d9c76a. The first three come from reading the code:
 
+- A subscriber polls a gateway that is not current for about 30 s before it tries another of that site. If no other site is
+  current, two such gateways ahead of a current one take it past the deadline.
 - Link reservation assumes that an image is spread evenly over base's relays. An image with fewer files than relays can
   reserve a link that it would have crossed in time, and then waits for up to `failover_threshold_s`.
 - A late image repeats its `ProcessRequest` 1 ms later for each missing result of the images before it, including images
