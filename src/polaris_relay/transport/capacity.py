@@ -126,6 +126,8 @@ class CapacityEstimator:
         """Highest rate over two round trips since `capacity` was measured, in bytes per second."""
         self.capacity: float | None = None
         """Mean rate of the best of the last saturated intervals, in bytes per second."""
+        self.delivered_bytes = 0
+        """Total over all sessions."""
         self._points: deque[_Point] = deque(maxlen=4096)
         self._interval_start: _Point | None = None
         self._interval_rates: deque[float] = deque(maxlen=_SATURATED_INTERVAL_COUNT)
@@ -141,6 +143,7 @@ class CapacityEstimator:
 
     def add_sample(self, peer_time: float, received_bytes: int, rtt_s: float) -> None:
         point = _Point(peer_time, received_bytes)
+        self.delivered_bytes += received_bytes - self._points[-1].received_bytes if self._points else 0
         self._points.append(point)
         horizon = peer_time - max(2 * rtt_s, 0.02)
         while len(self._points) > 1 and self._points[1].peer_time <= horizon:

@@ -5,12 +5,14 @@ from collections import Counter
 from polaris_relay.model.api import LinkStatus
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.network import LinkEstimate, Priority
+from polaris_relay.transport.capacity import CapacityEstimator
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.link_state import merge_estimates
 from polaris_relay.transport.peering import list_channel_specs
 
 _PREFERENCE_RATE_RATIO = 4
 """How much faster a costlier link must have proved to be before urgent data moves to it."""
+_LINK_PEAK_WINDOW_S = 0.4
 
 
 class ChannelTable:
@@ -26,6 +28,7 @@ class ChannelTable:
             self.by_peer.setdefault(channel.spec.peer, []).append(channel)
             if channel.spec.link is not None:
                 self.by_link.setdefault(channel.spec.link, []).append(channel)
+        self._link_estimators = {link: CapacityEstimator() for link in self.by_link}
         self.archival_links = {
             spec.link
             for spec in specs
@@ -57,13 +60,20 @@ class ChannelTable:
                 estimates[link] = merge_estimates(shares)
         return estimates
 
+    def sample_link_rates(self, now: float) -> None:
+        """Channels peak at different times, so the sum of their peaks overstates a link's rate."""
+        for link, channels in self.by_link.items():
+            delivered_bytes = sum(channel.estimator.delivered_bytes for channel in channels)
+            self._link_estimators[link].add_sample(now, delivered_bytes, rtt_s=_LINK_PEAK_WINDOW_S / 2)
+            self._link_estimators[link].mark_idle()
+
     def list_statuses(self, congestion_control: str) -> list[LinkStatus]:
         estimates = self.estimate_links()
         statuses = []
         for link, channels in self.by_link.items():
             estimate, sent_bytes = estimates.get(link), sum_sent_bytes(channels)
             # A link that no traffic has saturated reports the highest rate that it has carried.
-            peak_rate = sum(channel.estimator.peak_rate for channel in channels if channel.spec.is_partner)
+            peak_rate = self._link_estimators[link].peak_rate
             statuses.append(
                 LinkStatus(
                     name=link,

@@ -291,6 +291,7 @@ class Mesh:
         for channel in self._table.channels:
             if channel.session_id is not None:
                 self._check_channel(channel, now)
+        self._table.sample_link_rates(now)
         stalled_channels = {channel for channel in self._table.channels if channel.monitor.is_stalled}
         if now >= self._next_estimate_time or stalled_channels != self._stalled_channels:
             self._router.counters["channel_stalls"] += len(stalled_channels - self._stalled_channels)

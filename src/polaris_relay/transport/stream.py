@@ -111,6 +111,8 @@ class TlsStream:
         self._is_flushing_in_thread = False
         if self._is_closed:
             self.close()
+            with contextlib.suppress(OSError):
+                flush.result()
             return
         self._loop.add_reader(self._descriptor, self._handle_readable)
         try:
