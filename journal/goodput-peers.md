@@ -4,6 +4,8 @@ The questions: how much of a lossy long link does the whole product fill, and wo
 fill more? Figures are from `benchmarks/goodput.py` at commit 609936f, with 32 MB files, 150 ms, 1% loss and a RAM disk
 unless stated. The 32-core virtual machine was shared, so load averages are given.
 
+The last section has later figures.
+
 *Overall* includes connection set-up and the last straggler. *Sustained* covers 25% to 85% of the bytes. On runs this
 short it can exceed the link's ceiling by up to 6%, probably because bytes that waited behind a loss are counted late.
 Only Polaris Relay encrypts, verifies each block and syncs.
@@ -84,3 +86,48 @@ At MTU 1500 the prototype cost 4.3 to 5.7 core-seconds per GB at each end, which
 2 Gb/s. At 10 Gb/s, paced to 5 Gb/s, it sent each packet 1.5 to 3.4 times, which is what a wrong rate costs without
 congestion control. It won nowhere, so the transport stays on TCP. HDTN shows that UDP in C++ with a known rate does win
 on start-up, flaps and heavy loss.
+
+## After the work on the ramp
+
+Commit fecca11; [transport-ramp.md](transport-ramp.md) has the changes. Mb/s. On transfers of a few seconds the sustained
+figure reads up to 18% above the ceiling, so compare the overall one.
+
+10 Gb/s, MTU 9000 (ceiling 9,840), RAM disk, an idle 32-core machine, movers alternating. HDTN was not installed there.
+
+| Mover | 6 GB overall | 6 GB sustained | 18 GB overall, sustained (one run) |
+| --- | --- | --- | --- |
+| `polaris:relays=8` | 6,205, 6,865, 6,542 | 11,611, 10,946, 10,316 | 8,240, 9,748 |
+| `rsync:processes=189` | 3,277, 3,106, 3,536 | 9,762, 9,459, 9,867 | 5,583, 9,439 |
+| `gridftp:streams=2,processes=189` | 3,147, 3,394, 2,871 | 11,036, 11,275, 11,193 | 5,033, 9,864 |
+| `polaris:relays=8` at 724a9bb, in another series | 4,643, 4,716 | 7,958, 9,031 | |
+
+In that other series, d8de80f gave 4,835 and 6,107 with 4 relays, 5,956 and 6,651 with 8, and 5,798 and 4,055 with 12.
+
+The same link on 9 cores of the shared machine (load 26 to 43), 4.1 GB, one run each. Polaris Relay is short of processor
+time there.
+
+| Mover | Overall | Sustained |
+| --- | --- | --- |
+| Polaris Relay, 3 relays; 4 relays | 4,461; 4,316 | 6,684; 6,667 |
+| HDTN, 8 process pairs, rate set to 98% | **5,415** | 9,468 |
+| Single instance: Polaris Relay, 1 relay | 3,398 | 4,577 |
+| Single instance: HDTN at 60% (20, 40, 80 and 98% gave 1,709, 3,032, 3,095 and 2,874) | 3,439 | 5,819 |
+| Single instance: GridFTP with 128 streams, stopped after 22 s | 208 | 219 |
+| The same with the bytes in one file | 3,596 | 6,300 |
+| Single instance: rsync, stopped after 22 s | 70 | 81 |
+
+Twice the best peer is still **missed**: the ratio to the best TCP peer is 1.85 to 2.02 on 6 GB and 1.48 on 18 GB, and
+HDTN with a hand-set rate is ahead on 9 cores. Twice its 5,415 would exceed the link's rate.
+
+Polaris Relay at 1 Gb/s, MTU 1500 (ceiling 955), 2 relays, the same 9 cores (load 26 to 54), RAM disk unless stated:
+
+| Condition | Overall | Sustained |
+| --- | --- | --- |
+| 189 files of 32 MB, ext4 (the first run at d4f5edf) | 909, 910, 911 | 952, 949, 953 |
+| 10 s up and 10 s cut, 6 GB; its first five periods at d4f5edf | 764; 790 | 793; 797 |
+| One 6 GB file | 902 | 953 |
+| 10,000 files of 10 kB, ext4 | 117 | 172 |
+| 2 GB at 0%, 0.1%, 1%, 3%, 5% loss | 865, 857, 835, 811, 791 | 976, 985, 960, 927, 901 |
+| 2 GB at 20 ms, 300 ms | 926, 726 | 948, 914 |
+| 2 GB with a queue of 5 ms, 500 ms | 833, 836 | 944, 992 |
+| 2 GB with 5% reordering | 821 | 946 |
