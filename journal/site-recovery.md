@@ -1,0 +1,79 @@
+# Recovery after a site's restart, and under overload
+
+The slowest images of the [first whole night](whole-night.md) followed the restart of `base`, and ingest stayed slow for
+80 s after a restart of the summit ledger. Local runs below had all nodes on 7 cores, a RAM disk and emulated links with
+MTU 9000. Sites compete for the processor there, so a catch-up also slows alerts, and only the comparisons mean much.
+
+## A backlog made relays slower
+
+Three costs grew with the backlog, so a relay that fell behind stayed behind. We offered 189 files of 40 kB every 0.6 s to
+one relay a site, which is more than the cores can process. One run each:
+
+| Version | Images at base after 70 s | Then |
+| --- | --- | --- |
+| 724a9bb | 46 | 3 more in 120 s; the relay reached 1,002 MiB |
+| Look-ups of repeated requests merged, tasks issued by deadline, ingest fix below | 62 | 2 more in 20 s; 62% of the relay's profile was decoding messages |
+| Requests for results, and the camera's polls, repeat less often with the backlog | 89 | 13 every 10 s, as fast as the summit. Processing still fell behind. |
+
+We thought that this was all. A longer run then collapsed after a base relay's restart, and committed 7 batches in four
+minutes. The profile blamed `ObjectKey.__post_init__`, which was misleading: `gc.callbacks` showed that garbage collection,
+triggered by decoding, took up to 57% of a relay's time. Nodes now freeze their imported objects, raise the first threshold from
+700 to 50,000, and collect every 30 s. After a 35 s outage of base, with an image every 1.15 s:
+
+| Collection | Time in it, of one relay's total | Images at base, 60 s after the restart |
+| --- | --- | --- |
+| Default | 11.0 of 24.0 s | 24 of 78 |
+| On a timer | 0.3 of 17.0 s | All; it caught up in about 30 s |
+
+## The first relay to return took every file
+
+The log of the night showed a reference file arriving at base in mid-recovery. The relays had reconnected 0.5 s apart, and
+the summit sends each waiting file to the best relay that is up. That relay lacked the references of other relays'
+detectors, and fetched them as bulk. Our first guess, that the workers ran later images first, was wrong: their queue was
+already in deadline order.
+
+A push now waits for its own relay for 2 s after a site's first relay connects (1 s was too short on separate machines).
+The cost is up to 2 s after a flap, for the files of a relay that is really dead. A missing reference travels as `FRESH`, and
+workers start before the store opens. Slowest image, with four base relays killed for 10 s, in alternating runs:
+
+| Frames | 724a9bb | After |
+| --- | --- | --- |
+| 60 MB (5cabf82) | 18.1, 17.5, 18.1 s | 19.2, 16.5, 16.3 s |
+| 8 MB (9b6da4e) | 17.7, 15.1 s | 13.2 s |
+| 8 MB (5cabf82, whose pipeline is slower on frames with few stars) | 17.1 s | 15.6, 18.9 s |
+
+Every old run that we traced fetched references, and no new one did. The gain in time is within the noise, because four
+relays import their pipelines at once on the same busy cores. On an idle core that takes 1.0 to 1.3 s, mostly in astropy,
+numba and scipy. Importing without garbage collection gained nothing beyond the noise, and was not kept.
+
+## Overlapping images slowed the camera
+
+Each image had its own upload threads, and each upload that lasted 0.5 s had its own health check. Cancelling a check
+closed its connection. In the overloaded run the camera had 580 threads, and the summit relay spent half of its profile in
+TLS handshakes. Images now share the upload slots and one health check per relay. Six 60 MB images at once, four relays:
+
+| | First image held, s | Last image held, s |
+| --- | --- | --- |
+| Before, idle cores | 2.36, 2.13, 2.25 | 2.47, 2.37, 2.74 |
+| After | 1.41, 1.13, 1.55 | 2.36, 1.93, 2.49 |
+| Before, busy cores | 7.40, 10.13, 3.77 | 7.48, 10.22, 3.93 |
+| After | 1.25, 1.46, 1.16 | 2.80, 3.41, 2.82 |
+
+On separate machines (cac9483) ingest still took 40 s to recover. Queued images took 0.6 s each while no new one was being
+read, and about 1.1 s otherwise, with 38,000 context switches a second. Each system call of the thread that reads headers
+hands over the interpreter lock. A header now takes one `open` and one `read`. For ten overlapping images, that cut the
+context switches from 15,100 to 12,000 an image, and the slowest from 2.40, 2.45 and 2.41 s to 1.84, 2.28 and 1.66 s. One camera
+process remains limited by that lock.
+
+## The archive's backlog
+
+Bulk paused while any fresh chunk on the link was unacknowledged, which at a short cadence is always. No alert waits for a
+file from `main` to the archive, so there fresh chunks now go first without pausing bulk. After a 15 s outage of the archive,
+one run each:
+
+| Link | Before | After |
+| --- | --- | --- |
+| 150 ms, 1% loss | Caught up in about 20 s | About 16 s |
+| 300 ms, 3% loss | Stayed 12 images behind | Caught up in about 12 s |
+
+From `base` to `main` the pause stays, because alerts do wait for those files.
