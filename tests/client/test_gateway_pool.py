@@ -32,6 +32,8 @@ class ScriptedPool(gateways.GatewayPool):
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):
     monkeypatch.setattr(gateways, "_PROBE_INTERVAL_S", 0.001)
+    monkeypatch.setattr(gateways, "_MAX_PROBE_INTERVAL_S", 0.001)
+    monkeypatch.setattr(gateways, "_WIDER_SEARCH_DELAY_RANGE_S", (0.2, 0.2))
 
 
 def test_subscribers_with_the_same_list_fail_over_to_different_gateways():
@@ -52,4 +54,5 @@ async def test_outage_of_both_sites_polls_one_gateway_of_each(monkeypatch):
 @pytest.mark.parametrize("current_url", [MAIN_URLS[3], BASE_URLS[3]])
 async def test_single_current_gateway_is_found_among_failed_and_cut_off_ones(current_url):
     pool = ScriptedPool(current_url.__eq__, failed_urls=[MAIN_URLS[1], BASE_URLS[1]])
-    assert await asyncio.wait_for(pool.find_current_gateway(MAIN_URLS[0]), 20) == current_url
+    assert await asyncio.wait_for(pool.find_current_gateway(MAIN_URLS[0], BASE_URLS), 20) == current_url
+    assert pool.polled_urls[0] in BASE_URLS

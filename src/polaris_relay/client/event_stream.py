@@ -13,7 +13,7 @@ import contextlib
 import logging
 import random
 import time
-from collections.abc import AsyncGenerator, Callable, Mapping
+from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 
 import aiohttp
 
@@ -58,6 +58,7 @@ class EventStream:
         self._query = query
         self._cursor = cursor
         self._create_decoder = create_decoder
+        self._standby_urls: list[str] = []
         self._search: asyncio.Task[str] | None = None
         """Looks for a current gateway, while this one is silent or not current."""
         self._read_timeout: asyncio.Timeout | None = None
@@ -109,7 +110,7 @@ class EventStream:
                         self._gateways.promote_url(failback.result())
                         return
                 if silence_s or not self.is_current:
-                    self._start_search()
+                    self._start_search(() if silence_s else self._standby_urls)
                 else:
                     self._cancel_search()
             self._gateways.promote_url(self._search.result())
@@ -119,19 +120,19 @@ class EventStream:
             for task in filter(None, (failback, standby)):
                 task.cancel()
 
-    def _start_search(self) -> None:
+    def _start_search(self, first_urls: Sequence[str]) -> None:
         self._log_warning("%s is silent or not current; polling the other gateways", self.gateway_url)
         if self._search is None:
-            self._search = asyncio.create_task(self._search_gateways())
+            self._search = asyncio.create_task(self._search_gateways(first_urls))
 
     def _cancel_search(self) -> None:
         if self._search is not None:
             self._search.cancel()
             self._search = None
 
-    async def _search_gateways(self) -> str:
+    async def _search_gateways(self, first_urls: Sequence[str]) -> str:
         """Return the URL of another gateway that is current, and interrupt the read in progress."""
-        url = await self._gateways.find_current_gateway(self.gateway_url)
+        url = await self._gateways.find_current_gateway(self.gateway_url, first_urls)
         if self._read_timeout is not None and not self._read_timeout.expired():
             self._read_timeout.reschedule(0)
         return url
@@ -156,7 +157,7 @@ class EventStream:
         if isinstance(event, StreamFailure):
             raise get_error_type(event.status)(f"{self.gateway_url}: {event.error}")
         if isinstance(event, Heartbeat):
-            self.is_current = event.is_current
+            self.is_current, self._standby_urls = event.is_current, event.standby_urls
             self._gateways.add_urls(event.gateway_urls)
         if not isinstance(event, Packet):
             self._cursor = event.cursor or self._cursor

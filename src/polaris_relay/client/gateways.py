@@ -24,6 +24,8 @@ _PROBE_INTERVAL_S = 1.0
 _MAX_PROBE_INTERVAL_S = 4.0
 _PROBES_PER_GATEWAY = 30
 """Polling then moves on within the site, in case only this one gateway is cut off."""
+_WIDER_SEARCH_DELAY_RANGE_S = (5.0, 30.0)
+"""Spreads out the handshakes with the siblings of a cut-off gateway, which are probably cut off too."""
 _STANDBY_DELAY_RANGE_S = (2.0, 10.0)
 """Spreads out the standby handshakes of subscribers that connected at the same moment."""
 _STANDBY_INTERVAL_S = 25.0
@@ -76,7 +78,8 @@ class GatewayPool:
         self._headers = {"Authorization": f"Bearer {parse_header_value(token, 'token')}"}
         self._context = _create_tls_context(ca_certificate)
         self._session: aiohttp.ClientSession | None = None
-        self._has_connected = False
+        self._connected_urls: set[str] = set()
+        """The gateways that have ever answered."""
 
     async def close(self) -> None:
         if self._session is not None:
@@ -108,8 +111,12 @@ class GatewayPool:
             discard_result=aiohttp.ClientResponse.close,
         )
 
-    async def find_current_gateway(self, excluded_url: str) -> str:
-        """Poll the other gateways until one reports that it is current, and return its URL."""
+    async def find_current_gateway(self, excluded_url: str, first_urls: Sequence[str] = ()) -> str:
+        """Poll the other gateways, at first only `first_urls`, and return one that reports itself current."""
+        if urls := [url for url in self.urls if url in first_urls]:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(random.uniform(*_WIDER_SEARCH_DELAY_RANGE_S)):
+                    return await self._poll_gateways(urls)
         while not (urls := [url for url in self.urls if url != excluded_url]):
             await asyncio.sleep(_PROBE_INTERVAL_S)
         return await self._poll_gateways(urls)
@@ -138,7 +145,7 @@ class GatewayPool:
         try:
             yield
         except (aiohttp.ClientError, OSError) as error:
-            if isinstance(error, aiohttp.ClientConnectorCertificateError) and not self._has_connected:
+            if isinstance(error, aiohttp.ClientConnectorCertificateError) and not self._connected_urls:
                 raise AuthenticationError(
                     f"cannot verify the certificate of {url}; supply the cluster's CA certificate: "
                     f"{error.certificate_error}"
@@ -152,13 +159,12 @@ class GatewayPool:
 
         Each site has its own polling loop, so that a silent one does not delay the others.
         """
-        poll_count = 0
+        poll_count, interval_s = 0, _PROBE_INTERVAL_S
         while True:
-            try:
-                url, status = await _race_requests(urls, self._fetch_status)
-            except PolarisError:
-                interval_s = min(len(urls) * _PROBE_INTERVAL_S, _MAX_PROBE_INTERVAL_S)
-            else:
+            # A known gateway that is slow is probably busy, and handshakes with its siblings would add load.
+            stagger_s = _MAX_PROBE_INTERVAL_S if urls[0] in self._connected_urls else _REQUEST_STAGGER_S
+            with contextlib.suppress(PolarisError):
+                url, status = await _race_requests(urls, self._fetch_status, stagger_s=stagger_s)
                 if status.is_current:
                     return url
                 poll_count += 1
@@ -166,8 +172,8 @@ class GatewayPool:
                 if remote_urls := [other for other in urls if other != url and other in status.standby_urls]:
                     local_urls = [other for other in urls if other not in remote_urls]
                     return await self._poll_groups(remote_urls, local_urls)
-                interval_s = _PROBE_INTERVAL_S
             await asyncio.sleep(interval_s * random.uniform(0.5, 1.5))
+            interval_s = min(2 * interval_s, _MAX_PROBE_INTERVAL_S)
 
     async def _poll_groups(self, *groups: list[str]) -> str:
         by_first_url = {urls[0]: urls for urls in groups}
@@ -209,7 +215,7 @@ class GatewayPool:
         with self.convert_errors(url):
             async with asyncio.timeout(timeout_s):
                 response = await self._session.get(target, headers=headers, allow_redirects=False)
-            self._has_connected = True
+            self._connected_urls.add(url)
             if response.status == 200:
                 return response
             async with response:
@@ -222,6 +228,7 @@ async def _race_requests(
     urls: Sequence[str],
     send_request: Callable[[str], Coroutine[Any, Any, T]],
     discard_result: Callable[[T], None] = lambda result: None,
+    stagger_s: float = _REQUEST_STAGGER_S,
 ) -> tuple[str, T]:
     """Return the first success. Each URL is tried when the previous one has failed or is slow to answer.
 
@@ -235,7 +242,7 @@ async def _race_requests(
             if untried_urls:
                 url = untried_urls.pop()
                 urls_by_task[asyncio.create_task(send_request(url))] = url
-            timeout_s = _REQUEST_STAGGER_S if untried_urls else None
+            timeout_s = stagger_s if untried_urls else None
             done, _ = await asyncio.wait(urls_by_task, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
             for task in done:
                 try:
