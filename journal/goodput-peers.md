@@ -110,7 +110,7 @@ time there.
 | --- | --- | --- |
 | Polaris Relay, 3 relays; 4 relays | 4,461; 4,316 | 6,684; 6,667 |
 | HDTN, 8 process pairs, rate set to 98% | **5,415** | 9,468 |
-| Single instance: Polaris Relay, 1 relay | 3,398 | 4,577 |
+| Single instance: Polaris Relay, 1 relay; a later run, in which a relay and its store peaked at 532 MiB | 3,398; 2,217 | 4,577; 2,700 |
 | Single instance: HDTN at 60% (20, 40, 80 and 98% gave 1,709, 3,032, 3,095 and 2,874) | 3,439 | 5,819 |
 | Single instance: GridFTP with 128 streams, stopped after 22 s | 208 | 219 |
 | The same with the bytes in one file | 3,596 | 6,300 |
