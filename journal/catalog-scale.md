@@ -78,7 +78,27 @@ ten images each. The load was 33 to 110.
 
 In the first three pairs the images were not simultaneous, and the figures follow the machine's load. In the fourth
 the clusters started together and their latencies rose and fell together. The full system was 0.12 s (6%) slower on
-average. That is one pair, and the comparison has not been made on a quiet machine.
+average.
+
+An idle 32-core machine settled it (19e07f8, alternating, an image every 2.5 s):
+
+| | Empty | Full |
+| --- | --- | --- |
+| Median latency of three runs | 0.837, 0.803, 0.775 s | 0.872, 0.781, 0.843 s: 5% more |
+| Restart of a ledger, a gateway, a relay | 1.0 to 1.5, 1.4 to 1.6, 2.2 to 2.7 s | 1.5 to 2.4, 1.2 to 1.7, 2.1 to 3.1 s |
+
+A relay's restart does not depend on its catalog.
+
+With a 200-image backlog and 5,000 subscribers at both sites, the slowest image of each run took:
+
+| Backlog | Machine | Seconds |
+| --- | --- | --- |
+| On the backup, ten images | 11 cores of a busy machine | 2.03 |
+| Draining on the primary, four images (2d9c76a) | 32 cores on a contended host | 3.91, 3.09, 3.41 |
+| Draining on the primary, five or six images | 11 cores of a busy machine | 4.79, 3.90, 8.23 |
+
+The drain takes a core or more at the busiest relays. In the traced run main missed the threshold, and base published at
+2.6 to 2.8 s. The 8.23 s run (d72e9de) was not traced.
 
 ## Many files
 

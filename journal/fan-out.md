@@ -50,6 +50,43 @@ groups: that is the operator's policy, and pinning one curve would exclude post-
 Failover from a paused gateway still took 26.4, 26.5 and 17.3 s. The client abandoned each probe after 2 s, which wasted its
 position in the queue. With a 10 s timeout, run side by side, it took 10.4, 9.9 and 9.4 s.
 
+## Failover with many gateways
+
+Two whole nights showed what one gateway a site had hidden.
+
+| Observation | Cause | Change |
+| --- | --- | --- |
+| After an outage all subscribers stayed at one site | Nothing moved them back | Each returns to its first URL after a random 20 to 60 s, between batches |
+| A failover put 2,500 subscribers on one gateway | Only advertised URLs were shuffled, not configured ones | All but the first are shuffled |
+| With base dead, every subscriber had a connection to every gateway | Each polled them all every second, and a slow reply started another handshake | One gateway a site, with back-off to 4 s. The siblings of a cut-off gateway are tried after 5 to 30 s. |
+
+Four gateways a site and 5,000 subscribers on 11 cores of a busy machine. Every link is cut for 10 s, and the figure is the
+latency of the image read out 1 s after that. Two runs each.
+
+| Client | Seconds |
+| --- | --- |
+| Polls every gateway | 27.0, 19.2 |
+| Shuffled, and one gateway a site | 17.3, 25.7 |
+| Also back-off, delayed siblings, and 4 s before giving up on a known gateway | 7.7, 13.6 |
+
+I expected the second row to suffice. Here the subscribers share cores with the cluster, which exaggerates their cost.
+The price of the back-off: after a long outage of both sites, if only the other site recovers, a subscriber notices up to
+6 s later.
+
+When a whole site fails in the middle of an image (`site-failure`, two runs, 11 cores), the last subscriber has that image
+2.1 and 1.9 s after readout if main is killed, and 2.8 and 3.0 s if it is frozen. The image during main's restart on the
+same cores took 7.2 and 5.8 s.
+
+## The first image, and bursts
+
+With 5,000 unfiltered subscribers the first image took twice as long as later ones, and four times on another machine.
+During it each load process grew by 770 MB and each gateway worker by 50 MB. With the load processes' heaps touched in
+advance, the first image took 0.82, 0.76 and 0.84 s instead of 1.39, 1.34 and 1.32 s (alternating, 11 cores); later images
+take 0.6 to 0.7 s. So most of it is page faults in the load generator, which was left as it is.
+
+Fifteen batches at once, two of them crowded (`fanout.py burst`), take 4.7 and 4.6 s on five workers. I suspected that
+the caches thrashed. They do not: a batch costs 1.5 core-seconds, as it does alone. The remedy is to keep all gateways in use.
+
 ## Slow readers and replay
 
 A stream has no queue. After 2 s without progress it releases its payload and keeps an offset; encoding is deterministic, so it

@@ -41,5 +41,32 @@ Always publishing from base would gain 0.6 s more (1.5 s against 2.1 s), but mai
 
 **The batch on the backup.** See journal/transport-messages.md.
 
-What remains after a silent cut is the 2 s that it takes to notice it, then about 1 s for the batch to cross the backup.
-A shorter timeout was not tried: single channels already time out falsely on a starved host.
+## From 5.6 s to 3 s
+
+That left 2 s to notice a silent cut, and 1 to 3.8 s for the batch to cross a slow link. I had suspected the subscribers'
+moves on the detour. The trace showed that main's ledger itself had the batch only after 6.3 s.
+
+`link-faults` on 11 cores of a busy machine, seconds to the last subscriber. One run each, cumulative.
+
+| Change | Primary cut at 0.5 s, 1.2 s | Backup only | Ocean cut at 0.5 s | Detour: cut, next image | Slowest image |
+| --- | --- | --- | --- | --- | --- |
+| None (724a9bb) | 3.76, 4.19 | 2.11, 2.31 | 3.72 | 6.38, 3.72 | 6.38 |
+| [Stalled links](transport-failure-detection.md#stalls) | 2.23, 2.76 | 2.45, 2.53 | 3.69 | 2.19, 3.06 | 3.69 |
+| [An empty slow link](transport-messages.md#an-empty-link-for-the-batch); remote stalls reach the ledger | 2.08, 2.65 | 1.80, 1.86 | 2.67 | 2.25, 2.11 | 4.04 |
+| No wait for main after an outage (d72e9de) | 1.99, 2.68 | 1.71, 1.80 | 2.60 | 2.33, 2.10 | 3.84 |
+
+In the last two rows the slowest image is the one read out as the ocean returns. Four sites then reconnect on the same
+11 cores, and another run gave 4.49 s. On an idle 32-core machine the third row (d4e5641) gave 2.97, 3.03 and 2.84 s.
+
+**After an outage** main's streams are still connecting, and base held its batch until the threshold. With the ocean
+restored 0.5 s before each of six readouts, the median was 3.42 s. Failing over if main had been unreachable since the
+image's first result caught only three of the six. Including the 2 s before caught all: 2.20 s.
+
+**Other timings.** 28 cuts of one, two or all three ocean links, at a random 0 to 1.8 s after readout, down or silent,
+one-way or two-way, with 5,000 subscribers on 11 cores: 1.80 to 3.82 s, and every check passed. The worst time for a cut is
+just before main would have committed.
+
+**What limits it now.** A cut at 1.2 s costs 0.65 s to notice, 0.5 s on the backup and 0.3 s of fan-out. After an ocean
+cut, 2,500 subscribers need 1.0 to 1.7 s to move. Merging the gateway's RPC writes and collecting garbage less often took
+that from 1.06 to 1.10 s down to 0.91 to 1.06 s (three pairs), and was not kept. Twice the heartbeat rate would gain 0.3 s, but
+every peer of the previous release would look stalled.
