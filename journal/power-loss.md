@@ -26,6 +26,13 @@ Two empty machines replaced the summit, base was started and the ocean healed. `
 after 76 s with 669 images and 669 batches at each site (one image was in flight at the last cut). The files of the 668
 saved images matched the clients' own MD5 digests at all four sites.
 
+## Repeat with the store process
+
+The store later moved to [its own process](store-process.md), with group commit, so the test was repeated at f125570 with
+files of 20 kB to 1.5 MB. The five cuts came after 90, 201, 354, 453 and 608 saved images, and no file was absent or
+different. After the summit's destruction `polaris verify` passed in 58 s, and all 611 images matched the clients'
+digests at all four sites.
+
 ## What this does not show
 
 On these disks any fsync also saves all earlier creates and renames, and no 4 KiB block is ever half written. A missing

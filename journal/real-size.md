@@ -8,7 +8,45 @@ of two or more. Each summit machine ran the part of the camera that feeds its re
 ingest did not cross the network. The machines have one address each, so the "backup" is the one ocean link capped at
 1 Gb/s. A killed relay got SIGKILL. Every delivery was compared with the committed batch.
 
-## Results
+## The current result
+
+Commit cf4ff34 with `failover_threshold_s = 10`, on 60 machines: 16 relays of 6 cores at each of summit, base and main,
+6 at the archive and 6 gateways. Four more ran the 5,000 subscribers. No machine was screened or replaced.
+
+| Images | Condition | Saved | Last subscriber |
+| --- | --- | --- | --- |
+| 0 to 9 | Healthy | 3.8 to 4.5 | 6.3, 6.0, 6.3, 5.5, 6.2, 6.0, 6.2, 6.4, 6.5, 7.0 |
+| 10, 11, 12 | A relay killed mid-image at base, main, summit | 5.2, 5.0, 5.4 | 6.7, 7.4, 6.4 |
+| 13 | Ocean cut 1.5 s after readout | 9.0 | 9.7 |
+| 14 to 16 | 1 Gb/s | 8.0 to 8.3 | 9.0, 9.2, 9.1 |
+| 17, 18 | Healthy links, seven brokers on full packets | 8.0, 10.3 | 8.7, 10.8 (brokers 27.8, 25.6) |
+
+From image 13 on, ingest took 6 s instead of 3. The summit relay's restart just before looked like the cause, but that
+relay's files were stored as early as ever. Another summit machine had begun to lose 30% of its CPU to its host, and
+stored its last file after 6 s instead of 1.9. So the last six images also had a degraded camera host, and the last one
+exceeded 10 s. `polaris verify` then read 120 GB at each site without a problem. The worst camera host scored 99.3%.
+
+| Stage, healthy | Roofline | Ends at, from readout |
+| --- | --- | --- |
+| Ingest and sync of up to 14 files, 445 MB | 0.6 s at the cold buffered rate; 2.4 s at the 1.5 Gb/s of a relay's event loop | 2.6 to 3.4 |
+| Summit to base | 2.0 s at the slowest raw sender, 1.8 Gb/s | 3.6 to 4.3 |
+| Last subtraction at base | 0.15 s later; several files arrive together | 4.2 to 5.0 |
+| Commit at base | One short round trip | 4.7 to 6.1 |
+| Last subscriber | 0.2 s later | 5.5 to 7.0 |
+| Base to main | 8 to 10 s at the 0.33 to 0.45 Gb/s that raw TCP carries between two machines over this ocean | 9.1 to 14.4 |
+
+Base published every image, because main cannot have one within 10 s on these machines. It held its batch for up to
+1.6 s until the route estimate said so. Two changes made the difference to the runs below. The summit
+[sends to several relays](placement.md#one-peer-or-several), which took saved from 8.3 to 14.2 s (run 1, also 16 relays)
+to about 4 s, together with the other changes since. And the threshold now counts from readout: it used to start when
+base first heard of the image, 1 to 3 s later, so a threshold of 10 s could not give alerts in 10 s. That gain was not
+timed by itself.
+
+`O_DIRECT` was the first guess for ingest, and was dropped after a measurement: 400 MB took 0.13 to 0.20 s against 0.20
+to 0.25 s buffered, or about 0.55 s when the pages were cold. One pair of relays already moved its share at the raw TCP
+rate of its path (0.78 Gb/s).
+
+## Earlier results
 
 Seconds from readout to the last subscriber.
 
@@ -64,7 +102,8 @@ took 4.4, 5.1 and over 9 s. Yet with two relays a site and the same load on each
 
 `iperf3` with eight BBR streams ran over all 64 pairs of eight senders and eight receivers, eight pairs at a time. The
 mean by sender was 0.9 to 2.2 Gb/s, and by receiver 1.1 to 1.4. A pair alone reached 1.0 to 1.8 Gb/s, so no shared
-link was the limit. **The slowness is mostly the sender's.** The two slowest senders of run 2 also had the most CPU
+link was the limit. The conclusion was that the slowness is mostly the sender's, which a
+[later test](placement.md#one-peer-or-several) overturned. The two slowest senders of run 2 also had the most CPU
 steal time among the summit's machines.
 
 | Option | Outcome |
@@ -86,7 +125,7 @@ of 8 cores were split into independent clusters of each size. Commit 09688c8 wit
 | 4 (one cluster) | 3.8, 4.0, 3.9 | 3.6 |
 | 8 | 5.1, 6.2, 6.9 | **4.7, 5.6, 6.3** |
 
-The target of 6.5 is missed. Placement is even at this size, so a site runs at eight times its slowest pair. Raw TCP on the same
+That missed the target of 6.5. With [several peers](placement.md#one-peer-or-several) the ratio is 8.1 to 9.7. Placement is even at this size, so a site runs at eight times its slowest pair. Raw TCP on the same
 eight pairs gave 0.81 to 2.2 Gb/s, which is 6.5 Gb/s by that rule and 5.2 times its mean pair.
 
 The worse runs: the eighth pair slowed to 0.4 Gb/s and overran the schedule, so the smaller clusters that contained it
