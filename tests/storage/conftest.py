@@ -5,6 +5,7 @@ import pytest
 
 from polaris_relay.storage import file_store
 from polaris_relay.storage.file_store import FileStore
+from polaris_relay.storage.process import client
 from polaris_relay.storage.process.server import serve_store
 
 
@@ -28,3 +29,16 @@ async def open_store(tmp_path, monkeypatch):
     yield reopen_store
     for store in stores:
         await store.close()
+
+
+@pytest.fixture
+def started_calls(monkeypatch):
+    """The (method name, arguments) of each call to a store, in the order in which the calls start."""
+    calls, encode_message = [], client.encode_message
+
+    def record_call(message, memory):
+        calls.append(message)
+        return encode_message(message, memory)
+
+    monkeypatch.setattr(client, "encode_message", record_call)
+    return calls

@@ -31,6 +31,8 @@ MAINTENANCE_INTERVAL_S = 1.0
 _CLOSE_POLL_INTERVAL_S = 0.005
 _UPLOAD_PART_BYTES = 32 * BLOCK_BYTES
 _MAX_PATHS_PER_CALL = 32
+_PATH_LOOKUP_ORDER = -1.0
+"""Below the default `order`, so that a pipeline run does not wait for queued chunk reads."""
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -167,7 +169,7 @@ class FileStore:
         else:
             self._path_files = [file]
             self._path_call = self._client.submit_call(
-                PoolName.URGENT_READ, StoreOperations.get_paths, self._path_files
+                PoolName.URGENT_READ, StoreOperations.get_paths, self._path_files, order=_PATH_LOOKUP_ORDER
             )
         index = len(self._path_files) - 1
         return (await asyncio.shield(self._path_call.result))[index]

@@ -4,19 +4,21 @@ A channel starts its next call inside the callback that receives a reply. A coro
 iteration of the event loop later, and a busy iteration takes longer than a call.
 
 Invariants:
-- The calls of a pool start in the order in which they were made.
+- The calls of a pool start in ascending `order`, then in the order in which they were made.
+- No bulk write starts while an urgent write is queued, because all threads share one interpreter lock.
 - The state of a StoreClient includes the effects of every call that has returned.
 """
 
 import asyncio
 import contextlib
 import functools
+import heapq
+import itertools
 import math
 import os
 import pickle
 import socket
 import time
-from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar, TypeVarTuple, cast
@@ -71,12 +73,13 @@ class Call(Generic[T]):
 
 @dataclass
 class _Pool:
-    queued_calls: deque[Call[Any]] = field(default_factory=deque)
+    queued_calls: list[tuple[float, int, Call[Any]]] = field(default_factory=list)
+    """A heap of (order, arrival index, call)."""
     idle_channels: list["_Channel"] = field(default_factory=list)
 
     def start_calls(self) -> None:
         while self.queued_calls and self.idle_channels:
-            call = self.queued_calls.popleft()
+            call = heapq.heappop(self.queued_calls)[-1]
             call.is_started = True
             if not call.result.cancelled():
                 self.idle_channels.pop().send_call(call)
@@ -116,7 +119,7 @@ class _Channel(asyncio.Protocol):
         self.call.set_result(reply.result)
         self.call = None
         self._pool.idle_channels.append(self)
-        self._pool.start_calls()
+        self._client.start_calls(self._pool)
 
     def _update_state(self, reply: Reply) -> None:
         client = self._client
@@ -138,6 +141,7 @@ class StoreClient:
         self._control = control
         self._pools = {name: _Pool() for name in PoolName}
         self._channels: list[_Channel] = []
+        self._arrival_indexes = itertools.count()
         self._loop = asyncio.get_running_loop()
 
     @property
@@ -158,16 +162,28 @@ class StoreClient:
             self._channels.append(channel)
 
     def submit_call(
-        self, pool_name: PoolName, method: Callable[[StoreOperations, *Arguments], T], *arguments: *Arguments
+        self,
+        pool_name: PoolName,
+        method: Callable[[StoreOperations, *Arguments], T],
+        *arguments: *Arguments,
+        order: float = 0.0,
     ) -> Call[T]:
         """Queue a call of the unbound `method`. Cancelling its result prevents it only until it starts."""
         if self.is_stopped.is_set():
             raise RetryableError(_STOPPED_MESSAGE)
         call: Call[T] = Call(method.__name__, arguments, self._loop.create_future())
         pool = self._pools[pool_name]
-        pool.queued_calls.append(call)
-        pool.start_calls()
+        heapq.heappush(pool.queued_calls, (order, next(self._arrival_indexes), call))
+        self.start_calls(pool)
         return call
+
+    def start_calls(self, pool: _Pool) -> None:
+        """Start the calls that a new call or a newly idle channel of `pool` allows."""
+        urgent_pool, bulk_pool = self._pools[PoolName.URGENT_WRITE], self._pools[PoolName.BULK_WRITE]
+        if pool is not bulk_pool:
+            pool.start_calls()
+        if not urgent_pool.queued_calls:
+            bulk_pool.start_calls()
 
     def release_idle_memory(self) -> None:
         for index, channel in enumerate(self._channels):
@@ -185,7 +201,7 @@ class StoreClient:
             channel.call = None
             channel.transport.abort()
         for pool in self._pools.values():
-            calls += pool.queued_calls
+            calls += [call for *_, call in pool.queued_calls]
             pool.queued_calls.clear()
         for call in calls:
             call.set_result(RetryableError(_STOPPED_MESSAGE))

@@ -1,0 +1,49 @@
+"""The order in which queued writes start when every writer thread is busy."""
+
+import asyncio
+import itertools
+
+from msgspec.structs import replace
+
+from polaris_relay.model.custody_messages import Urgency
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from tests.storage.samples import SampleFile
+
+FILE_COUNT = 20
+"""Exceeds the thread count of a write pool."""
+
+
+def list_started_chunks(calls):
+    return [chunk for name, arguments in calls if name == "write_chunks" for chunk, _ in arguments[0]]
+
+
+def create_writes(image_id, urgency, age_s):
+    for index in range(FILE_COUNT):
+        chunk, data = SampleFile(f"{index}.fits").create_chunk(urgency=urgency)
+        file = replace(chunk.file, object_key=ObjectKey(ObjectKind.IMAGE, image_id))
+        yield replace(chunk, file=file, age_s=age_s + index / 10), data
+
+
+async def write_concurrently(store, writes):
+    custodies = await asyncio.gather(*itertools.starmap(store.write_chunk, writes))
+    assert all(custody.is_complete for custody in custodies)
+
+
+def list_image_order(chunks):
+    return [image_id for image_id, _ in itertools.groupby(c.file.object_key.object_id for c in chunks)]
+
+
+async def test_queued_fresh_chunks_start_oldest_image_first(open_store, started_calls):
+    old_writes = list(create_writes("old", Urgency.FRESH, 50.0))
+    await write_concurrently(await open_store(), [*create_writes("new", Urgency.FRESH, 0.0), *old_writes])
+    assert list_image_order(list_started_chunks(started_calls)) == ["new", "old", "new"]
+    expected_chunks = [chunk for chunk, _ in old_writes]
+    assert [
+        chunk for chunk in list_started_chunks(started_calls) if chunk in expected_chunks
+    ] == expected_chunks
+
+
+async def test_bulk_writes_start_after_queued_fresh_writes(open_store, started_calls):
+    writes = [*create_writes("fresh", Urgency.FRESH, 0.0), *create_writes("backlog", Urgency.BACKLOG, 100.0)]
+    await write_concurrently(await open_store(), writes)
+    assert list_image_order(list_started_chunks(started_calls)) == ["fresh", "backlog"]
