@@ -1,15 +1,17 @@
-"""The relay process."""
+"""The relay process.
+
+The workers and the store take longest to become ready, so their processes start before this process imports
+the transport and the HTTP server (journal/site-recovery.md).
+"""
 
 import asyncio
 import contextlib
+import gc
+import importlib
 from pathlib import Path
 
-from polaris_relay.model.config import ClusterConfig, SiteRole
+from polaris_relay.model.config import ClusterConfig
 from polaris_relay.node.allocator import retain_freed_buffers
-from polaris_relay.node.http_server import create_application, serve_application
-from polaris_relay.node.monitoring import add_monitoring_routes
-from polaris_relay.node.relay_api import RelayApi
-from polaris_relay.node.relay_driver import RelayDriver
 from polaris_relay.node.store_process import run_store_process
 from polaris_relay.pipeline.pool import WorkerPool
 from polaris_relay.runtime.host import get_core_count
@@ -23,21 +25,14 @@ async def run_relay(config: ClusterConfig, node_name: str) -> None:
         pool = None
         if node.site in config.processing_sites:
             pool = WorkerPool(node.worker_count or get_core_count(), config.pipelines)
-            await pool.start()  # First, because the workers take longest to become ready.
+            await pool.start()
             stack.push_async_callback(pool.close)
+        import_task = asyncio.create_task(
+            asyncio.to_thread(importlib.import_module, "polaris_relay.node.relay_server")
+        )
         store = await stack.enter_async_context(
             run_store_process(node_name, Path(node.data_directory), capacity_bytes)
         )
-        driver = RelayDriver(
-            config, node_name, store, pool, await stack.enter_async_context(asyncio.TaskGroup())
-        )
-        await driver.mesh.start()
-        stack.push_async_callback(driver.mesh.close)
-        driver.start()
-        app = create_application()
-        is_source = config.sites[node.site].role is SiteRole.SOURCE
-        app.add_routes(RelayApi(driver, store).list_routes(accepts_uploads=is_source))
-        add_monitoring_routes(app, is_ready=driver.is_ready, collect=driver.collect_status)
-        await stack.enter_async_context(serve_application(app, config, node_name))
-        await store.wait_until_stopped()
-        raise RuntimeError("the store process exited")
+        relay_server = await import_task
+        gc.freeze()  # Excludes these imports from collections too, as `start_periodic_collection` does.
+        await relay_server.serve_relay(config, node_name, store, pool)

@@ -1,0 +1,30 @@
+"""The network services of a relay: its mesh and its HTTP API."""
+
+import asyncio
+import contextlib
+
+from polaris_relay.model.config import ClusterConfig, SiteRole
+from polaris_relay.node.http_server import create_application, serve_application
+from polaris_relay.node.monitoring import add_monitoring_routes
+from polaris_relay.node.relay_api import RelayApi
+from polaris_relay.node.relay_driver import RelayDriver
+from polaris_relay.pipeline.pool import WorkerPool
+from polaris_relay.storage.file_store import FileStore
+
+
+async def serve_relay(
+    config: ClusterConfig, node_name: str, store: FileStore, pool: WorkerPool | None
+) -> None:
+    """Serve until cancelled. Raises RuntimeError, in an ExceptionGroup, if the store process exits."""
+    async with asyncio.TaskGroup() as tasks, contextlib.AsyncExitStack() as stack:
+        driver = RelayDriver(config, node_name, store, pool, tasks)
+        await driver.mesh.start()
+        stack.push_async_callback(driver.mesh.close)
+        driver.start()
+        app = create_application()
+        is_source = config.sites[config.nodes[node_name].site].role is SiteRole.SOURCE
+        app.add_routes(RelayApi(driver, store).list_routes(accepts_uploads=is_source))
+        add_monitoring_routes(app, is_ready=driver.is_ready, collect=driver.collect_status)
+        await stack.enter_async_context(serve_application(app, config, node_name))
+        await store.wait_until_stopped()
+        raise RuntimeError("the store process exited")
