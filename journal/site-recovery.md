@@ -46,6 +46,65 @@ Every old run that we traced fetched references, and no new one did. The gain in
 relays import their pipelines at once on the same busy cores. On an idle core that takes 1.0 to 1.3 s, mostly in astropy,
 numba and scipy. Importing without garbage collection gained nothing beyond the noise, and was not kept.
 
+## Where the 12 s after the restart of base went
+
+In the night on 30 machines (cac9483), base was killed for 10 s. Its logs show, in seconds after the restart:
+
+| Time | Event |
+| --- | --- |
+| 2.6 to 3.6 | The relays finish their imports. The hosts read from disk meanwhile, probably the libraries. |
+| 3.7 to 5.1 | The stores are open and the relays connected. The ledger, with 820 images, connects 0.2 s after its imports. |
+| 3.9, 4.1 | The first file and the waiting manifests arrive, so reconnection and custody queries cost little. |
+| 10.0 | The last file of the oldest image is stored. Files of 14 later images were stored before it. |
+| 12.1 | Its batch commits. The next 16 follow in order within 2.7 s. |
+
+We traced every chunk and run locally, with four relays at the summit and at base, 60 MB images and all nodes on 13 shared
+cores. Three causes are fixed. Each was also measured alone:
+
+| Cause | Change | Measurement | Before, s | After, s |
+| --- | --- | --- | --- | --- |
+| The workers and the store started after the relay's own imports. | They start first. | One relay on idle cores, until a worker is ready | 2.27, 2.34, 2.16, 2.28, 2.17 | 2.07, 1.86, 1.90, 1.60, 1.52 |
+| Chunks of the oldest image waited up to 3 s in the store's FIFO write queue. | Fresh writes are ordered by readout. | Ten interleaved shares of 47 files of 320 kB, until the oldest is durable | 0.78, 0.77, 0.74 | 0.12, 0.11, 0.11 |
+| A run's path look-ups queued behind the reads that forward the backlog. | Look-ups go first. | One look-up behind 470 reads | 0.16, 0.13, 0.14 | 0.002, 0.002, 0.001 |
+
+The whole recovery, in alternating runs. Each row adds one change:
+
+| Version | Oldest image committed, s after the restart | Tenth image |
+| --- | --- | --- |
+| 588393d | 6.3, 4.8, 5.6 | 9.8, 8.4, 8.8 |
+| Write order, including that of the next section | 6.8, 6.0, 6.0 | 9.7, 8.8, 8.6 |
+| Child processes first | 6.0, 4.9, 5.7 | 8.9, 7.9, 8.5 |
+| Look-ups first | 5.2, 5.5, 5.3 | 8.2, 8.2, 7.7 |
+
+The tenth image gains about 1 s. The oldest image's gain is within the noise, and the write order alone gains nothing here:
+on shared cores the workers are ready only after 3.2 to 4.1 s, and then compete with every other site. The lower bound is
+about 2.3 s: start-up and one image. These costs remain:
+
+- The fork server takes over 1 s to import astropy and numba and to load the compiled loops.
+- Later chunks overtake the first ones of a new session by up to 2 s. The likely cause is that the session starts with one data
+  stream, whose socket buffer holds several images by the time the others open. We did not try a limit per stream.
+- Until base reconnects to `main`, it processes images whose batches `main` had committed just before the failure.
+
+## A backlog delayed fresh images at a slow relay
+
+While `main` drained its backlog in the same night, fresh images were complete there only after about 7 s, so base published
+them. The traces seemed to show the archive holding them after 1.2 s. That was misleading: without a receipt, `last_file` is
+only the latest file so far.
+
+One relay's host lost 10 to 21% of its processor time to other virtual machines. Its urgent and bulk writes had separate threads,
+but those share one interpreter lock, and backpressure stops bulk only at 96 MiB of unfinished chunks. That is 7.7 s of a relay's
+fresh files, which matches the plateau. The logs do not show the queue, so this cause is inferred.
+
+No bulk write now starts while an urgent write is queued. One store on 4 cores, with bulk offered up to that limit for 3 s, and
+fresh shares of 47 files of 320 kB:
+
+| A share every | Host | Slowest share before, s | After, s | Files a second, all classes, before | After |
+| --- | --- | --- | --- | --- | --- |
+| 0.1 s | Busy | 3.00 | 0.80 | 346 | 394 |
+| 0.1 s | Idle | 0.83, 1.08 | 0.14, 0.13 | 718, 558 | 557, 646 |
+| 0.3 s | Busy | 0.24 | 0.20 | 487 | 352 |
+| 0.3 s | Idle | 0.18 | 0.12 | 636 | 723 |
+
 ## Overlapping images slowed the camera
 
 Each image had its own upload threads, and each upload that lasted 0.5 s had its own health check. Cancelling a check
