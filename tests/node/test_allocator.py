@@ -36,6 +36,19 @@ weakref.finalize(cycle, is_collected.set)
 del cycle
 is_collected.wait()
 """
+GATEWAY_WORKER_PROGRAM = """
+from unittest.mock import AsyncMock, Mock
+from polaris_relay.node import allocator, gateway_worker, main
+
+config = Mock(cluster=Mock(watchdog_timeout_s=30))
+gateway_worker.pickle = Mock(load=lambda _: (config, "main-gateway-0", "info"))
+gateway_worker.record_process_metrics = Mock()
+gateway_worker.serve_subscribers = AsyncMock()
+main.start_heap_trimming = Mock()
+gateway_worker.main()
+(interval_s,) = main.start_heap_trimming.call_args.args
+assert interval_s < allocator.RELEASE_INTERVAL_S / 10
+"""
 
 
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="requires glibc")
@@ -45,3 +58,7 @@ def test_buffers_freed_around_a_live_one_return_to_the_kernel():
 
 def test_cycles_are_collected_on_a_timer_and_not_for_each_message():
     subprocess.run([sys.executable, "-c", COLLECTION_PROGRAM], check=True, timeout=30)
+
+
+def test_gateway_workers_trim_their_heap_at_a_shorter_interval():
+    subprocess.run([sys.executable, "-c", GATEWAY_WORKER_PROGRAM], check=True, timeout=30)
