@@ -10,6 +10,7 @@ from polaris_relay.client import gateways
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.stream import Heartbeat
 
+DEFAULT_MAX_PROBE_INTERVAL_S = gateways._MAX_PROBE_INTERVAL_S
 MAIN_URLS, BASE_URLS = (
     [f"https://{site}-{index}.invalid" for index in range(4)] for site in ("main", "base")
 )
@@ -56,3 +57,12 @@ async def test_single_current_gateway_is_found_among_failed_and_cut_off_ones(cur
     pool = ScriptedPool(current_url.__eq__, failed_urls=[MAIN_URLS[1], BASE_URLS[1]])
     assert await asyncio.wait_for(pool.find_current_gateway(MAIN_URLS[0], BASE_URLS), 20) == current_url
     assert pool.polled_urls[0] in BASE_URLS
+
+
+async def test_search_passes_three_cut_off_gateways_of_a_site_within_the_alert_deadline():
+    pool = ScriptedPool()
+    current_url = [url for url in pool.urls if url in BASE_URLS][-1]
+    pool.is_current = current_url.__eq__
+    assert await asyncio.wait_for(pool.find_current_gateway(MAIN_URLS[0]), 20) == current_url
+    poll_count = sum(url in BASE_URLS for url in pool.polled_urls)
+    assert poll_count * DEFAULT_MAX_PROBE_INTERVAL_S < 60

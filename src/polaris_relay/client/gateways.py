@@ -22,7 +22,7 @@ _PROBE_TIMEOUT_S = 10.0
 """Outlasts the queue of TLS handshakes at a gateway to which thousands of subscribers move at once."""
 _PROBE_INTERVAL_S = 1.0
 _MAX_PROBE_INTERVAL_S = 4.0
-_PROBES_PER_GATEWAY = 30
+_PROBES_PER_GATEWAY = 4
 """Polling then moves on within the site, in case only this one gateway is cut off."""
 _WIDER_SEARCH_DELAY_RANGE_S = (5.0, 30.0)
 """Spreads out the handshakes with the siblings of a cut-off gateway, which are probably cut off too."""
