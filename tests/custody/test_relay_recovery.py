@@ -35,7 +35,13 @@ OWNER, SIBLING = Placement(CONFIG).rank_relays("base", 0)
 
 def create_core(node_name):
     outbox = Outbox()
-    store = SimpleNamespace(intact=EMPTY_SEQUENCES, manifests=EMPTY_SEQUENCES, free_bytes=1, capacity_bytes=1)
+    store = SimpleNamespace(
+        intact=EMPTY_SEQUENCES,
+        manifests=EMPTY_SEQUENCES,
+        free_bytes=1,
+        capacity_bytes=1,
+        confirmation_count=0,
+    )
     return RelayCore(CONFIG, node_name, store, [], outbox, random.Random(0)), outbox
 
 

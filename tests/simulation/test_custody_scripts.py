@@ -96,3 +96,32 @@ def test_saved_image_is_not_given_up_while_its_surviving_copy_is_on_a_dead_relay
     cluster.wait_for_convergence()
     (batch,) = cluster.ledgers[BASE].disk.batches.values()
     assert {result.status for result in batch.decode_batch().results} == {DetectorStatus.OK}
+
+
+@pytest.mark.parametrize("is_ledger_restarted", [False, True])
+def test_rollback_to_an_earlier_confirmation_of_a_share_withdraws_the_receipt(is_ledger_restarted):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    relay, ledger = cluster.relays["archive-relay-0"], cluster.ledgers["archive-ledger"]
+    initial_intact = relay.disk.intact
+    files = cluster.submit_object().files.values()
+    cluster.wait_until(lambda: bool(relay.disk.intact - initial_intact), "the confirmation of an empty share")
+    snapshot = relay.copy_disk()
+    (sequence,) = snapshot.intact - initial_intact
+    assert not any(map(snapshot.holds_file, files))
+    cluster.wait_for_convergence()
+    share = list(filter(relay.disk.holds_file, files))
+    assert share and sequence in ledger.machine.state.holdings.receipts
+
+    cluster.cut_links("main-archive", "base-archive")
+    old_incarnation = ledger.machine.state.holdings.reports[relay.name].incarnation
+    relay.replace_disk(snapshot)
+    if is_ledger_restarted:
+        ledger.crash_process()
+        ledger.start_process()
+    relay.start_process()
+    cluster.scheduler.advance_clock(3.0)
+    holdings = ledger.machine.state.holdings
+    assert holdings.has_all_relays and holdings.reports[relay.name].incarnation != old_incarnation
+    assert sequence not in holdings.receipts
+    cluster.cut_links()
+    cluster.wait_until(lambda: all(map(relay.disk.holds_file, share)), "the refill of the share")

@@ -11,6 +11,7 @@ from polaris_relay.storage.files.shares import Share
 from tests.polling import wait_until
 from tests.storage.samples import (
     SampleFile,
+    create_manifest,
     flip_bit,
     list_held_blocks,
     read_content,
@@ -159,3 +160,17 @@ async def test_corrupt_manifest_is_withdrawn_and_stored_again(open_store, tmp_pa
     assert not store.manifests and not store.intact
     await store.confirm_share(manifest, False)
     assert await store.get_manifest(manifest.sequence) == manifest
+
+
+async def test_confirmation_count_survives_a_restart_and_decreases_with_a_rollback(open_store, tmp_path):
+    store = await open_store(tmp_path / "data")
+    sample = SampleFile("0.fits")
+    manifest = create_manifest([sample])
+    assert (await store.confirm_share(manifest, False)).held == []
+    shutil.copytree(tmp_path / "data", tmp_path / "snapshot")
+    await store.write_chunk(*sample.create_chunk())
+    assert (await store.confirm_share(manifest, False)).held == [0]
+    assert store.confirmation_count == 2
+    assert (await open_store(tmp_path / "data")).confirmation_count == 2
+    restored = await open_store(tmp_path / "snapshot")
+    assert manifest.sequence in restored.intact and restored.confirmation_count == 1

@@ -136,6 +136,8 @@ class RelayReport(Message, frozen=True):
     free_bytes: int
     capacity_bytes: int
     pipeline_ids: list[str]
+    confirmation_count: int | None = None
+    """Share confirmations in the history of the relay's disk. None from a relay of release 0.1.0."""
 
 
 class RelayTelemetry(Message, frozen=True):

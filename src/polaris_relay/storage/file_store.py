@@ -92,6 +92,11 @@ class FileStore:
         return self._client.intact
 
     @property
+    def confirmation_count(self) -> int:
+        """Calls of `confirm_share`. Decreases only if a restart finds an older catalog, or none."""
+        return self._client.confirmation_count
+
+    @property
     def free_bytes(self) -> int:
         return self._space.measure_usage().free_bytes
 

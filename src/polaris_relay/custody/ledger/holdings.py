@@ -3,6 +3,8 @@
 Invariant: a sequence is in `receipts` only if a survey found every file, and every relay that held one
 is answering and has reported no loss since. An empty or rolled-back relay disk, a quarantined file and a
 lost relay catalog all show as a smaller `intact` set, and all withdraw the receipt in the same way.
+A disk that is rolled back to an earlier, smaller share of an object still lists it as `intact`. That shows
+as a smaller `confirmation_count`, which withdraws every receipt that relies on the relay.
 """
 
 from functools import reduce
@@ -99,7 +101,10 @@ class SiteHoldings:
         self.reports[relay] = report
         if self._absence_times.pop(relay, None) is not None:
             self._receipts = None
-        if known is None or known.intact != report.intact:
+        if report.confirmation_count is not None and report.confirmation_count < self._sets.get_count(relay):
+            self._withdraw_receipts(self.get_share(relay))
+            self._sets.set_count(relay, 0)
+        elif known is None or known.intact != report.intact:
             self._withdraw_receipts(self.get_share(relay) - report.intact)
 
     def handle_view(self, view: NetworkView, now: float) -> None:
@@ -120,6 +125,8 @@ class SiteHoldings:
         self._sets.set_membership(self._placed_name, sequence, self._is_placed(manifest, shares))
         for relay in self._relays:
             self._sets.set_membership(_SHARE_PREFIX + relay, sequence, bool(shares.get(relay)))
+            if shares.get(relay) and (report := self.reports.get(relay)) and report.confirmation_count:
+                self._sets.set_count(relay, report.confirmation_count)
         self._receipts = None
 
     def record_eviction(self, sequence: SequenceNumber) -> None:

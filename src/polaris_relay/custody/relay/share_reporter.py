@@ -39,6 +39,8 @@ class StoreState(Protocol):
     @property
     def intact(self) -> SequenceSet: ...
     @property
+    def confirmation_count(self) -> int: ...
+    @property
     def free_bytes(self) -> int: ...
     @property
     def capacity_bytes(self) -> int: ...
@@ -128,4 +130,5 @@ class ShareReporter:
             free_bytes=self._store.free_bytes,
             capacity_bytes=self._store.capacity_bytes,
             pipeline_ids=self._pipeline_ids,
+            confirmation_count=self._store.confirmation_count,
         )

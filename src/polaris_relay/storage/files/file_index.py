@@ -63,6 +63,7 @@ class Summary(msgspec.Struct, frozen=True):
     manifests: SequenceSet = EMPTY_SEQUENCES
     intact: SequenceSet = EMPTY_SEQUENCES
     used_bytes: int = 0
+    confirmation_count: int = 0
 
 
 def _get_entry_key(file: FileKey, is_alternate: bool) -> str:
@@ -84,6 +85,8 @@ class FileIndex:
         if stored:
             self.summary = stored[0][1]
         self._written_summary = self._committed_summary = self.summary
+        self.confirmation_count = self.summary.confirmation_count
+        """As of the last finished `commit`, so that a crash during one does not look like a rollback."""
         if not stored:
             self._rebuild()
         elif not layout.catalog_marker_path.exists():
@@ -134,6 +137,7 @@ class FileIndex:
                 self.summary,
                 manifests=self.summary.manifests.with_number(sequence),
                 intact=self.summary.intact.with_number(sequence),
+                confirmation_count=self.summary.confirmation_count + 1,
             )
             if not is_intact:
                 self._revoke_row(row)
@@ -156,6 +160,7 @@ class FileIndex:
     def commit(self) -> None:
         """Make every change durable. If that fails, no revoked sequence returns to `intact` on restart."""
         with self._database_mutex:
+            confirmation_count = self.summary.confirmation_count
             try:
                 self._commit_changes()
             except DatabaseLostError as error:
@@ -164,6 +169,7 @@ class FileIndex:
                 logger.debug("catalog commit postponed: %s", error)
                 if self._database is None or self._committed_summary.intact - self.summary.intact:
                     self._delete_marker()
+            self.confirmation_count = confirmation_count
 
     def close(self) -> None:
         self.commit()
@@ -258,7 +264,7 @@ class FileIndex:
         with self._mutex:
             self._cached_rows.clear()
             self._dirty_rows.clear()
-            self.summary = self._written_summary = Summary()
+            self.summary = self._written_summary = Summary(confirmation_count=self.summary.confirmation_count)
         self._database = self._open_empty_database()
         manifests = scan_manifests(self._layout)
         with self._mutex:

@@ -119,7 +119,7 @@ class StoreOperations:
 
     def create_reply(self, result: object) -> Reply:
         if not self._is_initialized:
-            return Reply(result, 0, 0, {}, None)
+            return Reply(result, 0, 0, {}, None, 0)
         store = self._store
         with self._state_mutex:
             summary, counters = store.index.summary, store.counters.values.copy()
@@ -128,7 +128,12 @@ class StoreOperations:
                 self._encoded_sets = msgspec.msgpack.encode(sequence_sets)
             self._sequence_sets = sequence_sets
             return Reply(
-                result, next(self._state_versions), store.space.used_bytes, counters, self._encoded_sets
+                result,
+                next(self._state_versions),
+                store.space.used_bytes,
+                counters,
+                self._encoded_sets,
+                store.index.confirmation_count,
             )
 
 

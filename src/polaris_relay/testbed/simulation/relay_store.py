@@ -24,6 +24,7 @@ class RelayDisk:
     manifests: dict[SequenceNumber, Manifest] = dataclasses.field(default_factory=dict)
     intact: SequenceSet = dataclasses.field(default_factory=SequenceSet)
     capacity_bytes: int = DEFAULT_CAPACITY_BYTES
+    confirmation_count: int = 0
 
     def is_complete(self, file: FileKey) -> bool:
         return file in self.blocks and self.blocks[file] == file.all_blocks
@@ -44,6 +45,10 @@ class MemoryFileStore:
     @property
     def intact(self) -> SequenceSet:
         return self._disk.intact
+
+    @property
+    def confirmation_count(self) -> int:
+        return self._disk.confirmation_count
 
     @property
     def capacity_bytes(self) -> int:
@@ -95,6 +100,7 @@ class MemoryFileStore:
     def confirm_share(self, manifest: Manifest, verify: bool) -> tuple[list[int], list[int]]:
         """Return the indexes of the held entries and of the entries that this call has quarantined."""
         self._disk.manifests[manifest.sequence] = manifest
+        self._disk.confirmation_count += 1
         if manifest.sequence not in self.intact:
             self.manifests = self.manifests.with_number(manifest.sequence)
             self._disk.intact = self.intact.with_number(manifest.sequence)
