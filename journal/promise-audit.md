@@ -94,6 +94,67 @@ register, but a full disk delayed that commit. Both batch files then rotted, and
 copy. Since c75e02a a failed commit cancels its deletions, and the same 2,000 schedules pass with an unchanged checker.
 Bit rot in both files after the deletion, before a third ledger has the batch, still lost it: see `batch-restoration.md`.
 
+## The audit of 0.2.0
+
+The checks, limits and schedules are those of 724a9bb. Seed 203 uses only 60 MB frames. No option selects that, so a
+wrapper set `workload.STANDIN_INTERVAL = 1` and passed `--image-count 24 --fault-count 110 --cadence-s 15`. The three runs
+of each commit shared 24 cores with the simulator and tests. A bit rot fault that finds no eligible file is not counted.
+
+| Commit | Seed | Images | Faults | Copy reports | Images with a path; slowest | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| bbfb776 | 201 | 500 | 219 | 6,421 | 188; 6.8 s | Pass |
+| bbfb776 | 202 | 500 | 219 | 6,291 | 114; 8.0 s | **P1 fails**: 3 false "held" reports |
+| bbfb776 | 203 | 24 | 110 | 3,126 | 10; 6.6 s | Pass |
+| 9148bb7 | 201 | 500 | 219 | 6,424 | 185; 4.8 s | Pass |
+| 9148bb7 | 202 | 500 | 220 | 6,325 | 113; 7.9 s | Pass |
+| 9148bb7 | 203 | 24 | 110 | 3,254 | 10; 3.7 s | **P1 fails**: 1 "held" report, just before an eviction |
+
+The other eight checks passed in all six runs. The logs hold 30 tracebacks and 30 exits, each a `DatabaseLostError` on a
+node whose database the audit had damaged. `polaris simulate --seed 9200000 --schedules 2000` had no violation at either
+commit. With `--bug`, 200 of 200 schedules detected `signal-before-sync` and `publish-before-commit`, and 19 of 2,000
+detected `evict-with-one-copy`.
+
+### Seed 202: a receipt survived a rollback
+
+A survey adds a manifest to a relay's `intact` set even if the files have not arrived. The snapshot of `archive-relay-1`
+was taken while two images were arriving. After the rollback the relay still listed both as intact, so the ledger kept
+their receipts, for 97 s and 122 s. Such a receipt also counts toward "saved". Nothing was lost, and an eviction reads the
+other copies again, but in a large archive the repair would wait for a whole pass of the scrubber.
+
+Since 9148bb7 a relay reports a durable count of its confirmations. A count below the one stored with the last receipt
+withdraws every receipt that relies on the relay. The cost is a survey of the relay's whole share after a rollback, or after
+a crash that follows failed catalog commits. It was not measured on a large catalog. Confirming only complete shares was
+rejected without a trial, because a share can still grow through rebalancing.
+
+The seed does not fix the timing, so the passing repeat is weak evidence. The regression test in
+`tests/simulation/test_custody_scripts.py` fails at 724a9bb and bbfb776. Its first version only waited for the refill, and
+passed without the fix because of the scrubber. The auditor wrote the fix, and it has had no independent review.
+
+One related case was found by reading and is not tested: a relay loses a file and confirms its smaller share, and the
+ledger alone is rolled back before the repair. The old receipt would then last until the scrubber reaches it.
+
+### Seed 203: probably a race in the audit
+
+The summit replied "held" 0.1 to 0.2 s before it logged the eviction of that image from a full disk. The audit reads the
+189 files after the reply, and the previous poll took 0.2 s, so the reply was probably true and the deletion overtook the
+reads. The run was not repeated and the check is unchanged. Excusing every evicted copy would be weaker; an equally
+strict check needs the time of each deletion.
+
+### New promises that only tests cover
+
+The audit's faults and workload do not reach these. Their tests passed at bbfb776.
+
+| Promise | Test |
+| --- | --- |
+| A batch that is corrupt at every ledger is restored | `publication/test_restoration.py` |
+| Siblings repeat a slow relay's tasks; a starved worker fails no detector | `publication/test_backup_tasks.py`, `pipeline/test_pool.py` |
+| A transformed reference is registered | `pipeline/test_registration.py` |
+| A truncated file gets its own ID; reports use the commit time | `client/test_scanner.py`, `client/test_report.py` |
+| A node exits when a long-lived task fails | `node/test_supervision.py` |
+| Data of 0.1.0 opens whole | `node/test_stored_formats.py` |
+
+The rolling upgrade was not repeated at 9148bb7. That commit and 724a9bb decode each other's `RelayReport`.
+
 ## What this does not show
 
 - Power loss: `kill -9` keeps the page cache, and so does the injected fsync failure. See `power-loss.md` and
