@@ -16,6 +16,7 @@ from polaris_relay.cli.signals import run_until_signal
 from polaris_relay.testbed.audit.checks import CHECKS
 from polaris_relay.testbed.audit.record import AuditRecord
 from polaris_relay.testbed.audit.run import AuditOptions, run_audit
+from polaris_relay.testbed.audit.workload import STANDIN_INTERVAL
 
 MAX_PRINTED_VIOLATIONS = 12
 
@@ -35,6 +36,7 @@ def print_coverage(record: AuditRecord) -> None:
     print(f"\nimage_count={len(record.run.images)} load_average={os.getloadavg()[1]:.0f}")
     for name, counter in counts.items():
         print(f"{name}={counter.total()}:", *(f"{key}={count}" for key, count in sorted(counter.items())))
+    print(f"evicted_after_request_count={sum(r.is_evicted_after_request for r in record.copy_reports)}")
     print(f"incomplete_batch_count={sum(bool(batch.wrong_detectors) for batch in record.batches.values())}")
     print(f"node_exit_count={sum(node.restart_count for node in record.nodes.values())}\n")
 
@@ -46,7 +48,15 @@ def main() -> None:
     parser.add_argument("--image-count", type=int, default=500)
     parser.add_argument("--fault-count", type=int, default=220)
     parser.add_argument("--cadence-s", type=float, default=1.0)
+    parser.add_argument(
+        "--standin-interval",
+        type=int,
+        default=STANDIN_INTERVAL,
+        help="one image in this many is a 60 MB frame (default: %(default)s)",
+    )
     arguments = vars(parser.parse_args())
+    if arguments["standin_interval"] < 1:
+        parser.error(f"--standin-interval must be at least 1, got {arguments['standin_interval']}")
     directory = arguments.pop("directory").resolve()
     directory.mkdir(parents=True)
     record = run_until_signal(run_audit(AuditOptions(**arguments), directory, print_progress))

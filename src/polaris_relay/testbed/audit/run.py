@@ -18,11 +18,12 @@ from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.pipeline.pool import WorkerPool
 from polaris_relay.testbed.audit.clients import RecordingClients
 from polaris_relay.testbed.audit.copies import CopyInspector
+from polaris_relay.testbed.audit.evictions import EvictionLog
 from polaris_relay.testbed.audit.hosts import NodeHost, run_cluster_on_hosts
 from polaris_relay.testbed.audit.injector import FaultInjector
 from polaris_relay.testbed.audit.record import AuditRecord, BatchRecord, NodeRecord
 from polaris_relay.testbed.audit.schedule import FaultKind, draw_faults
-from polaris_relay.testbed.audit.workload import Workload
+from polaris_relay.testbed.audit.workload import STANDIN_INTERVAL, Workload
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.scenario.definition import SubscriberTable
@@ -50,6 +51,7 @@ class AuditOptions(NamedTuple):
     image_count: int
     fault_count: int
     cadence_s: float
+    standin_interval: int = STANDIN_INTERVAL
 
 
 def _edit_config(config: ClusterConfig) -> ClusterConfig:
@@ -61,7 +63,9 @@ async def run_audit(
     options: AuditOptions, directory: Path, on_progress: Callable[[str], None]
 ) -> AuditRecord:
     """Run an audit in the empty `directory`, which keeps the logs and disk images."""
-    workload = await asyncio.to_thread(Workload, directory / "camera", options.seed, options.image_count)
+    workload = await asyncio.to_thread(
+        Workload, directory / "camera", options.seed, options.image_count, options.standin_interval
+    )
     cluster_options = ClusterOptions(profile="tiny", network="netns", rate_scale=4, edit_config=_edit_config)
     async with (
         run_cluster_on_hosts(directory, cluster_options) as (cluster, hosts),
@@ -91,7 +95,10 @@ class _AuditRun:
         self._record = AuditRecord(self._run)
         self._inspector = CopyInspector(config, workload.originals)
         observers = self._inspector, self._record, self._clock
-        self._clients = RecordingClients(ingest, operator, *observers)
+        eviction_logs = {
+            site: EvictionLog(cluster.get_log_path(config.get_ledger(site))) for site in config.sites
+        }
+        self._clients = RecordingClients(ingest, operator, eviction_logs, *observers)
         self._injector = FaultInjector(cluster, hosts, operator, *observers, self._report_progress)
 
     async def record_run(self, options: AuditOptions) -> AuditRecord:

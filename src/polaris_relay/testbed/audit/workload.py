@@ -16,7 +16,7 @@ from polaris_relay.testbed.scenario.camera import get_image_key
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky, get_field_name
 
 STANDIN_INTERVAL = 100
-"""One image in this many is a 60 MB stand-in frame. The others are tiny frames of another field."""
+"""By default, one image in this many is a 60 MB frame. The others are tiny frames of another field."""
 _REPLACEMENT_COUNT = 3
 _THREAD_COUNT = 4
 _MAX_SITE_FLUX_BIAS = 0.01
@@ -32,7 +32,7 @@ class Reference(NamedTuple):
 class Workload:
     """Every image and reference has different bytes, so a copy or batch under the wrong ID is noticed."""
 
-    def __init__(self, directory: Path, seed: int, image_count: int) -> None:
+    def __init__(self, directory: Path, seed: int, image_count: int, standin_interval: int) -> None:
         """Blocks while it writes the files under `directory`."""
         tiny, standin = (SyntheticSky(PROFILES[name], seed) for name in ("tiny", "standin"))
         self._directory = directory
@@ -49,7 +49,7 @@ class Workload:
             exposure = tiny.write_exposure(directory / key.object_id, image_count + index, alert_count=0)
             self.originals[key] = exposure.paths
         for index, key in enumerate(self.image_keys):
-            field_index = int(index % STANDIN_INTERVAL == STANDIN_INTERVAL // 2)
+            field_index = int(index % standin_interval == standin_interval // 2)
             exposure = (tiny, standin)[field_index].write_exposure(
                 directory / key.object_id, index, field_index=field_index, thread_count=_THREAD_COUNT
             )
