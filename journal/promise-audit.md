@@ -96,9 +96,10 @@ Bit rot in both files after the deletion, before a third ledger has the batch, s
 
 ## The audit of 0.2.0
 
-The checks, limits and schedules are those of 724a9bb. Seed 203 uses only 60 MB frames. No option selects that, so a
-wrapper set `workload.STANDIN_INTERVAL = 1` and passed `--image-count 24 --fault-count 110 --cadence-s 15`. The three runs
-of each commit shared 24 cores with the simulator and tests. A bit rot fault that finds no eligible file is not counted.
+The checks, limits and schedules are those of 724a9bb, except for the "held" check at 822bb3e. Seed 203 uses only 60 MB
+frames: `--standin-interval 1 --image-count 24 --fault-count 110 --cadence-s 15`. Before 822bb3e added the first option, a
+wrapper set `workload.STANDIN_INTERVAL = 1`. The three runs of each earlier commit shared 24 cores with the simulator and
+tests. A bit rot fault that finds no eligible file is not counted.
 
 | Commit | Seed | Images | Faults | Copy reports | Images with a path; slowest | Result |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -108,8 +109,9 @@ of each commit shared 24 cores with the simulator and tests. A bit rot fault tha
 | 9148bb7 | 201 | 500 | 219 | 6,424 | 185; 4.8 s | Pass |
 | 9148bb7 | 202 | 500 | 220 | 6,325 | 113; 7.9 s | Pass |
 | 9148bb7 | 203 | 24 | 110 | 3,254 | 10; 3.7 s | **P1 fails**: 1 "held" report, just before an eviction |
+| 822bb3e | 203 | 24 | 110 | 3,435 | Not computed | Pass with the revised check below, which excused 1 "held" report |
 
-The other eight checks passed in all six runs. The logs hold 30 tracebacks and 30 exits, each a `DatabaseLostError` on a
+The other eight checks passed in the first six runs. Their logs hold 30 tracebacks and 30 exits, each a `DatabaseLostError` on a
 node whose database the audit had damaged. `polaris simulate --seed 9200000 --schedules 2000` had no violation at either
 commit. With `--bug`, 200 of 200 schedules detected `signal-before-sync` and `publish-before-commit`, and 19 of 2,000
 detected `evict-with-one-copy`.
@@ -133,12 +135,25 @@ passed without the fix because of the scrubber. The auditor wrote the fix, and i
 One related case was found by reading and is not tested: a relay loses a file and confirms its smaller share, and the
 ledger alone is rolled back before the repair. The old receipt would then last until the scrubber reaches it.
 
-### Seed 203: probably a race in the audit
+### Seed 203: a race in the audit
 
-The summit replied "held" 0.1 to 0.2 s before it logged the eviction of that image from a full disk. The audit reads the
-189 files after the reply, and the previous poll took 0.2 s, so the reply was probably true and the deletion overtook the
-reads. The run was not repeated and the check is unchanged. Excusing every evicted copy would be weaker; an equally
-strict check needs the time of each deletion.
+At 9148bb7 the summit replied "held" 0.1 to 0.2 s before it logged the eviction of that image from a full disk. The audit
+reads the 189 files after the reply, and the previous poll took 0.2 s, so the reply was probably true and the deletion
+overtook the reads.
+
+Excusing every evicted copy would hide a false reply after an eviction. Since 822bb3e a missing file is excused only if
+the audit had read the complete, intact object at that site, and the ledger logged the object's next eviction after the
+status request was sent. Deletion follows that log line. The order comes from the log's size before the request, because
+clock steps change its timestamps. An eviction never excuses a corrupt file. `tests/testbed/test_audit.py` covers both
+orders, with the log's clock stepped a day either way.
+
+The seed was repeated once at 822bb3e, on 10 cores, and all nine checks passed. **The new excuse was used once** in 3,387
+"held" reports (`evicted_after_request_count=1`), so the old check would have failed again. It covered the run's only
+eviction: `image-0000` at the summit, 9.8 s into the run, while the disk of `summit-relay-1` was full.
+
+The check is weaker than the old one in one case. If a file disappears after the last intact read, a false reply is
+excused when the eviction is logged between its request and the read of that file. Detecting that needs the time of each
+deletion. Conversely, a true reply still fails if the eviction overtakes the audit's first read of the object.
 
 ### New promises that only tests cover
 
