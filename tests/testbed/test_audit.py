@@ -1,22 +1,15 @@
 """Each check of the promise audit passes a correct record, and fails the same record with one defect."""
 
-import asyncio
-import logging
 import random
 import time
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model.api import CopyState
 from polaris_relay.model.batch import DetectorStatus
-from polaris_relay.node.logs import JsonFormatter
-from polaris_relay.testbed.audit.checks import CHECKS, check_copy_reports
-from polaris_relay.testbed.audit.clients import RecordingClients
+from polaris_relay.testbed.audit.checks import CHECKS
 from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.audit.corruption import flip_bit
-from polaris_relay.testbed.audit.evictions import EvictionLog
 from polaris_relay.testbed.audit.record import (
     AuditRecord,
     BatchRecord,
@@ -28,7 +21,6 @@ from polaris_relay.testbed.audit.record import (
 from polaris_relay.testbed.audit.schedule import Fault, FaultKind, draw_faults
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.scenario.camera import get_image_key
-from polaris_relay.testbed.scenario.record import RunClock
 from tests.testbed.test_promise_checker import DELIVERY, IMAGE_ID, LATE_DELIVERY, SITES, create_record
 
 CONFIG = plan_cluster(ClusterOptions()).config
@@ -115,86 +107,3 @@ def test_inspector_compares_bytes_and_excuses_only_a_copy_that_a_later_fault_des
     assert inspector.list_identical_sites(key) == ["summit"]
     assert [site for site in SITES if inspector.has_object(site, key, time_before_loss)] == ["summit", "main"]
     assert not inspector.has_object("main", key, time.monotonic())
-
-
-class FakeSummit:
-    """The disk, ledger log and operator client of a site that replies "held" to every request."""
-
-    def __init__(self, directory, clock_offset_s):
-        nodes = {
-            name: replace(node, data_directory=str(directory / name)) for name, node in CONFIG.nodes.items()
-        }
-        self.config = replace(CONFIG, nodes=nodes)
-        self.key, originals = get_image_key(0), [directory / "first.fits", directory / "second.fits"]
-        self.inspector = CopyInspector(self.config, {self.key: originals})
-        self.log_path = directory / "ledger.log"
-        self.concurrent_steps = ""
-        self._clock_offset_s = clock_offset_s
-        self._copies = [self.inspector.get_copy_path("summit-relay-0", self.key, path) for path in originals]
-        self._copies[0].parent.mkdir(parents=True)
-        self.log_path.touch()
-        for path in (*originals, *self._copies):
-            path.write_bytes(b"pixels")
-
-    async def get_object_status(self, site, key):
-        for step in self.concurrent_steps.split():
-            self.run_step(step)
-        return SimpleNamespace(summary=SimpleNamespace(copies={site: CopyState.HELD}))
-
-    def run_step(self, step):
-        {
-            "evict": lambda: self._log_eviction(self.key),
-            "evict_other": lambda: self._log_eviction(get_image_key(1)),
-            "delete": self._copies[0].unlink,
-            "refill": lambda: self._copies[0].write_bytes(b"pixels"),
-            "corrupt": lambda: self._copies[1].write_bytes(b"corrupt"),
-        }[step]()
-
-    def _log_eviction(self, key):
-        entry = logging.makeLogRecord({"msg": f"evicting {key} for lack of space", "name": "eviction"})
-        entry.created += self._clock_offset_s
-        with self.log_path.open("a") as log_file:
-            print(JsonFormatter("summit-ledger").format(entry), file=log_file)
-
-
-@pytest.mark.parametrize("clock_offset_s", [-86400, 0, 86400])
-@pytest.mark.parametrize(
-    ("steps_before_request", "steps_after_request", "expected_valid"),
-    [
-        ("poll", "evict delete", True),
-        ("ingest", "evict delete", True),
-        ("poll evict delete refill poll", "evict delete", True),
-        ("poll evict delete", "", False),
-        ("poll evict", "delete", False),
-        ("poll evict delete", "evict", False),
-        ("evict ingest delete", "evict", False),
-        ("", "evict delete", False),
-        ("delete ingest poll", "evict", False),
-        ("poll", "delete", False),
-        ("poll", "evict_other delete", False),
-        ("poll corrupt", "evict delete", False),
-    ],
-)
-def test_missing_file_is_accepted_only_if_an_intact_object_is_evicted_after_the_request(
-    tmp_path, clock_offset_s, steps_before_request, steps_after_request, expected_valid
-):
-    summit, record = FakeSummit(tmp_path, clock_offset_s), AuditRecord(create_record())
-    eviction_logs = {"summit": EvictionLog(summit.log_path)}
-
-    async def run_requests():
-        clients = RecordingClients(None, summit, eviction_logs, summit.inspector, record, RunClock())
-        for step in steps_before_request.split():
-            if step == "poll":
-                await clients._query_status("summit", summit.key)
-            elif step == "ingest":
-                clients._list_holders(summit.key)
-            else:
-                summit.run_step(step)
-        record.copy_reports.clear()
-        summit.concurrent_steps = steps_after_request
-        await clients._query_status("summit", summit.key)
-
-    asyncio.run(run_requests())
-
-    assert [report.is_evicted_after_request for report in record.copy_reports] == [expected_valid]
-    assert len(list(check_copy_reports(record))) == (0 if expected_valid else 1)

@@ -12,8 +12,7 @@ from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.model.api import CopyState, Milestone
 from polaris_relay.model.errors import NotFoundError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.testbed.audit.copies import CopyInspector, ObjectState
-from polaris_relay.testbed.audit.evictions import EvictionLog
+from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.audit.record import AuditRecord, CopyReport, ReferenceRecord
 from polaris_relay.testbed.audit.workload import Reference
 from polaris_relay.testbed.scenario.record import ImageRecord, RunClock
@@ -26,14 +25,12 @@ class RecordingClients:
         self,
         ingest: AsyncIngestClient,
         operator: AsyncOperatorClient,
-        eviction_logs: dict[str, EvictionLog],
         inspector: CopyInspector,
         record: AuditRecord,
         clock: RunClock,
     ) -> None:
         self._ingest = ingest
         self._operator = operator
-        self._eviction_logs = eviction_logs
         self._inspector = inspector
         self._record = record
         self._clock = clock
@@ -76,36 +73,20 @@ class RecordingClients:
             timeout_s=math.inf,
         )
         time_s = self._clock.elapsed_s
-        holders = await asyncio.to_thread(self._list_holders, key)
+        holders = await self._list_holders(key, self._record.run.sites, -math.inf)
         self._record.copy_reports.append(CopyReport(claim, key.object_id, status.site, time_s, holders))
         return time_s
 
     async def _query_status(self, site: str, key: ObjectKey) -> None:
         # A ledger needs up to `link_timeout_s` to notice that a relay is dead.
         since = time.monotonic() - self._operator.config.cluster.link_timeout_s
-        log = self._eviction_logs[site]
-        request_offset = log.get_end_offset()
         status = await self._operator.get_object_status(site, key)
-        if status.summary.copies[site] is not CopyState.HELD:
-            return
-        time_s = self._clock.elapsed_s
-        state = await asyncio.to_thread(
-            self._inspector.inspect_object,
-            site,
-            key,
-            since,
-            lambda: log.is_evicted_after(key, request_offset),
-        )
-        if state is ObjectState.INTACT:
-            log.record_intact_object(key, request_offset)
-        holders = [] if state is ObjectState.INVALID else [site]
-        is_evicted = state is ObjectState.EVICTED_AFTER_REQUEST
-        self._record.copy_reports.append(CopyReport("held", key.object_id, site, time_s, holders, is_evicted))
+        if status.summary.copies[site] is CopyState.HELD:
+            time_s = self._clock.elapsed_s
+            holders = await self._list_holders(key, [site], since)
+            self._record.copy_reports.append(CopyReport("held", key.object_id, site, time_s, holders))
 
-    def _list_holders(self, key: ObjectKey) -> list[str]:
-        states = {site: self._inspector.inspect_object(site, key) for site in self._record.run.sites}
-        for site, state in states.items():
-            if state is ObjectState.INTACT:
-                # Offset 0 includes any logged eviction whose deletions are still pending.
-                self._eviction_logs[site].record_intact_object(key, request_offset=0)
-        return [site for site, state in states.items() if state is not ObjectState.INVALID]
+    async def _list_holders(self, key: ObjectKey, sites: list[str], since: float) -> list[str]:
+        return await asyncio.to_thread(
+            lambda: [site for site in sites if self._inspector.has_object(site, key, since)]
+        )

@@ -1,10 +1,9 @@
 """Compares the files on the nodes' disks with the camera's, without asking any node."""
 
-import enum
 import itertools
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 from polaris_relay.model.batch import CommittedBatch
@@ -15,15 +14,6 @@ from polaris_relay.model.records import decode_record
 from polaris_relay.storage.files.layout import StoreLayout
 
 BATCH_PATTERN = "batches/*/*.batch"
-
-
-class ObjectState(enum.Enum):
-    """The result of reading an object at a site. Only INVALID contradicts a "held" reply."""
-
-    INTACT = enum.auto()
-    DAMAGED_BY_FAULT = enum.auto()
-    EVICTED_AFTER_REQUEST = enum.auto()
-    INVALID = enum.auto()
 
 
 def read_file(path: Path) -> bytes | None:
@@ -56,38 +46,21 @@ class CopyInspector:
         return layout.get_object_directory(key) / original.name
 
     def has_copy(self, site: str, key: ObjectKey, original: Path) -> bool:
-        return any(self._compare_copies(site, key, original))
+        # A file that moves between two relays can be absent from both in one pass.
+        return any(original.read_bytes() in self._read_copies(site, key, original) for _ in range(2))
 
     def has_object(self, site: str, key: ObjectKey, since: float = -math.inf) -> bool:
-        """Whether `site` may report the object as held, if no eviction is concurrent."""
-        return self.inspect_object(site, key, since) is not ObjectState.INVALID
-
-    def inspect_object(
-        self,
-        site: str,
-        key: ObjectKey,
-        since: float = -math.inf,
-        is_evicted: Callable[[], bool] = lambda: False,
-    ) -> ObjectState:
-        """Read the object's files at `site`, up to the first invalid one.
+        """Whether `site` may report the object as held.
 
         Each file must be intact, or have been there until a disk loss after the monotonic time `since`, or
-        until bit rot, which a site cannot notice before it reads the file. `is_evicted` is called at the
-        first other missing file. If it returns True, missing files are accepted, but corrupt ones are not.
+        until bit rot, which a site cannot notice before it reads the file.
         """
-        state = ObjectState.INTACT
-        for original in self.originals[key]:
-            if any(matches := self._compare_copies(site, key, original)):
-                continue
-            is_lost = self._loss_times.get((site, original), -math.inf) > since
-            if is_lost or (site, key, original) in self._corrupted_copies:
-                if state is ObjectState.INTACT:
-                    state = ObjectState.DAMAGED_BY_FAULT
-            elif not matches and (state is ObjectState.EVICTED_AFTER_REQUEST or is_evicted()):
-                state = ObjectState.EVICTED_AFTER_REQUEST
-            else:
-                return ObjectState.INVALID
-        return state
+        return all(
+            self.has_copy(site, key, original)
+            or self._loss_times.get((site, original), -math.inf) > since
+            or (site, key, original) in self._corrupted_copies
+            for original in self.originals[key]
+        )
 
     def is_at_two_sites(self, key: ObjectKey) -> bool:
         holders = (
@@ -132,17 +105,6 @@ class CopyInspector:
         """Return the intact batches of the site's ledger."""
         directory = Path(self._config.nodes[self._config.get_ledger(site)].data_directory)
         return list(filter(None, map(read_batch, directory.glob(BATCH_PATTERN))))
-
-    def _compare_copies(self, site: str, key: ObjectKey, original: Path) -> list[bool]:
-        """Return whether each existing copy equals `original`, up to the first that does."""
-        expected, matches = original.read_bytes(), []
-        # A file that moves between two relays can be absent from both in one pass.
-        for content in itertools.chain(*(self._read_copies(site, key, original) for _ in range(2))):
-            if content is not None:
-                matches.append(content == expected)
-                if matches[-1]:
-                    break
-        return matches
 
     def _read_copies(self, site: str, key: ObjectKey, original: Path) -> Iterator[bytes | None]:
         for relay in self._config.list_nodes(site, NodeRole.RELAY):

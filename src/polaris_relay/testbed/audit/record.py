@@ -25,8 +25,6 @@ class CopyReport(msgspec.Struct, frozen=True):
     time_s: float
     holders: list[str]
     """The sites that had the camera's bytes. For "held", only `site` is inspected."""
-    is_evicted_after_request: bool = False
-    """Whether missing files were accepted because `site` logged their eviction after the status request."""
 
 
 class ReferenceRecord(msgspec.Struct):

@@ -18,7 +18,6 @@ from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.pipeline.pool import WorkerPool
 from polaris_relay.testbed.audit.clients import RecordingClients
 from polaris_relay.testbed.audit.copies import CopyInspector
-from polaris_relay.testbed.audit.evictions import EvictionLog
 from polaris_relay.testbed.audit.hosts import NodeHost, run_cluster_on_hosts
 from polaris_relay.testbed.audit.injector import FaultInjector
 from polaris_relay.testbed.audit.record import AuditRecord, BatchRecord, NodeRecord
@@ -95,10 +94,7 @@ class _AuditRun:
         self._record = AuditRecord(self._run)
         self._inspector = CopyInspector(config, workload.originals)
         observers = self._inspector, self._record, self._clock
-        eviction_logs = {
-            site: EvictionLog(cluster.get_log_path(config.get_ledger(site))) for site in config.sites
-        }
-        self._clients = RecordingClients(ingest, operator, eviction_logs, *observers)
+        self._clients = RecordingClients(ingest, operator, *observers)
         self._injector = FaultInjector(cluster, hosts, operator, *observers, self._report_progress)
 
     async def record_run(self, options: AuditOptions) -> AuditRecord:
