@@ -131,3 +131,8 @@ Polaris Relay at 1 Gb/s, MTU 1500 (ceiling 955), 2 relays, the same 9 cores (loa
 | 2 GB at 20 ms, 300 ms | 926, 726 | 948, 914 |
 | 2 GB with a queue of 5 ms, 500 ms | 833, 836 | 944, 992 |
 | 2 GB with 5% reordering | 821 | 946 |
+
+## All four movers in one run
+
+bbfb776, an idle 32-core machine, 10 Gb/s, 6 GB, movers alternating. Overall Mb/s: Polaris Relay with 8 relays 6,517, 6,840
+and 6,342; HDTN with 8 pairs at 98% 6,273, 6,244 and 6,282; rsync 3,274, 3,328 and 3,459; GridFTP 3,262, 2,870 and 2,862.

@@ -1,6 +1,7 @@
 # A whole night on separate machines
 
-Commit 2224fda with default settings, driven by `benchmarks/whole_night.py` and judged by `whole_night_report.py`.
+Default settings, driven by `benchmarks/whole_night.py` and judged by `whole_night_report.py`. Four complete nights used
+the same images and fault schedule. The plot is the last one.
 
 ![Alert latency and backlog through the night](../docs/night.png)
 
@@ -18,7 +19,42 @@ to each other. A real-size run shared the hosts for the first eight minutes.
 The faults were six flaps of 1 to 10 s, 344 s at the backup rate (2.9 hours unscaled), a 70 s ocean outage, eight kills
 of a node or a site (SIGKILL, each during the crowded images) and a paused ledger.
 
-## Results
+## Four nights
+
+In each, every subscriber got all 1,000 batches once, identical and within 60 s, and 4,000 copies verified.
+
+| Seconds to the last subscriber | 2224fda | cac9483 | bbfb776 | 9148bb7 |
+| --- | --- | --- | --- | --- |
+| p50, p99, maximum | 2.26, 15.95, 28.08 | 2.54, 27.87, 30.27 | 1.63, 14.97, 24.70 | 3.75, 14.73, 23.85 |
+| p50 of the first and last hundred | 1.53, 3.28 | 1.52, 1.45 | 1.51, 1.24 | 3.77, 1.44 |
+| Growth of a relay with its children, MiB | 140 to 330 (summed RSS) | 14 to 63 (PSS) | 9 to 53 | 13 to 72 |
+| Change in a relay's descriptors | 40 to 100 | -66 to 33 | -5 to 30 | -52 to 38 |
+
+The report's limits for "flat" (10%, or 16 MiB, or 8 descriptors) were set before the second night. Latency passes in
+the last two. Memory and descriptors **fail** in all. At bbfb776, 12 of 20 relays and ledgers exceeded the memory limit and
+three the descriptor limit. About 40% of the growth at main and the archive came in the second hundred images, and the
+rest followed backlogs, which were still draining during the last hundred. Summit relays gained about 1 MiB per hundred
+images. [memory-growth.md](memory-growth.md) has the causes and the options tried.
+
+cac9483 showed that every subscriber had the same standby gateway, and that all of them polled every gateway during an
+outage. Both were fixed before bbfb776, where the slow ingest after the summit ledger's restart was gone too.
+
+The ten slowest images of the last two nights (15.8 to 24.7 s) still follow the kill of base, which leaves no path for
+10 s. Their files are now complete about 5 s after the restart, against 9 to 13 at cac9483, and the last subscriber
+follows the first within 0.4 to 5.6 s, against 6.5 to 15 ([site-recovery.md](site-recovery.md)). The one image that was in
+flight at the kill is processed about 5 s after its successors. We did not find why.
+
+### Unexplained: a slow channel at 9148bb7
+
+From the first image until base was restarted at minute 16, 8 to 11 files of every image reached `base-relay-2` too
+late. That is nearly one summit relay's share for it, so one channel was probably carrying about 0.5 MB/s. No channel
+failed, and the host was mostly idle. [Backup tasks](slow-relay.md) fetched those files elsewhere, which cost 2.3 s an
+image, and main's backlog grew to 600 images. The restart cured it, so the cause is probably the state of a connection
+and not the path. Candidates are a pacing limit left on a short link, and a low rate estimate that confines the channel
+to one slow stream. Neither was tested. No transport code changed between bbfb776 and 9148bb7, and the machines were the
+same. This night's flat latency means little, since its first hundred images were slow.
+
+## Results at 2224fda
 
 | Requirement | Result |
 | --- | --- |
@@ -42,15 +78,15 @@ Sums of resident sizes count shared pages repeatedly. Descriptors rose in steps 
 relay grew by about 4 MiB a minute, and by 70 MiB around its sibling's failure. Caches that are still filling would do
 that, but this run cannot tell them from a leak, and most nodes restarted during it.
 
-## The slowest images
+## The slowest images at 2224fda
 
 The ten slowest (17.1 to 28.1 s) are images 821 to 824 and 827 to 832. They were read out from 0.3 s before the whole base
 site was killed until 12 s after, when the summit had no path. Base was restarted after 10 s and had files again 2 s
 later. The slowest image was complete at base after 12.5 s, but subtracted only at 22.0 s: the workers had to start, and
 later images were finished before it. Subscribers then needed 6 to 9 s for some fifteen batches at once, two of them
-crowded. None of this was changed after the run.
+crowded.
 
-The rest of the plot:
+The rest of that night's plot, which is in the history of `docs/night.png`:
 
 | Feature | Cause |
 | --- | --- |
