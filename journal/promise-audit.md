@@ -130,7 +130,7 @@ rejected without a trial, because a share can still grow through rebalancing.
 
 The seed does not fix the timing, so the passing repeat is weak evidence. The regression test in
 `tests/simulation/test_custody_scripts.py` fails at 724a9bb and bbfb776. Its first version only waited for the refill, and
-passed without the fix because of the scrubber. The auditor wrote the fix, and it has had no independent review.
+passed without the fix because of the scrubber. An independent review of the fix found no fault.
 
 One related case was found by reading and is not tested: a relay loses a file and confirms its smaller share, and the
 ledger alone is rolled back before the repair. The old receipt would then last until the scrubber reaches it.
@@ -141,11 +141,10 @@ At 9148bb7 the summit replied "held" 0.1 to 0.2 s before it logged the eviction 
 reads the 189 files after the reply, and the previous poll took 0.2 s, so the reply was probably true and the deletion
 overtook the reads.
 
-Excusing every evicted copy would hide a false reply after an eviction. Since 822bb3e a missing file is excused only if
+Excusing every evicted copy would hide a false reply after an eviction. At 822bb3e a missing file was excused only if
 the audit had read the complete, intact object at that site, and the ledger logged the object's next eviction after the
 status request was sent. Deletion follows that log line. The order comes from the log's size before the request, because
-clock steps change its timestamps. An eviction never excuses a corrupt file. `tests/testbed/test_audit.py` covers both
-orders, with the log's clock stepped a day either way.
+clock steps change its timestamps.
 
 The seed was repeated once at 822bb3e, on 10 cores, and all nine checks passed. **The new excuse was used once** in 3,387
 "held" reports (`evicted_after_request_count=1`), so the old check would have failed again. It covered the run's only
@@ -154,6 +153,9 @@ eviction: `image-0000` at the summit, 9.8 s into the run, while the disk of `sum
 The check is weaker than the old one in one case. If a file disappears after the last intact read, a false reply is
 excused when the eviction is logged between its request and the read of that file. Detecting that needs the time of each
 deletion. Conversely, a true reply still fails if the eviction overtakes the audit's first read of the object.
+
+An independent review reproduced that weakness, so **the excuse was reverted**. The strict check stands, and with 60 MB
+frames it can fail on this race. Reading the object just before each request as well would close the gap.
 
 ### New promises that only tests cover
 
@@ -168,7 +170,8 @@ The audit's faults and workload do not reach these. Their tests passed at bbfb77
 | A node exits when a long-lived task fails | `node/test_supervision.py` |
 | Data of 0.1.0 opens whole | `node/test_stored_formats.py` |
 
-The rolling upgrade was not repeated at 9148bb7. That commit and 724a9bb decode each other's `RelayReport`.
+A rolling upgrade from 724a9bb to this code delivered 168 images once and on time, and `verify` passed. Five differences
+between the sites' files cleared within 35 s.
 
 ## What this does not show
 

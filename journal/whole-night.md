@@ -40,7 +40,7 @@ cac9483 showed that every subscriber had the same standby gateway, and that all 
 outage. Both were fixed before bbfb776, where the slow ingest after the summit ledger's restart was gone too.
 
 The ten slowest images of the last two nights (15.8 to 24.7 s) still follow the kill of base, which leaves no path for
-10 s. Their files are now complete about 5 s after the restart, against 9 to 13 at cac9483, and the last subscriber
+10 s. Their files are now complete 4 to 10 s after the restart, against 10 to 15 at cac9483, and the last subscriber
 follows the first within 0.4 to 5.6 s, against 6.5 to 15 ([site-recovery.md](site-recovery.md)). The one image that was in
 flight at the kill is processed about 5 s after its successors. We did not find why.
 
