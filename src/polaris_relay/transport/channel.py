@@ -141,6 +141,10 @@ class Channel:
 
     def update_limits(self, sibling_rate: float = 0.0) -> None:
         """`sibling_rate` is the rate of another channel on the link, assumed until this one is measured."""
+        if self.rtt_s <= LONG_RTT_S and self._pacer.load.max_delivery_rate:
+            # A short channel takes no more samples, so those from a congested start would limit it for good.
+            self._pacer = Pacer(self.estimator)
+            self._pacer.limit_streams(self.data_streams, Priority.FRESH, stream_count=1)
         # Without BBR, loss limits each stream, so a low rate is no reason to use fewer streams.
         is_measured = self._uses_bbr and self.estimator.capacity is not None
         # The receiver's byte count lags TCP's, and jumps when a retransmission arrives.
