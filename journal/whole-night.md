@@ -51,7 +51,8 @@ late. That is nearly one summit relay's share for it, so one channel was probabl
 failed, and the host was mostly idle. [Backup tasks](slow-relay.md) fetched those files elsewhere, which cost 2.3 s an
 image, and main's backlog grew to 600 images. The restart cured it, so the cause is probably the state of a connection
 and not the path. Candidates are a pacing limit left on a short link, and a low rate estimate that confines the channel
-to one slow stream. Neither was tested. No transport code changed between bbfb776 and 9148bb7, and the machines were the
+to one slow stream. The code allowed both after a congested start, because a short channel takes no further load
+samples. 8196b86 resets that state. A unit test shows the defect, but nothing shows that it caused this night. No transport code changed between bbfb776 and 9148bb7, and the machines were the
 same. This night's flat latency means little, since its first hundred images were slow.
 
 ## Results at 2224fda
