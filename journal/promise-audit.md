@@ -110,6 +110,7 @@ tests. A bit rot fault that finds no eligible file is not counted.
 | 9148bb7 | 202 | 500 | 220 | 6,325 | 113; 7.9 s | Pass |
 | 9148bb7 | 203 | 24 | 110 | 3,254 | 10; 3.7 s | **P1 fails**: 1 "held" report, just before an eviction |
 | 822bb3e | 203 | 24 | 110 | 3,435 | Not computed | Pass with the revised check below, which excused 1 "held" report |
+| 8196b86 | 204 | 150 | 66 | 3,078 | Not computed | Pass, with the strict check |
 
 The other eight checks passed in the first six runs. Their logs hold 30 tracebacks and 30 exits, each a `DatabaseLostError` on a
 node whose database the audit had damaged. `polaris simulate --seed 9200000 --schedules 2000` had no violation at either
