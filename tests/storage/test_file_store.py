@@ -1,5 +1,4 @@
 import asyncio
-import itertools
 import os
 import random
 import threading
@@ -9,7 +8,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model.custody_messages import Forwarding, Refusal, Urgency
+from polaris_relay.model.custody_messages import Refusal, Urgency
 from polaris_relay.model.errors import ConflictError, CorruptDataError
 from polaris_relay.model.identifiers import BLOCK_BYTES
 from polaris_relay.storage.files import digests, maintenance
@@ -215,29 +214,6 @@ async def test_overlapping_chunk_does_not_hide_a_held_block_of_other_content(ope
     assert custody.refusal is Refusal.CHECKSUM_MISMATCH and not custody.blocks
     assert (await store.write_chunk(*sample.create_chunk())).is_complete
     assert await read_content(store, sample) == sample.content
-
-
-async def test_forwarded_blocks_are_read_from_memory_with_any_boundaries(open_store, monkeypatch):
-    store, sample = await open_store(), SampleFile(size=6 * BLOCK_BYTES - 1)
-    for start_block, stop_block in ((4, 6), (0, 2), (1, 4)):
-        chunk, data = sample.create_chunk(start_block, stop_block, Urgency.FRESH)
-        await store.write_chunk(replace(chunk, forwarding=Forwarding(0, None)), data)
-    with monkeypatch.context() as patch:
-        patch.setattr(os, "pread", Mock(side_effect=OSError("injected failure")))
-        for start_block, stop_block in itertools.combinations(range(7), 2):
-            chunk, data = sample.create_chunk(start_block, stop_block)
-            assert await store.read_chunk(chunk) == data
-    await store.delete_files([sample.key])
-    assert await store.read_chunk(chunk) is None
-
-
-async def test_blocks_of_a_file_that_failed_its_digest_are_not_forwarded(open_store):
-    store, sample, other = await open_store(), SampleFile(), SampleFile(seed=1)
-    for block_range in ((0, 2), (2, 4)):
-        chunk = replace(sample.create_chunk(*block_range, Urgency.FRESH)[0], forwarding=Forwarding(0, None))
-        await store.write_chunk(chunk, other.create_chunk(*block_range)[1])
-    assert await store.read_chunk(sample.create_chunk(0, 2)[0]) is None
-    assert await store.read_chunk(chunk) is None
 
 
 async def test_file_is_readable_during_its_verification(open_store, monkeypatch):

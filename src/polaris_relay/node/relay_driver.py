@@ -112,6 +112,8 @@ class RelayDriver:
             self._pool.prepare_worker(chunk.file.size)
         custody = await self._store.write_chunk(chunk, data)
         self._core.handle_chunk_stored(peer, chunk, custody, sent_time, time.monotonic())
+        if chunk.forwarding is not None and self._core.list_pending_peers():
+            self._store.cache_chunk(chunk, data, custody)
         self._has_output.set()
 
     def _handle_message(self, envelope: Envelope) -> None:

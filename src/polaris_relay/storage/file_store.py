@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import itertools
 import socket
+import time
 from collections.abc import AsyncIterator, Callable, Iterable
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
@@ -23,7 +24,7 @@ from polaris_relay.storage.files.disk_space import DiskSpace
 from polaris_relay.storage.files.forwarding_cache import ForwardingCache
 from polaris_relay.storage.files.shares import Share
 from polaris_relay.storage.process.channel import PoolName
-from polaris_relay.storage.process.client import Call, StoreClient
+from polaris_relay.storage.process.client import StoreClient
 from polaris_relay.storage.process.group_writer import GroupWriter
 from polaris_relay.storage.process.server import StoreOperations, share_payload
 
@@ -48,8 +49,6 @@ class FileStore:
         self._writer = GroupWriter(client)
         self._cache = ForwardingCache()
         self._upload_ids = itertools.count()
-        self._path_call: Call[list[Path | None]] | None = None
-        self._path_files: list[FileKey] = []
         self._tasks = TaskSet(is_essential=True)
         self._tasks.start_task(self._run_maintenance())
 
@@ -113,9 +112,12 @@ class FileStore:
         custody = await self._writer.write_chunk(chunk, data)
         if custody.refusal is Refusal.CHECKSUM_MISMATCH:
             self._cache.remove_files({chunk.file})
-        elif chunk.forwarding is not None and custody.is_durable and custody.refusal is None:
-            self._cache.add_chunk(chunk, data)
         return custody
+
+    def cache_chunk(self, chunk: Chunk, data: ChunkData, custody: FileCustody) -> None:
+        """Serve the next read of `chunk` from memory, if `write_chunk` returned a durable `custody`."""
+        if custody.is_durable and custody.refusal is None:
+            self._cache.add_chunk(chunk, data, time.monotonic())
 
     async def write_file(self, file: FileKey, body: AsyncIterator[bytes]) -> None:
         """Store `body` durably as `file`.
@@ -153,7 +155,7 @@ class FileStore:
 
         The receiver checks the block digests. Call `verify_file` when it reports a mismatch.
         """
-        if data := self._cache.read_chunk(chunk):
+        if data := self._cache.take_chunk(chunk):
             return data
         pool = PoolName.URGENT_READ if chunk.urgency is Urgency.FRESH else PoolName.BULK_READ
         return await self._run_in_pool(pool, StoreOperations.read_chunk, replace(chunk, forwarding=None))
@@ -169,15 +171,13 @@ class FileStore:
 
         Look-ups that wait for a thread share one call.
         """
-        if self._path_call and not self._path_call.is_started and len(self._path_files) < _MAX_PATHS_PER_CALL:
-            self._path_files.append(file)
-        else:
-            self._path_files = [file]
-            self._path_call = self._client.submit_call(
-                PoolName.URGENT_READ, StoreOperations.get_paths, self._path_files, order=_PATH_LOOKUP_ORDER
-            )
-        index = len(self._path_files) - 1
-        return (await asyncio.shield(self._path_call.result))[index]
+        return await self._client.call_in_batch(
+            PoolName.URGENT_READ,
+            StoreOperations.get_paths,
+            file,
+            max_item_count=_MAX_PATHS_PER_CALL,
+            order=_PATH_LOOKUP_ORDER,
+        )
 
     async def verify_file(self, file: FileKey) -> bool:
         """Read `file` from the device. Returns False if it is absent, quarantined, or lost corrupt blocks."""
@@ -215,5 +215,6 @@ class FileStore:
         while not self._client.is_stopped.is_set():
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
             self._client.release_idle_memory()
+            self._cache.remove_expired_blocks(time.monotonic())
             with contextlib.suppress(RetryableError):
                 await self._run_in_pool(PoolName.QUERY, StoreOperations.run_maintenance)

@@ -1,5 +1,7 @@
 """Chunks that have just become durable, kept so that forwarding them needs no call to the store process.
 
+A block leaves the cache when it is read, so the cache is almost empty while the next hop keeps up.
+
 Invariant: a chunk is added only after the store has verified and synced it.
 """
 
@@ -8,32 +10,40 @@ from collections import OrderedDict
 from polaris_relay.model.custody_messages import Chunk, ChunkData
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
 from polaris_relay.storage.files.digests import get_digest_slice
-from polaris_relay.storage.files.partial_file import ChunkWrite
 
 MAX_CACHED_BLOCKS = 1024
+BLOCK_TIMEOUT_S = 1.0
+"""A block that is unsent for this long is limited by its link, so reading it from the file delays nothing."""
 
 
 class ForwardingCache:
     def __init__(self) -> None:
-        self._chunks_by_block: OrderedDict[tuple[FileKey, int], ChunkWrite] = OrderedDict()
+        self._entries: OrderedDict[tuple[FileKey, int], tuple[Chunk, ChunkData, float]] = OrderedDict()
+        """The chunk, its data and its expiry time, by file and block index."""
 
-    def add_chunk(self, chunk: Chunk, data: ChunkData) -> None:
+    def add_chunk(self, chunk: Chunk, data: ChunkData, now: float) -> None:
+        entry = (chunk, data, now + BLOCK_TIMEOUT_S)
         for index in range(chunk.start_block, chunk.stop_block):
-            self._chunks_by_block[chunk.file, index] = (chunk, data)
-        while len(self._chunks_by_block) > MAX_CACHED_BLOCKS:
-            self._chunks_by_block.popitem(last=False)
+            self._entries.setdefault((chunk.file, index), entry)
+        while len(self._entries) > MAX_CACHED_BLOCKS:
+            self._entries.popitem(last=False)
 
     def remove_files(self, files: set[FileKey]) -> None:
-        for key in [key for key in self._chunks_by_block if key[0] in files]:
-            del self._chunks_by_block[key]
+        for key in [key for key in self._entries if key[0] in files]:
+            del self._entries[key]
 
-    def read_chunk(self, chunk: Chunk) -> ChunkData | None:
+    def remove_expired_blocks(self, now: float) -> None:
+        while self._entries and next(iter(self._entries.values()))[-1] <= now:
+            self._entries.popitem(last=False)
+
+    def take_chunk(self, chunk: Chunk) -> ChunkData | None:
         """Return None unless every block is cached. The boundaries of the added chunks do not matter."""
         digests, payloads, index = [], [], chunk.start_block
+        entries = {block: self._entries.pop((chunk.file, block), None) for block in chunk.blocks}
         while index < chunk.stop_block:
-            if (entry := self._chunks_by_block.get((chunk.file, index))) is None:
+            if (entry := entries[index]) is None:
                 return None
-            cached, data = entry
+            cached, data, _ = entry
             start, index = index - cached.start_block, min(cached.stop_block, chunk.stop_block)
             stop = index - cached.start_block
             digests.append(data.block_digests[get_digest_slice(start, stop)])

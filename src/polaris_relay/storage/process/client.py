@@ -19,7 +19,7 @@ import os
 import pickle
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar, TypeVarTuple, cast
 
@@ -31,6 +31,7 @@ from polaris_relay.runtime.shared_memory import create_memory_file
 from polaris_relay.storage.process.channel import (
     CHANNEL_POOLS,
     LENGTH_PREFIX,
+    MAX_SHARED_PAYLOAD_BYTES,
     SHARED_MEMORY_BYTES,
     PoolName,
     Reply,
@@ -42,10 +43,11 @@ from polaris_relay.storage.process.channel import (
 from polaris_relay.storage.process.server import StoreOperations
 
 _STOPPED_MESSAGE = "the file store has stopped"
-_IDLE_MEMORY_TIMEOUT_S = 45.0
-"""Above the camera's cadence, so that the channels that each image uses keep their pages."""
+_IDLE_MEMORY_TIMEOUT_S = 2.0
+"""A channel keeps its pages during a burst of chunks. Faulting them in again costs at most a few ms."""
 
 T = TypeVar("T")
+Item = TypeVar("Item")
 Arguments = TypeVarTuple("Arguments")
 
 
@@ -69,6 +71,18 @@ class Call(Generic[T]):
             self.result.set_exception(result)
         else:
             self.result.set_result(result)
+
+
+@dataclass(slots=True)
+class _Batch:
+    call: Call[list[Any]]
+    items: list[Any]
+    """The argument of `call`."""
+    payload_bytes: int
+
+    def has_capacity(self, payload_bytes: int, max_item_count: int) -> bool:
+        is_open = not self.call.is_started and len(self.items) < max_item_count
+        return is_open and self.payload_bytes + payload_bytes <= MAX_SHARED_PAYLOAD_BYTES
 
 
 @dataclass
@@ -142,6 +156,7 @@ class StoreClient:
         self._control = control
         self._pools = {name: _Pool() for name in PoolName}
         self._channels: list[_Channel] = []
+        self._newest_batches: dict[Hashable, _Batch] = {}
         self._arrival_indexes = itertools.count()
         self._loop = asyncio.get_running_loop()
 
@@ -178,6 +193,35 @@ class StoreClient:
         self.start_calls(pool)
         return call
 
+    async def call_in_batch(
+        self,
+        pool_name: PoolName,
+        method: Callable[[StoreOperations, list[Item]], list[T]],
+        item: Item,
+        *,
+        batch_key: Hashable = None,
+        payload_bytes: int = 0,
+        max_item_count: int,
+        order: float,
+    ) -> T:
+        """Return the result for `item`, which joins an unstarted call of `method` with the same `batch_key`.
+
+        The `payload_bytes` of a batch fit one channel's memory, and its first item sets its `order`.
+        """
+        key = (method, batch_key)
+        batch = self._newest_batches.get(key)
+        if batch and batch.has_capacity(payload_bytes, max_item_count):
+            batch.items.append(item)
+            batch.payload_bytes += payload_bytes
+        else:
+            items = [item]
+            call = self.submit_call(pool_name, method, items, order=order)
+            batch = self._newest_batches[key] = _Batch(call, items, payload_bytes)
+            call.result.add_done_callback(functools.partial(self._remove_batch, key))
+        index = len(batch.items) - 1
+        results: list[T] = await asyncio.shield(batch.call.result)
+        return results[index]
+
     def start_calls(self, pool: _Pool) -> None:
         """Start the calls that a new call or a newly idle channel of `pool` allows."""
         urgent_pool, bulk_pool = self._pools[PoolName.URGENT_WRITE], self._pools[PoolName.BULK_WRITE]
@@ -206,3 +250,7 @@ class StoreClient:
             pool.queued_calls.clear()
         for call in calls:
             call.set_result(RetryableError(_STOPPED_MESSAGE))
+
+    def _remove_batch(self, key: Hashable, result: object) -> None:
+        if (batch := self._newest_batches.get(key)) and batch.call.result is result:
+            del self._newest_batches[key]

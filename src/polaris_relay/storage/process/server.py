@@ -12,9 +12,8 @@ import os
 import pickle
 import socket
 import threading
-from collections.abc import Iterator
 from pathlib import Path
-from typing import cast
+from typing import BinaryIO, cast
 
 import msgspec
 
@@ -155,27 +154,35 @@ def serve_store(control: socket.socket) -> None:
 
 
 def _serve_channel(operations: StoreOperations, connection: socket.socket, memory: memoryview) -> None:
+    """An idle thread references nothing of its last call, which may hold a manifest or a 4 MiB payload."""
     sent_sequence_sets = None
-    with connection, contextlib.suppress(ConnectionError):
-        for request in _read_requests(connection):
-            method_name, arguments = pickle.loads(request, buffers=iterate_payloads(memory))
-            try:
-                result = getattr(operations, method_name)(*arguments)
-            except OSError as error:
-                result = convert_os_error(error, f"files ({method_name})")
-            except PolarisError as error:
-                result = error
-            reply = operations.create_reply(result)
-            if reply.sequence_sets == sent_sequence_sets:
-                reply = reply._replace(sequence_sets=None)
-            else:
-                sent_sequence_sets = reply.sequence_sets
-            connection.sendall(encode_message(tuple(reply), memory))
+
+    def send_reply(reply: Reply) -> None:
+        nonlocal sent_sequence_sets
+        if reply.sequence_sets == sent_sequence_sets:
+            reply = reply._replace(sequence_sets=None)
+        else:
+            sent_sequence_sets = reply.sequence_sets
+        connection.sendall(encode_message(tuple(reply), memory))
+
+    with connection, connection.makefile("rb") as stream, contextlib.suppress(ConnectionError):
+        while True:
+            send_reply(operations.create_reply(_run_next_call(operations, stream, memory)))
 
 
-def _read_requests(connection: socket.socket) -> Iterator[bytes]:
-    with connection.makefile("rb") as stream:
-        while len(prefix := stream.read(LENGTH_PREFIX.size)) == LENGTH_PREFIX.size:
-            (size,) = LENGTH_PREFIX.unpack(prefix)
-            if len(request := stream.read(size)) == size:
-                yield request
+def _run_next_call(operations: StoreOperations, stream: BinaryIO, memory: memoryview) -> object:
+    """Return the call's result or its PolarisError. Raises ConnectionError at the end of `stream`."""
+    (size,) = LENGTH_PREFIX.unpack(_read_exactly(stream, LENGTH_PREFIX.size))
+    method_name, arguments = pickle.loads(_read_exactly(stream, size), buffers=iterate_payloads(memory))
+    try:
+        return getattr(operations, method_name)(*arguments)
+    except OSError as error:
+        return convert_os_error(error, f"files ({method_name})")
+    except PolarisError as error:
+        return error
+
+
+def _read_exactly(stream: BinaryIO, size: int) -> bytes:
+    if len(data := stream.read(size)) < size:
+        raise ConnectionError(f"the channel was closed: expected_bytes={size} actual_bytes={len(data)}")
+    return data
