@@ -12,7 +12,9 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-RELEASE_INTERVAL_S = 30.0
+_TRIM_INTERVAL_S = 2.0
+"""Each burst of chunks and each crowded batch leaves tens of MiB of free pages in the heap."""
+_COLLECTION_INTERVAL_S = 30.0
 _YOUNG_GENERATION_OBJECTS = 50_000
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
@@ -30,15 +32,15 @@ def retain_freed_buffers() -> None:
         _glibc.mallopt(_M_TRIM_THRESHOLD, _MAX_RETAINED_BYTES)
 
 
-def start_heap_trimming(interval_s: float = RELEASE_INTERVAL_S) -> None:
-    """Return free pages to the kernel every `interval_s`. Call this before other threads start."""
+def start_heap_trimming() -> None:
+    """Return free pages to the kernel every _TRIM_INTERVAL_S. Call this before other threads start."""
     if _glibc is not None:
         # malloc_trim leaves the free top of every arena but the main one resident.
         _glibc.mallopt(_M_ARENA_MAX, 1)
-        _call_periodically(partial(_glibc.malloc_trim, 0), interval_s)
+        _call_periodically(partial(_glibc.malloc_trim, 0), _TRIM_INTERVAL_S)
 
 
-def start_periodic_collection(interval_s: float = RELEASE_INTERVAL_S) -> None:
+def start_periodic_collection(interval_s: float = _COLLECTION_INTERVAL_S) -> None:
     """Collect reference cycles every `interval_s`, and rarely in between. Call this after the imports.
 
     With the default thresholds, collections took over half of the time of a relay with a backlog.

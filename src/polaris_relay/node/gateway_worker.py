@@ -25,8 +25,6 @@ from polaris_relay.runtime.rpc import RpcChannel
 
 _IDLE_TIMEOUT_S = 60
 """For a connection without a request in progress."""
-_TRIM_INTERVAL_S = 2.0
-"""Each crowded batch leaves about 30 MiB of free pages in a fragmented heap (journal/memory-growth.md)."""
 
 
 async def serve_subscribers(
@@ -70,7 +68,6 @@ def main() -> None:
     run_under_watchdog(
         lambda: serve_subscribers(config, node_name, *descriptors),
         config.cluster.watchdog_timeout_s,
-        _TRIM_INTERVAL_S,
     )
 
 
