@@ -36,6 +36,8 @@ def print_coverage(record: AuditRecord) -> None:
     print(f"\nimage_count={len(record.run.images)} load_average={os.getloadavg()[1]:.0f}")
     for name, counter in counts.items():
         print(f"{name}={counter.total()}:", *(f"{key}={count}" for key, count in sorted(counter.items())))
+    evicted_count = sum(report.is_evicted_after_request for report in record.copy_reports)
+    print(f"evicted_after_request_count={evicted_count}")
     print(f"incomplete_batch_count={sum(bool(batch.wrong_detectors) for batch in record.batches.values())}")
     print(f"node_exit_count={sum(node.restart_count for node in record.nodes.values())}\n")
 

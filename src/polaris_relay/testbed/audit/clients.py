@@ -5,7 +5,10 @@ import contextlib
 import math
 import random
 import time
+from functools import partial
 from typing import Literal
+
+from msgspec.structs import replace
 
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
@@ -13,7 +16,9 @@ from polaris_relay.model.api import CopyState, Milestone
 from polaris_relay.model.errors import NotFoundError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.testbed.audit.copies import CopyInspector
+from polaris_relay.testbed.audit.evictions import EvictionLog
 from polaris_relay.testbed.audit.record import AuditRecord, CopyReport, ReferenceRecord
+from polaris_relay.testbed.audit.snapshots import Snapshot, open_snapshot, read_surviving_file
 from polaris_relay.testbed.audit.workload import Reference
 from polaris_relay.testbed.scenario.record import ImageRecord, RunClock
 
@@ -25,12 +30,14 @@ class RecordingClients:
         self,
         ingest: AsyncIngestClient,
         operator: AsyncOperatorClient,
+        eviction_logs: dict[str, EvictionLog],
         inspector: CopyInspector,
         record: AuditRecord,
         clock: RunClock,
     ) -> None:
         self._ingest = ingest
         self._operator = operator
+        self._eviction_logs = eviction_logs
         self._inspector = inspector
         self._record = record
         self._clock = clock
@@ -78,13 +85,36 @@ class RecordingClients:
         return time_s
 
     async def _query_status(self, site: str, key: ObjectKey) -> None:
-        # A ledger needs up to `link_timeout_s` to notice that a relay is dead.
-        since = time.monotonic() - self._operator.config.cluster.link_timeout_s
-        status = await self._operator.get_object_status(site, key)
-        if status.summary.copies[site] is CopyState.HELD:
+        """A "held" reply is true if the object is intact, or was until an eviction after the request."""
+        directories, log = self._inspector.list_directories(site, key), self._eviction_logs[site]
+        with contextlib.ExitStack() as stack:
+            # The deletion can start before the reply arrives, and the last file can arrive after the request.
+            snapshots = [stack.enter_context(open_snapshot(directories))]
+            request_time, request_offset = time.time(), log.get_end_offset()
+            # A ledger needs up to `link_timeout_s` to notice that a relay is dead.
+            since = time.monotonic() - self._operator.config.cluster.link_timeout_s
+            status = await self._operator.get_object_status(site, key)
+            if status.summary.copies[site] is not CopyState.HELD:
+                return
             time_s = self._clock.elapsed_s
-            holders = await self._list_holders(key, [site], since)
-            self._record.copy_reports.append(CopyReport("held", key.object_id, site, time_s, holders))
+            snapshots.append(stack.enter_context(open_snapshot(directories)))
+            report = CopyReport(
+                "held", key.object_id, site, time_s, await self._list_holders(key, [site], since)
+            )
+            eviction_time = (
+                None if report.holders else log.find_eviction_time(key, request_offset, request_time)
+            )
+            if eviction_time and await asyncio.to_thread(
+                self._was_held_until, site, key, since, snapshots, eviction_time
+            ):
+                report = replace(report, holders=[site], is_evicted_after_request=True)
+            self._record.copy_reports.append(report)
+
+    def _was_held_until(
+        self, site: str, key: ObjectKey, since: float, snapshots: list[Snapshot], eviction_time: float
+    ) -> bool:
+        readers = (partial(read_surviving_file, snapshot, eviction_time) for snapshot in snapshots)
+        return any(self._inspector.has_object(site, key, since, read_copy) for read_copy in readers)
 
     async def _list_holders(self, key: ObjectKey, sites: list[str], since: float) -> list[str]:
         return await asyncio.to_thread(

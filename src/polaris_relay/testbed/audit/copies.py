@@ -3,7 +3,7 @@
 import itertools
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from polaris_relay.model.batch import CommittedBatch
@@ -14,6 +14,8 @@ from polaris_relay.model.records import decode_record
 from polaris_relay.storage.files.layout import StoreLayout
 
 BATCH_PATTERN = "batches/*/*.batch"
+
+FileReader = Callable[[Path], bytes | None]
 
 
 def read_file(path: Path) -> bytes | None:
@@ -42,21 +44,27 @@ class CopyInspector:
         self._corrupted_copies: set[tuple[str, ObjectKey, Path]] = set()
 
     def get_copy_path(self, relay: str, key: ObjectKey, original: Path) -> Path:
-        layout = StoreLayout(Path(self._config.nodes[relay].data_directory))
-        return layout.get_object_directory(key) / original.name
+        return self._get_directory(relay, key) / original.name
 
-    def has_copy(self, site: str, key: ObjectKey, original: Path) -> bool:
+    def list_directories(self, site: str, key: ObjectKey) -> list[Path]:
+        return [self._get_directory(relay, key) for relay in self._config.list_nodes(site, NodeRole.RELAY)]
+
+    def has_copy(self, site: str, key: ObjectKey, original: Path, read_copy: FileReader = read_file) -> bool:
         # A file that moves between two relays can be absent from both in one pass.
-        return any(original.read_bytes() in self._read_copies(site, key, original) for _ in range(2))
+        return any(
+            original.read_bytes() in self._read_copies(site, key, original, read_copy) for _ in range(2)
+        )
 
-    def has_object(self, site: str, key: ObjectKey, since: float = -math.inf) -> bool:
+    def has_object(
+        self, site: str, key: ObjectKey, since: float = -math.inf, read_copy: FileReader = read_file
+    ) -> bool:
         """Whether `site` may report the object as held.
 
         Each file must be intact, or have been there until a disk loss after the monotonic time `since`, or
         until bit rot, which a site cannot notice before it reads the file.
         """
         return all(
-            self.has_copy(site, key, original)
+            self.has_copy(site, key, original, read_copy)
             or self._loss_times.get((site, original), -math.inf) > since
             or (site, key, original) in self._corrupted_copies
             for original in self.originals[key]
@@ -106,6 +114,10 @@ class CopyInspector:
         directory = Path(self._config.nodes[self._config.get_ledger(site)].data_directory)
         return list(filter(None, map(read_batch, directory.glob(BATCH_PATTERN))))
 
-    def _read_copies(self, site: str, key: ObjectKey, original: Path) -> Iterator[bytes | None]:
-        for relay in self._config.list_nodes(site, NodeRole.RELAY):
-            yield read_file(self.get_copy_path(relay, key, original))
+    def _get_directory(self, relay: str, key: ObjectKey) -> Path:
+        return StoreLayout(Path(self._config.nodes[relay].data_directory)).get_object_directory(key)
+
+    def _read_copies(
+        self, site: str, key: ObjectKey, original: Path, read_copy: FileReader = read_file
+    ) -> Iterator[bytes | None]:
+        return (read_copy(directory / original.name) for directory in self.list_directories(site, key))

@@ -24,6 +24,8 @@ class NodeHost:
     def __init__(self, cluster_directory: Path, node_name: str) -> None:
         self.data_directory = cluster_directory / "data" / node_name
         self.control_path = cluster_directory / "hosts" / f"{node_name}.control"
+        self.clock_offsets_s = {0}
+        """Every offset that the node's wall clock has had."""
         self._image_path = self.control_path.with_suffix(".ext4")
         self._snapshot_directory = self.control_path.with_suffix(".snapshot")
         self._filler_path = self.data_directory / "filler"
@@ -41,6 +43,7 @@ class NodeHost:
             await run_setup_command(["umount", "--lazy", directory])
 
     def set_process_faults(self, clock_offset_s: int = 0, sync_failure_percent: int = 0) -> None:
+        self.clock_offsets_s.add(clock_offset_s)
         with open_descriptor(self.control_path, os.O_WRONLY | os.O_CREAT) as descriptor:
             os.write(descriptor, struct.pack("qq", clock_offset_s, sync_failure_percent))
 

@@ -25,6 +25,8 @@ class CopyReport(msgspec.Struct, frozen=True):
     time_s: float
     holders: list[str]
     """The sites that had the camera's bytes. For "held", only `site` is inspected."""
+    is_evicted_after_request: bool = False
+    """Whether `site` had the bytes until an eviction between the status request and their comparison."""
 
 
 class ReferenceRecord(msgspec.Struct):

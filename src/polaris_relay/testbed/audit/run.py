@@ -16,8 +16,10 @@ from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.pipeline.pool import WorkerPool
+from polaris_relay.runtime.host import raise_open_file_limit
 from polaris_relay.testbed.audit.clients import RecordingClients
 from polaris_relay.testbed.audit.copies import CopyInspector
+from polaris_relay.testbed.audit.evictions import EvictionLog
 from polaris_relay.testbed.audit.hosts import NodeHost, run_cluster_on_hosts
 from polaris_relay.testbed.audit.injector import FaultInjector
 from polaris_relay.testbed.audit.record import AuditRecord, BatchRecord, NodeRecord
@@ -62,6 +64,7 @@ async def run_audit(
     options: AuditOptions, directory: Path, on_progress: Callable[[str], None]
 ) -> AuditRecord:
     """Run an audit in the empty `directory`, which keeps the logs and disk images."""
+    raise_open_file_limit()
     workload = await asyncio.to_thread(
         Workload, directory / "camera", options.seed, options.image_count, options.standin_interval
     )
@@ -94,7 +97,12 @@ class _AuditRun:
         self._record = AuditRecord(self._run)
         self._inspector = CopyInspector(config, workload.originals)
         observers = self._inspector, self._record, self._clock
-        self._clients = RecordingClients(ingest, operator, *observers)
+        ledgers = {site: config.get_ledger(site) for site in config.sites}
+        eviction_logs = {
+            site: EvictionLog(cluster.get_log_path(name), hosts[name].clock_offsets_s)
+            for site, name in ledgers.items()
+        }
+        self._clients = RecordingClients(ingest, operator, eviction_logs, *observers)
         self._injector = FaultInjector(cluster, hosts, operator, *observers, self._report_progress)
 
     async def record_run(self, options: AuditOptions) -> AuditRecord:
