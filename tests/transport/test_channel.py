@@ -64,21 +64,6 @@ def test_loaded_bulk_chunks_wait_for_an_alert(node: VirtualNode, channel: Channe
     assert {type(frame.header) for frame in node.take_frames(channel)} == {ChunkHeader}
 
 
-@pytest.mark.parametrize(("accepts_stream_end", "expected_count"), [(True, 1), (False, 8)])
-def test_dialer_retires_surplus_streams_if_the_peer_supports_it(
-    accepts_stream_end: bool, expected_count: int
-) -> None:
-    node = VirtualNode("base-relay-0", data_stream_count=8)
-    channel = node.get_channel("main-relay-1", PRIMARY)
-    for node.now in range(0, 300, 5):
-        is_image_due = node.now % 35 == 0
-        node.receive_feedback(channel, accepts_stream_end=accepts_stream_end, stream_count=8 * is_image_due)
-    assert len(channel.data_streams) == 8
-    for node.now in range(300, 450, 5):
-        node.receive_feedback(channel, accepts_stream_end=accepts_stream_end)
-    assert len(channel.data_streams) == expected_count
-
-
 def test_retired_stream_stays_open_until_its_transfers_are_acknowledged(
     node: VirtualNode, channel: Channel
 ) -> None:

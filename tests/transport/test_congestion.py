@@ -40,3 +40,15 @@ def test_random_loss_does_not_end_slow_start() -> None:
     for index in range(8):
         tracker.add_sample([TcpStatistics(1000, 80, 0.001, 10_000 * 2**index)], index)
     assert not tracker.has_overflowed
+
+
+@pytest.mark.parametrize("is_blocked", [True, False])
+def test_stale_limit_rises_if_bursts_shorter_than_a_sample_wait_for_it(is_blocked: bool) -> None:
+    tracker = LoadTracker()
+    for now, sample in enumerate((OVERFLOW, OVERFLOW, *[TcpStatistics(1000, 10, 0.03, 500_000)] * 24)):
+        if is_blocked:
+            tracker.mark_blocked()
+        tracker.mark_application_limited()
+        tracker.add_sample([sample], now)
+    limit = tracker.get_pacing_limit(is_fresh=False)
+    assert limit > 10e6 if is_blocked else limit == pytest.approx(1.05e6)

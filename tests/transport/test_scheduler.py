@@ -38,6 +38,27 @@ def test_classes_are_sent_in_order_and_bulk_waits_for_urgent_acknowledgements(no
     assert (message_frame.header.priority, chunk_frame.header.chunk) == (Priority.BULK, BULK_CHUNK)
 
 
+@pytest.mark.parametrize(("peak_rate", "expected"), [(1e8, [BULK_CHUNK]), (1e6, [])])
+def test_bulk_resumes_behind_a_transmitted_fresh_chunk_unless_the_link_is_slow(
+    node: VirtualNode, peak_rate: float, expected: list[Chunk]
+) -> None:
+    node.scheduler.end_session(node.get_channel(PEER, BACKUP))
+    node.get_channel(PEER, PRIMARY).estimator.peak_rate = peak_rate
+    node.handler.add_chunks(PEER, [BULK_CHUNK, FRESH_CHUNK])
+    for node.now, expected_chunks in ((0.0, [FRESH_CHUNK]), (0.1, []), (0.2, expected)):
+        assert take_chunks(node) == expected_chunks
+
+
+def test_bulk_waits_for_a_fresh_chunk_that_has_no_writable_stream(node: VirtualNode) -> None:
+    channel = node.get_channel(PEER, PRIMARY)
+    channel.estimator.peak_rate = 1e8
+    for stream in channel.data_streams:
+        stream.is_writable = False
+    node.handler.add_chunks(PEER, [FRESH_CHUNK])
+    take_chunks(node)
+    assert node.scheduler.list_urgent_links(now=5.0) == [PRIMARY]
+
+
 def test_fresh_chunks_wait_for_the_primary_link_while_the_backup_is_idle(node: VirtualNode) -> None:
     node.handler.add_chunks(PEER, [create_chunk(index) for index in range(1000)])
     assert 0 < len(take_chunks(node)) < 1000

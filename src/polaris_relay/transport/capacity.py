@@ -13,17 +13,19 @@ from polaris_relay.transport.frames import MAX_PAYLOAD_BYTES
 
 LONG_RTT_S = 0.015
 """Above this round trip, slow start and loss recovery take long enough to be worth avoiding."""
+SLOW_LINK_BYTES_PER_S = 5_000_000
+"""A faster link carries a batch in less than a round trip, even beside chunks."""
 MAX_STREAM_COUNT = 128
 LINK_STREAM_COUNT = 32
 """Streams that stay open on a whole long link, however slow it is. Urgent messages use all of them."""
 FAST_CHANNEL_STREAM_COUNT = 32
 """Streams that a channel opens before it knows the rate of a long link. They carry 2.9 Gb/s or more."""
 _MIN_LINK_STREAM_COUNT = 4
-_SHORT_CHANNEL_STREAM_COUNT = 8
+SHORT_CHANNEL_STREAM_COUNT = 8
 """On a fast short link the hosts' per-flow processing is the limit, which channels do not share."""
 _MIN_SHORT_STREAM_BYTES_PER_S = 5e6
 _MIN_STREAM_WINDOW_BYTES = 64 * 1024
-_MAX_STREAM_WINDOW_BYTES = 1024**2
+MAX_STREAM_WINDOW_BYTES = 1024**2
 """Loss recovery lets a stream use about 1.7 MB of the stock 4 MiB send buffer in each round trip."""
 _INITIAL_LINK_WINDOW_BYTES = 512 * 1024
 _MAX_WINDOW_BYTES = 256 * 1024**2
@@ -85,7 +87,8 @@ def compute_limits(
     stream_rate = rate / stream_count
     window_s = _WINDOW_RTT_COUNT * rtt_s + _SCHEDULING_DELAY_S + 2 * excess_delay_s
     return TransferLimits(
-        stream_count,
+        # A low rate may be that of one slow stream, so it must not confine a short channel to that stream.
+        stream_count if rtt_s > LONG_RTT_S else max(stream_count, SHORT_CHANNEL_STREAM_COUNT),
         chunk_bytes,
         bulk_chunk_bytes=_compute_chunk_bytes(max(rate, window_rate / _WINDOW_TO_CHUNK_RATE) / stream_count),
         window_bytes=min(max(int(window_rate * window_s), 2 * BLOCK_BYTES), _MAX_WINDOW_BYTES),
@@ -102,10 +105,10 @@ def _count_useful_streams(rate_bytes_per_s: float, rtt_s: float, partner_count: 
     short_link_count = rate_bytes_per_s / _MIN_SHORT_STREAM_BYTES_PER_S if rtt_s <= LONG_RTT_S else 0
     return math.ceil(
         max(
-            min(short_link_count, _SHORT_CHANNEL_STREAM_COUNT),
+            min(short_link_count, SHORT_CHANNEL_STREAM_COUNT),
             _MIN_LINK_STREAM_COUNT / partner_count,
             min(window_bytes / _MIN_STREAM_WINDOW_BYTES, LINK_STREAM_COUNT / partner_count),
-            min(window_bytes / _MAX_STREAM_WINDOW_BYTES, MAX_STREAM_COUNT),
+            min(window_bytes / MAX_STREAM_WINDOW_BYTES, MAX_STREAM_COUNT),
         )
     )
 

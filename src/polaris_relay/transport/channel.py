@@ -13,10 +13,10 @@ from collections import Counter, deque
 from polaris_relay.model.config import Settings
 from polaris_relay.model.network import Priority
 from polaris_relay.transport.capacity import (
-    FAST_CHANNEL_STREAM_COUNT,
     LINK_STREAM_COUNT,
     LONG_RTT_S,
     MAX_STREAM_COUNT,
+    SLOW_LINK_BYTES_PER_S,
     CapacityEstimator,
     compute_limits,
 )
@@ -25,9 +25,12 @@ from polaris_relay.transport.link_monitor import LinkMonitor
 from polaris_relay.transport.pacing import Pacer
 from polaris_relay.transport.peering import ChannelSpec
 from polaris_relay.transport.retirement import StreamRetirement
+from polaris_relay.transport.stream_demand import StreamDemand, count_minimum_streams
 from polaris_relay.transport.transfer import Stream, Transfer
 
 _TAIL_PADDING_INTERVAL_S = 0.02
+_CHUNK_TRANSMISSION_S = 0.15
+"""On a link that is not slow, a stream has transmitted a chunk this long after the write."""
 _PROBE_PAYLOAD = bytes(64 * 1024)
 _PROBE_DURATION_S = 4.0
 _UNMEASURED_PROBE_DURATION_S = 30.0
@@ -54,8 +57,8 @@ class Channel:
         """FRESH while the scheduler pauses bulk, so that chunks that are already loaded wait too."""
         self._settings = settings
         self._uses_bbr = uses_bbr
-        self._pacer = Pacer(self.estimator)
-        self._transfer_count = 0
+        self.pacer = Pacer(self.estimator)
+        self._last_transfer_id = 0
         self._control_write_count = 0
         self._clear_session()
 
@@ -70,6 +73,8 @@ class Channel:
         """Loading, ready and written transfers by ID, oldest first."""
         self.pending_bytes = [0] * len(Priority)
         """Size of `transfers` by class."""
+        self._transfer_counts = [0] * len(Priority)
+        self._demand = StreamDemand()
         self._unwritten_bytes = [0] * len(Priority)
         self._ready_ids: list[deque[int]] = [deque() for _ in Priority]
         self._received_bytes = 0
@@ -77,7 +82,7 @@ class Channel:
         self._refused_ids: list[int] = []
         self._sent_report: LinkReport | None = None
         self.retirement = StreamRetirement(self.data_streams, self.transfers.values())
-        self._next_padding_time = 0.0
+        self._next_padding_time = self._fresh_write_time = 0.0
         self._probe_start_time = math.inf
         share = (1.0 if self.spec.is_upstream else _REVERSE_PROBE_SHARE) / self.spec.partner_count
         self._probe_bytes = self._settings.link_probe_mb * 1e6 * share
@@ -115,7 +120,7 @@ class Channel:
         self.monitor.end_session()
         self.ended_session_count += 1
         self._clear_session()
-        self._pacer.load.clear_session()
+        self.pacer.load.clear_session()
         self.update_limits()
         return transfers
 
@@ -126,11 +131,8 @@ class Channel:
         return min(max(self._count_sending_streams(), requested_count), MAX_STREAM_COUNT)
 
     def _count_sending_streams(self) -> int:
-        warm_count = self._count_urgent_streams() if self.is_kept_warm else 1
-        is_rate_known = self.estimator.capacity is not None or self._pacer.load.has_overflowed
-        if self.is_kept_warm and self.spec.is_upstream and not is_rate_known:
-            warm_count = max(warm_count, FAST_CHANNEL_STREAM_COUNT)
-        return max(warm_count, min(self.limits.stream_count, len(self.transfers)))
+        minimum_count = count_minimum_streams(self.spec, self.rtt_s, self.estimator.capacity)
+        return max(minimum_count, min(self.limits.stream_count, self._demand.stream_count))
 
     def _count_chunk_streams(self) -> int:
         return min(self.limits.stream_count, len(self.data_streams))
@@ -141,21 +143,21 @@ class Channel:
 
     def update_limits(self, sibling_rate: float = 0.0) -> None:
         """`sibling_rate` is the rate of another channel on the link, assumed until this one is measured."""
-        if self.rtt_s <= LONG_RTT_S and self._pacer.load.max_delivery_rate:
+        if self.rtt_s <= LONG_RTT_S and self.pacer.load.max_delivery_rate:
             # A short channel takes no more samples, so those from a congested start would limit it for good.
-            self._pacer = Pacer(self.estimator)
-            self._pacer.limit_streams(self.data_streams, Priority.FRESH, stream_count=1)
+            self.pacer = Pacer(self.estimator)
+            self.pacer.limit_streams(self.data_streams, Priority.FRESH, stream_count=1)
         # Without BBR, loss limits each stream, so a low rate is no reason to use fewer streams.
         is_measured = self._uses_bbr and self.estimator.capacity is not None
         # The receiver's byte count lags TCP's, and jumps when a retransmission arrives.
-        rate = self._pacer.load.max_delivery_rate or self.estimator.peak_rate
+        rate = self.pacer.load.max_delivery_rate or self.estimator.peak_rate
         rate = min(rate, self.estimator.peak_rate) if is_measured else max(rate, sibling_rate)
         self.limits = compute_limits(
             rate,
             self.rtt_s,
             self.spec.partner_count,
             is_measured=is_measured,
-            has_overflowed=self._pacer.load.has_overflowed,
+            has_overflowed=self.pacer.load.has_overflowed,
             excess_delay_s=self.monitor.excess_delay_s,
         )
 
@@ -212,6 +214,13 @@ class Channel:
         feedback = self.peer_feedback
         return bool(self.data_streams and feedback and priority <= feedback.lowest_accepted)
 
+    def is_sending_fresh(self, now: float) -> bool:
+        """Return whether a fresh chunk may still await its first transmission."""
+        is_slow = self.estimator.peak_rate * self.spec.partner_count < SLOW_LINK_BYTES_PER_S
+        if is_slow or self.rtt_s <= LONG_RTT_S or now < self._fresh_write_time + _CHUNK_TRANSMISSION_S:
+            return self.pending_bytes[Priority.FRESH] > 0
+        return self._unwritten_bytes[Priority.FRESH] > 0
+
     def has_capacity(self, priority: Priority) -> bool:
         """Return whether a new transfer would be written promptly. Lower classes never count against it."""
         limits = self.limits
@@ -229,16 +238,19 @@ class Channel:
 
     def observe_load(self, now: float) -> None:
         """Call after each scheduling pass, when free capacity means that there was nothing to send."""
+        self._demand.add_sample(self._transfer_counts, self.pending_bytes, self.rtt_s, now)
         if self.has_capacity(self.lowest_written) and not any(self._ready_ids[: self.lowest_written + 1]):
             self.estimator.mark_idle()
-            self._pacer.load.mark_application_limited()
+            self.pacer.load.mark_application_limited()
+        else:
+            self.pacer.load.mark_blocked()
         if not self.transfers:
-            self._pacer.load.mark_idle()
-        elif LONG_RTT_S < self.rtt_s <= now - self._pacer.load.sample_time:
-            self._pacer.sample_load(self.data_streams, self.lowest_written, now)
+            self.pacer.load.mark_idle()
+        elif LONG_RTT_S < self.rtt_s <= now - self.pacer.load.sample_time:
+            self.pacer.sample_load(self.data_streams, self.lowest_written, now)
             if self.lowest_written is Priority.BULK:
                 # On a slow link, a stream's next write can be seconds away.
-                self._pacer.limit_streams(self.data_streams, Priority.BULK, self._count_chunk_streams())
+                self.pacer.limit_streams(self.data_streams, Priority.BULK, self._count_chunk_streams())
 
     def pad_tails(self, now: float) -> None:
         """Follow unacknowledged urgent data, and the end of bulk data, with empty frames.
@@ -271,15 +283,17 @@ class Channel:
 
     def add_transfer(self, transfer: Transfer) -> int:
         """Reserve window for `transfer`, and return its ID. IDs are unique across sessions."""
-        self._transfer_count += 1
-        self.transfers[self._transfer_count] = transfer
+        self._last_transfer_id += 1
+        self.transfers[self._last_transfer_id] = transfer
+        self._transfer_counts[transfer.priority] += 1
         self.pending_bytes[transfer.priority] += transfer.size
         self._unwritten_bytes[transfer.priority] += transfer.cost_bytes
-        return self._transfer_count
+        return self._last_transfer_id
 
     def remove_transfer(self, transfer_id: int) -> Transfer:
         """Release the window of a loading or written transfer."""
         transfer = self.transfers.pop(transfer_id)
+        self._transfer_counts[transfer.priority] -= 1
         self.pending_bytes[transfer.priority] -= transfer.size
         if transfer.stream is None:
             self._unwritten_bytes[transfer.priority] -= transfer.cost_bytes
@@ -312,9 +326,11 @@ class Channel:
         self._unwritten_bytes[transfer.priority] -= transfer.cost_bytes
         self.data_streams[stream] += transfer.size
         self._probe_bytes -= transfer.size
+        if transfer.priority is Priority.FRESH:
+            self._fresh_write_time = now
         stream.set_unsent_limit(self.limits.unsent_bytes)
         if self.rtt_s > LONG_RTT_S:
-            self._pacer.prepare_write(stream, transfer.priority, self._count_chunk_streams(), now)
+            self.pacer.prepare_write(stream, transfer.priority, self._count_chunk_streams(), now)
         stream.write_frame(Frame(transfer.header, transfer.payload, transfer_id))
         if isinstance(transfer.header, Padding):
             self.sent_bytes["probe"] += transfer.size

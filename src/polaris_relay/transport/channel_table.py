@@ -1,6 +1,7 @@
 """A node's channels, the choice among them, and their figures by link. Sans-I/O."""
 
 from collections import Counter
+from typing import NamedTuple
 
 from polaris_relay.model.api import LinkStatus
 from polaris_relay.model.config import ClusterConfig, SiteRole
@@ -13,6 +14,21 @@ from polaris_relay.transport.peering import list_channel_specs
 _PREFERENCE_RATE_RATIO = 4
 """How much faster a costlier link must have proved to be before urgent data moves to it."""
 _LINK_PEAK_WINDOW_S = 0.4
+
+
+class ChannelStatus(NamedTuple):
+    """The sending side of a live channel. Rates are in bytes per second."""
+
+    peer: str
+    link: str | None
+    rtt_s: float
+    peak_rate: float
+    bulk_pacing_limit: float
+    fresh_pacing_limit: float
+    open_stream_count: int
+    stream_limit: int
+    window_bytes: int
+    pending_bytes: int
 
 
 class ChannelTable:
@@ -87,6 +103,24 @@ class ChannelTable:
                 )
             )
         return statuses
+
+    def list_channel_statuses(self) -> list[ChannelStatus]:
+        return [
+            ChannelStatus(
+                peer=channel.spec.peer,
+                link=channel.spec.link,
+                rtt_s=channel.rtt_s,
+                peak_rate=channel.estimator.peak_rate,
+                bulk_pacing_limit=channel.pacer.load.get_pacing_limit(is_fresh=False),
+                fresh_pacing_limit=channel.pacer.load.get_pacing_limit(is_fresh=True),
+                open_stream_count=len(channel.data_streams),
+                stream_limit=channel.limits.stream_count,
+                window_bytes=channel.limits.window_bytes,
+                pending_bytes=sum(channel.pending_bytes),
+            )
+            for channel in self.channels
+            if channel.monitor.is_up
+        ]
 
 
 def sum_sent_bytes(channels: list[Channel]) -> Counter[str]:

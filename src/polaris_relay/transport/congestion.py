@@ -38,6 +38,9 @@ _RATE_SAMPLE_COUNT = 10
 _OVERFLOW_SAMPLE_COUNT = 3
 _GAIN_GROWTH = 0.15
 """For each consecutive underused sample, so a channel takes over a sibling's share in three round trips."""
+_STALE_LIMIT_SAMPLE_COUNT = 12
+"""Samples with waiting transfers and no overflow after which the limit is stale. Slow start takes fewer."""
+_STALE_LIMIT_GROWTH = 1.25
 _BACKGROUND_LOSS_RATIO = 0.025
 _MAX_RANDOM_LOSS_RATIO = 0.07
 _EMPTY_QUEUE_DELAY_S = 0.005
@@ -91,15 +94,16 @@ class LoadTracker:
         self._recent_rates: deque[float] = deque(maxlen=_RATE_SAMPLE_COUNT)
         self.has_overflowed = False
         """Whether the link's queue has overflowed in this session, and since its last lasting underuse."""
-        self._sent_count = self._underused_count = 0
-        self._is_backlogged = False
+        self._sent_count = self._underused_count = self._blocked_count = 0
+        self._is_backlogged = self._has_blocked = False
+        """Whether transfers have waited throughout the current sample, and at any time in it."""
 
     def get_pacing_limit(self, *, is_fresh: bool) -> float:
         """Return the limit for the chunks of the whole channel, in bytes per second."""
         return max(self._pacing_limit, _FRESH_PACING_GAIN * self.max_delivery_rate if is_fresh else 0.0)
 
     def clear_session(self) -> None:
-        self.has_overflowed = False
+        self.has_overflowed, self._blocked_count = False, 0
         self.mark_idle()
 
     def mark_idle(self) -> None:
@@ -109,10 +113,15 @@ class LoadTracker:
         """Record that the sender had nothing to send, so that an empty queue says nothing of the streams."""
         self._is_backlogged = False
 
+    def mark_blocked(self) -> None:
+        """Record that transfers were waiting for a stream or for the window."""
+        self._has_blocked = True
+
     def add_sample(self, samples: list[TcpStatistics], now: float) -> int:
         """Return the number of consecutive underused samples. The first sample is only a baseline."""
         previous_time, self.sample_time = self.sample_time, now
         was_backlogged, self._is_backlogged = self._is_backlogged, True
+        had_blocked, self._has_blocked = self._has_blocked, False
         delivery_rate = sum(sample.delivered_bytes for sample in samples) / (now - previous_time)
         if not delivery_rate:
             return 0  # The baseline, or a cut link.
@@ -123,17 +132,25 @@ class LoadTracker:
         self._recent_rates.append(delivery_rate)
         is_underused = was_backlogged and load is LinkLoad.UNDERUSED
         self._underused_count = self._underused_count + 1 if is_underused else 0
+        self._blocked_count += had_blocked
         # Light traffic has too few segments to tell overflow from random loss.
         is_loaded = was_backlogged or 2 * delivery_rate > self.max_delivery_rate
         if load in (LinkLoad.LOSSY, LinkLoad.OVERFLOWING) and is_loaded:
             self._handle_overflow(load)
-        elif was_backlogged and is_paced:
-            growth = (1.04 if load is LinkLoad.SHORT_QUEUE else 1.01) + min(
-                _GAIN_GROWTH * self._underused_count, 0.5
-            )
-            self._pacing_limit = growth * max(self._pacing_limit, delivery_rate)
+        else:
+            growth = self._compute_growth(load) if was_backlogged and is_paced else 0.0
+            if had_blocked and self._blocked_count > _STALE_LIMIT_SAMPLE_COUNT:
+                # Short bursts, or a window that fills only some streams, never deliver at the limit.
+                growth = max(growth, _STALE_LIMIT_GROWTH)
+            if growth:
+                self._pacing_limit = growth * max(self._pacing_limit, delivery_rate)
         self.has_overflowed &= self._underused_count < _UNDERUSED_SAMPLE_COUNT
         return self._underused_count
+
+    def _compute_growth(self, load: LinkLoad) -> float:
+        return (1.04 if load is LinkLoad.SHORT_QUEUE else 1.01) + min(
+            _GAIN_GROWTH * self._underused_count, 0.5
+        )
 
     def _classify_sample(self, samples: list[TcpStatistics], rate: float, *, is_paced: bool) -> LinkLoad:
         load = classify_load(samples, self._sent_count)
@@ -142,7 +159,7 @@ class LoadTracker:
         return LinkLoad.UNDERUSED if load is LinkLoad.SHORT_QUEUE and not is_paced else load
 
     def _handle_overflow(self, load: LinkLoad) -> None:
-        self.has_overflowed = True
+        self.has_overflowed, self._blocked_count = True, 0
         if load is LinkLoad.LOSSY:
             self._pacing_limit = _LOSSY_PACING_GAIN * max(self._recent_rates)
         else:

@@ -5,7 +5,8 @@ Invariant: only time during which this process was running counts as the peer's 
 """
 
 import math
-from collections import deque
+
+from polaris_relay.transport.windowed_filter import WindowedFilter
 
 _HEARTBEATS_PER_TIMEOUT = 8
 _STALL_HEARTBEAT_COUNT = 2.5
@@ -14,21 +15,6 @@ _FILTER_WINDOW_S = 20.0
 _MAX_EXCESS_DELAY_S = 0.5
 _MIN_REDIAL_DELAY_S = 0.05
 _MAX_REDIAL_DELAY_S = 3.2
-
-
-class _WindowedMinimum:
-    def __init__(self) -> None:
-        self._samples: deque[tuple[float, float]] = deque()
-        """(time, value), with both increasing."""
-
-    def add_sample(self, value: float, now: float) -> float:
-        """Return the minimum of the last _FILTER_WINDOW_S seconds."""
-        while self._samples and self._samples[-1][1] >= value:
-            self._samples.pop()
-        self._samples.append((now, value))
-        while self._samples[0][0] < now - _FILTER_WINDOW_S:
-            self._samples.popleft()
-        return self._samples[0][1]
 
 
 class LinkMonitor:
@@ -42,7 +28,7 @@ class LinkMonitor:
         self.redial_delay_s = _MIN_REDIAL_DELAY_S
         """Flap damping: doubles with each consecutive session that worked for less than the timeout."""
         self._timeout_s = timeout_s
-        self._rtt_filter = _WindowedMinimum()
+        self._rtt_filter: WindowedFilter[float] = WindowedFilter(min, _FILTER_WINDOW_S)
         self.start_session(0.0)
 
     @property
@@ -55,7 +41,7 @@ class LinkMonitor:
         self._silence_s = 0.0
         self._peer_send_time = -math.inf
         self._heartbeat_arrival_time = now
-        self._offset_filter = _WindowedMinimum()
+        self._offset_filter: WindowedFilter[float] = WindowedFilter(min, _FILTER_WINDOW_S)
         self._clock_offset_s: float | None = None
 
     def end_session(self) -> None:

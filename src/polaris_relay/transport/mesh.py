@@ -19,7 +19,7 @@ from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.network import Envelope, Message, NetworkView, Priority
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport.channel import Channel
-from polaris_relay.transport.channel_table import ChannelTable, sum_sent_bytes
+from polaris_relay.transport.channel_table import ChannelStatus, ChannelTable, sum_sent_bytes
 from polaris_relay.transport.chunk_handler import ChunkHandler
 from polaris_relay.transport.chunk_receiver import ChunkReceiver
 from polaris_relay.transport.connector import Connector
@@ -120,6 +120,9 @@ class Mesh:
 
     def get_link_statuses(self) -> list[LinkStatus]:
         return self._table.list_statuses("bbr" if is_bbr_available() else "system default")
+
+    def get_channel_statuses(self) -> list[ChannelStatus]:
+        return self._table.list_channel_statuses()
 
     def get_counters(self) -> dict[str, int]:
         sent_bytes = sum_sent_bytes(self._table.channels)
@@ -244,7 +247,7 @@ class Mesh:
         peers, self._peers_to_schedule = self._peers_to_schedule, {}
         for peer in peers:
             self._scheduler.schedule_peer(peer, time.monotonic())
-        urgent_links = self._scheduler.list_urgent_links()
+        urgent_links = self._scheduler.list_urgent_links(time.monotonic())
         if urgent_links != self._urgent_links:
             self._urgent_links = urgent_links
             self._write_feedback(

@@ -10,9 +10,10 @@ from collections.abc import Collection
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.transport.frames import Frame, StreamEnd
 from polaris_relay.transport.transfer import Stream, Transfer
+from polaris_relay.transport.windowed_filter import WindowedFilter
 
-SURPLUS_TIMEOUT_S = 60.0
-"""A pool shrinks to its greatest need in this interval, which exceeds the interval between images."""
+SURPLUS_TIMEOUT_S = 10.0
+"""A stream is retired when neither end has required it for this long."""
 
 
 class StreamRetirement:
@@ -22,19 +23,19 @@ class StreamRetirement:
         """Retired and not yet closed."""
         self._data_streams = data_streams
         self._transfers = transfers
-        self._interval_end_time: float | None = None
-        self._max_required_count = 0
+        self._required_filter: WindowedFilter[int] = WindowedFilter(max, SURPLUS_TIMEOUT_S)
+        self._open_count = 0
 
     def retire_surplus(self, required_count: int, now: float) -> None:
-        self._max_required_count = max(self._max_required_count, required_count)
-        self._interval_end_time = self._interval_end_time or now + SURPLUS_TIMEOUT_S
-        if now < self._interval_end_time:
-            return
-        for stream, unacknowledged_bytes in list(self._data_streams.items())[self._max_required_count :]:
+        if len(self._data_streams) > self._open_count:
+            # The demand for a new stream may have ended between two calls.
+            required_count = max(required_count, len(self._data_streams))
+        retained_count = self._required_filter.add_sample(required_count, now)
+        for stream, unacknowledged_bytes in list(self._data_streams.items())[retained_count:]:
             if not unacknowledged_bytes:
                 stream.write_frame(Frame(StreamEnd()))
                 self.retire_stream(stream)
-        self._interval_end_time, self._max_required_count = None, 0
+        self._open_count = len(self._data_streams)
 
     def retire_stream(self, stream: Stream) -> None:
         if self._data_streams.pop(stream, None) is None:

@@ -5,7 +5,8 @@ Invariants:
 - Messages and fresh chunks take the peer's best channel. Bulk chunks take every live channel.
 - Only messages leave a stalled channel, so that a batch has the alternative route to itself.
 - No bulk transfer starts on a link while this relay or a sibling has urgent transfers on it.
-  Fresh chunks from the primary site to an archive go first, but do not count as urgent.
+  Fresh chunks from the primary site to an archive go first, but do not count as urgent. Nor do those that
+  a fast long channel has transmitted.
 - A chunk is taken from the handler only when a channel can send it.
 """
 
@@ -23,6 +24,8 @@ from polaris_relay.transport.transfer import Transfer
 
 _DUPLICATION_DELAY_RTT_COUNT = 3.5
 """Sending a chunk and repairing one loss takes three round trips. An earlier duplicate gains nothing."""
+_SHORT_DUPLICATION_DELAY_S = 0.25
+"""On a short channel, a stream that has its share of the rate delivers a chunk in half of this time."""
 _PRIORITIES = tuple(Priority)
 
 
@@ -40,8 +43,8 @@ class Scheduler:
         self._handler = handler
         self._start_read = start_read
 
-    def list_urgent_links(self) -> list[str]:
-        return [link for link in self._table.by_link if self._has_urgent_transfers(link)]
+    def list_urgent_links(self, now: float) -> list[str]:
+        return [link for link in self._table.by_link if self._has_urgent_transfers(link, now)]
 
     def schedule_peer(self, peer: str, now: float) -> None:
         """Start every transfer to `peer` that the channels have capacity for."""
@@ -51,10 +54,10 @@ class Scheduler:
             channel.lowest_written = Priority.FRESH
             channel.write_transfers(now)
             for priority in _PRIORITIES:
-                if priority is Priority.BULK and self._is_allowed(channel, priority):
+                if priority is Priority.BULK and self._is_allowed(channel, priority, now):
                     channel.lowest_written = priority
                     channel.write_transfers(now)
-                while channel.has_capacity(priority) and self._is_allowed(channel, priority):
+                while channel.has_capacity(priority) and self._is_allowed(channel, priority, now):
                     transfer = None
                     if channel is message_channel:
                         transfer = self._router.queue.take_transfer(peer, priority)
@@ -131,19 +134,18 @@ class Scheduler:
             ):
                 self._handler.handle_chunk_lost(peer, header.chunk)
 
-    def _has_urgent_transfers(self, link: str) -> bool:
+    def _has_urgent_transfers(self, link: str, now: float) -> bool:
         is_fresh_urgent = link not in self._table.archival_links
         return any(
-            channel.pending_bytes[Priority.ALERT]
-            or (is_fresh_urgent and channel.pending_bytes[Priority.FRESH])
+            channel.pending_bytes[Priority.ALERT] or (is_fresh_urgent and channel.is_sending_fresh(now))
             for channel in self._table.by_link[link]
         )
 
-    def _is_allowed(self, channel: Channel, priority: Priority) -> bool:
+    def _is_allowed(self, channel: Channel, priority: Priority, now: float) -> bool:
         link = channel.spec.link
         if priority is Priority.BULK and link is not None:
             reports = (sibling.peer_feedback for sibling in self._table.local)
-            if self._has_urgent_transfers(link) or any(
+            if self._has_urgent_transfers(link, now) or any(
                 report and link in report.urgent_links for report in reports
             ):
                 return False
@@ -164,9 +166,13 @@ class Scheduler:
 
     def _duplicate_tail(self, channel: Channel, now: float) -> Transfer | None:
         """Return a copy of the oldest overdue fresh chunk, if `channel` has an idle stream for it."""
-        if channel.rtt_s <= LONG_RTT_S or not channel.has_idle_stream:
+        if not channel.has_idle_stream:
             return None
         overdue_time = now - _DUPLICATION_DELAY_RTT_COUNT * channel.rtt_s
+        if channel.rtt_s <= LONG_RTT_S:
+            if sum(map(bool, channel.data_streams.values())) > 1:
+                return None  # The delay is that of the link or the peer, not of one stream.
+            overdue_time = now - _SHORT_DUPLICATION_DELAY_S - 2 * channel.monitor.excess_delay_s
         for carrier in self._table.by_peer[channel.spec.peer]:
             for transfer in carrier.transfers.values() if carrier.pending_bytes[Priority.FRESH] else ():
                 is_fresh_chunk = transfer.priority is Priority.FRESH and isinstance(

@@ -18,10 +18,9 @@ from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.custody_messages import Chunk
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.network import NetworkView
+from polaris_relay.transport.capacity import SLOW_LINK_BYTES_PER_S
 from polaris_relay.transport.routing import estimate_transfer_s, find_tree_path
 
-_SLOW_LINK_BYTES_PER_S = 5_000_000
-"""A faster link carries a batch in less than a round trip, even beside chunks."""
 _RELEASE_DELAY_S = 0.2
 """Time for the batch to follow the ledger's notice. From then on the transport pauses bulk by itself."""
 _RECENT_IMAGE_COUNT = 2
@@ -53,10 +52,10 @@ class LinkReservation:
     def handle_view(self, view: NetworkView) -> None:
         config, primary_site = self._config, self._config.get_site(SiteRole.PRIMARY)
         path = find_tree_path(config, view.live_links, self._site, primary_site)
-        transfer_s = estimate_transfer_s(config, view, self._site, primary_site, _SLOW_LINK_BYTES_PER_S)
+        transfer_s = estimate_transfer_s(config, view, self._site, primary_site, SLOW_LINK_BYTES_PER_S)
         self._slow_site = None
         if config.sites[self._site].role is SiteRole.STANDBY and path and transfer_s and transfer_s > 1:
-            rate = _SLOW_LINK_BYTES_PER_S / transfer_s / len(config.list_nodes(self._site, NodeRole.RELAY))
+            rate = SLOW_LINK_BYTES_PER_S / transfer_s / len(config.list_nodes(self._site, NodeRole.RELAY))
             self._slow_site, self._max_share_bytes = path[1], rate * config.cluster.failover_threshold_s
 
     def handle_fresh_chunk(self, chunk: Chunk, readout: float, now: float) -> None:
