@@ -30,6 +30,18 @@ async def test_gateway_serves_health_to_anyone_and_metrics_only_to_the_cluster(c
     assert {"polaris_disk_free_bytes 5.0", "polaris_stored_bytes_total 7.0"} <= set(metrics.splitlines())
 
 
+async def test_relay_and_ledger_export_the_state_of_each_channel(config, config_path):
+    context = create_client_context(config, "monitor")
+    expected_lines = {
+        "summit-relay-0": 'polaris_channel_open_streams{link="summit-base",peer="base-relay-0"}',
+        "base-ledger": 'polaris_channel_bulk_pacing_bytes_per_second{link="",peer="base-relay-0"} +Inf',
+    }
+    async with run_deployment(config_path), asyncio.timeout(60):
+        for name, line in expected_lines.items():
+            while line not in (await fetch_text(f"{config.nodes[name].url}/metrics", context))[1]:
+                await asyncio.sleep(0.2)
+
+
 def run_promtool(*arguments, text=None):
     result = subprocess.run(["promtool", *arguments], input=text, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr

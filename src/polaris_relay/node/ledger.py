@@ -68,7 +68,12 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     ledger = Ledger(config, node_name, stores)
     app = create_application()
     app.add_routes(LedgerApi(ledger.driver, ledger.collect_status).list_routes())
-    add_monitoring_routes(app, is_ready=lambda: ledger.driver.is_ready, collect=ledger.collect_status)
+    add_monitoring_routes(
+        app,
+        is_ready=lambda: ledger.driver.is_ready,
+        collect=ledger.collect_status,
+        list_channels=ledger.mesh.get_channel_statuses,
+    )
     async with contextlib.AsyncExitStack() as stack:
         await ledger.mesh.start()
         stack.push_async_callback(ledger.mesh.close)

@@ -1,6 +1,6 @@
 """Renders a node's status as Prometheus metrics. docs/operations.md lists them."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from importlib.metadata import version
 
 from cryptography import x509
@@ -10,6 +10,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from polaris_relay.model.api import LinkStatus, NodeStatus, SiteStatus
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.credentials import CA_NAME, get_certificate_path
+from polaris_relay.transport.channel_table import ChannelStatus
 
 _NODE_INFO = Info("polaris_node", "Software version of this node.")
 _DEADLINE = Gauge("polaris_deadline_seconds", "The configured alert deadline.")
@@ -23,6 +24,17 @@ _COMMIT_LATENCY = Histogram(
     "Time from readout until this ledger stored the committed batch.",
     buckets=(0.5, 1, 2, 3, 5, 7.5, 10, 15, 30, 60, 120, 600, 3600),
 )
+_CHANNEL_GAUGES = {
+    "rtt_s": ("rtt_seconds", "Minimum recent round-trip time."),
+    "peak_rate": ("rate_bytes_per_second", "Highest rate since traffic last saturated the channel."),
+    "bulk_pacing_limit": ("bulk_pacing_bytes_per_second", "Pacing limit of bulk chunks."),
+    "fresh_pacing_limit": ("fresh_pacing_bytes_per_second", "Pacing limit of fresh chunks."),
+    "open_stream_count": ("open_streams", "Open data streams."),
+    "stream_limit": ("stream_limit", "Data streams that chunks may use."),
+    "window_bytes": ("window_bytes", "Limit on unacknowledged bytes."),
+    "pending_bytes": ("pending_bytes", "Bytes that are loading, waiting or unacknowledged."),
+}
+"""Metric name and description by field of ChannelStatus."""
 
 
 def record_process_metrics(config: ClusterConfig, node_name: str) -> None:
@@ -39,16 +51,18 @@ def record_commit_latency(latency_s: float) -> None:
     _COMMIT_LATENCY.observe(latency_s)
 
 
-def render_metrics(status: SiteStatus | NodeStatus) -> bytes:
-    """Return the process's metrics and those of `status` in the Prometheus text format."""
-    return generate_latest() + generate_latest(_StatusCollector(status))
+def render_metrics(status: SiteStatus | NodeStatus, channels: Sequence[ChannelStatus] = ()) -> bytes:
+    """Return the process's metrics and those of `status` and `channels` in the Prometheus text format."""
+    return generate_latest() + generate_latest(_StatusCollector(status, channels))
 
 
 class _StatusCollector:
-    def __init__(self, status: SiteStatus | NodeStatus) -> None:
+    def __init__(self, status: SiteStatus | NodeStatus, channels: Sequence[ChannelStatus]) -> None:
         self._status = status
+        self._channels = channels
 
     def collect(self) -> Iterator[Metric]:
+        yield from _collect_channels(self._channels)
         if isinstance(self._status, NodeStatus):
             yield from _collect_node(self._status)
             return
@@ -98,6 +112,14 @@ def _collect_site(site: SiteStatus) -> Iterator[Metric]:
     for node in site.nodes:
         peers.add_metric([node.name], node.is_up)
     yield peers
+
+
+def _collect_channels(channels: Sequence[ChannelStatus]) -> Iterator[Metric]:
+    for field, (name, description) in _CHANNEL_GAUGES.items():
+        family = GaugeMetricFamily(f"polaris_channel_{name}", description, labels=["peer", "link"])
+        for channel in channels:
+            family.add_metric([channel.peer, channel.link or ""], getattr(channel, field))
+        yield family
 
 
 def _collect_links(links: list[LinkStatus]) -> Iterator[Metric]:

@@ -6,6 +6,7 @@ from aiohttp import web
 
 from polaris_relay.model.api import NodeStatus, SiteStatus
 from polaris_relay.node.metrics import render_metrics
+from polaris_relay.transport.channel_table import ChannelStatus
 
 _METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
@@ -15,6 +16,7 @@ def add_monitoring_routes(
     *,
     is_ready: Callable[[], bool],
     collect: Callable[[], Awaitable[SiteStatus | NodeStatus]],
+    list_channels: Callable[[], list[ChannelStatus]] = list,
 ) -> None:
     """Add /healthz, /readyz and /metrics to `app`.
 
@@ -34,7 +36,8 @@ def add_monitoring_routes(
         if not request.get_extra_info("peercert"):
             return web.json_response({"error": "/metrics requires a client certificate"}, status=403)
         return web.Response(
-            body=render_metrics(await collect()), headers={"Content-Type": _METRICS_CONTENT_TYPE}
+            body=render_metrics(await collect(), list_channels()),
+            headers={"Content-Type": _METRICS_CONTENT_TYPE},
         )
 
     app.router.add_get("/healthz", handle_liveness)

@@ -24,7 +24,12 @@ async def serve_relay(
         app = create_application()
         is_source = config.sites[config.nodes[node_name].site].role is SiteRole.SOURCE
         app.add_routes(RelayApi(driver, store).list_routes(accepts_uploads=is_source))
-        add_monitoring_routes(app, is_ready=driver.is_ready, collect=driver.collect_status)
+        add_monitoring_routes(
+            app,
+            is_ready=driver.is_ready,
+            collect=driver.collect_status,
+            list_channels=driver.mesh.get_channel_statuses,
+        )
         await stack.enter_async_context(serve_application(app, config, node_name))
         await store.wait_until_stopped()
         raise RuntimeError("the store process exited")
