@@ -245,5 +245,10 @@ class Acquirer:
         request = FileRequest(
             files_by_target, acquisition.urgency, state.estimate_age(acquisition.manifest, now)
         )
-        for relay in state.config.list_nodes(acquisition.source, NodeRole.RELAY):
-            state.outbox.send(relay, request, acquisition.urgency.request_priority)
+        sources: list[str | None] = [acquisition.source]
+        if acquisition.urgency is Urgency.FRESH:
+            # The first choice may only have been reconnecting, and alerts cannot wait for its next turn.
+            sources.append(self._sources.choose_source(sequence, 0))
+        for site in filter(None, dict.fromkeys(sources)):
+            for relay in state.config.list_nodes(site, NodeRole.RELAY):
+                state.outbox.send(relay, request, acquisition.urgency.request_priority)
