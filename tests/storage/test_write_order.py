@@ -1,4 +1,4 @@
-"""The order in which queued writes start when every writer thread is busy."""
+"""The order in which queued writes and queries start when every thread of their pool is busy."""
 
 import asyncio
 import itertools
@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from polaris_relay.model.custody_messages import Urgency
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from tests.storage.samples import SampleFile
+from tests.storage.samples import SampleFile, store_image
 
 FILE_COUNT = 20
 """Exceeds the thread count of a write pool."""
@@ -47,3 +47,17 @@ async def test_bulk_writes_start_after_queued_fresh_writes(open_store, started_c
     writes = [*create_writes("fresh", Urgency.FRESH, 0.0), *create_writes("backlog", Urgency.BACKLOG, 100.0)]
     await write_concurrently(await open_store(), writes)
     assert list_image_order(list_started_chunks(started_calls)) == ["fresh", "backlog"]
+
+
+async def test_queued_queries_start_in_ascending_order(open_store, started_calls):
+    store = await open_store()
+    samples, manifest = await store_image(store)
+    started_calls.clear()
+    later_queries = [store.get_custody([samples[0].key], order=3.0) for _ in range(FILE_COUNT)]
+    await asyncio.gather(
+        *later_queries,
+        store.confirm_share(manifest, False, order=2.0),
+        store.get_custody([samples[1].key], order=1.0),
+    )
+    subjects = [arguments[0] for _, arguments in started_calls if arguments]
+    assert subjects.index([samples[1].key]) + 1 == subjects.index(manifest) < FILE_COUNT

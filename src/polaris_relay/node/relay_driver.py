@@ -157,7 +157,8 @@ class RelayDriver:
                 case VerifyFile(file):
                     instruction.callback(await self._store.verify_file(file), time.monotonic())
                 case ConfirmShare(manifest, verify):
-                    share = await self._store.confirm_share(manifest, verify)
+                    order = self._core.get_query_order(manifest.object_key, time.monotonic())
+                    share = await self._store.confirm_share(manifest, verify, order=order)
                     instruction.callback(share.held, share.corrupt, time.monotonic())
                 case LoadManifest(sequence):
                     instruction.callback(await self._store.get_manifest(sequence), time.monotonic())
@@ -170,13 +171,14 @@ class RelayDriver:
         self._has_output.set()
 
     async def _look_up_custody(self, instruction: LookUpCustody) -> list[FileCustody]:
-        if instruction.request_key is None:
-            return await self._store.get_custody(instruction.files, instruction.accepts_transit)
-        unfinished = self._unfinished_lookups[instruction.request_key]
-        files = [file for file in instruction.files if file not in unfinished]
+        key = instruction.request_key
+        unfinished = set() if key is None else self._unfinished_lookups[key]
+        if not (files := [file for file in instruction.files if file not in unfinished]):
+            return []
         unfinished.update(files)
+        order = self._core.get_query_order(files[0].object_key, time.monotonic())
         try:
-            return await self._store.get_custody(files, instruction.accepts_transit) if files else []
+            return await self._store.get_custody(files, instruction.accepts_transit, order=order)
         finally:
             unfinished.difference_update(files)
 

@@ -1,6 +1,6 @@
 """The asyncio interface to a relay's files. Each operation is one call to a thread of the store process.
 
-A cancelled call may still take effect.
+A cancelled call may still take effect. Calls that wait for a thread start in ascending `order`.
 """
 
 import asyncio
@@ -160,10 +160,12 @@ class FileStore:
         pool = PoolName.URGENT_READ if chunk.urgency is Urgency.FRESH else PoolName.BULK_READ
         return await self._run_in_pool(pool, StoreOperations.read_chunk, replace(chunk, forwarding=None))
 
-    async def get_custody(self, files: Iterable[FileKey], accepts_transit: bool = True) -> list[FileCustody]:
+    async def get_custody(
+        self, files: Iterable[FileKey], accepts_transit: bool = True, *, order: float = 0.0
+    ) -> list[FileCustody]:
         """Return each file's durable blocks or, with `accepts_transit`, its transit copy if that has more."""
         return await self._run_in_pool(
-            PoolName.QUERY, StoreOperations.get_custody, list(files), accepts_transit
+            PoolName.QUERY, StoreOperations.get_custody, list(files), accepts_transit, order=order
         )
 
     async def get_path(self, file: FileKey) -> Path | None:
@@ -184,13 +186,13 @@ class FileStore:
         self._cache.remove_files({file})
         return await self._run_in_pool(PoolName.VERIFICATION, StoreOperations.verify_file, file)
 
-    async def confirm_share(self, manifest: Manifest, verify: bool) -> Share:
+    async def confirm_share(self, manifest: Manifest, verify: bool, *, order: float = 0.0) -> Share:
         """Store `manifest` durably, list its complete, durable files, and add its sequence to `intact`.
 
         A call that discovers a loss leaves the sequence out, so the ledger asks again if the reply is lost.
         """
         pool = PoolName.VERIFICATION if verify else PoolName.QUERY
-        return await self._run_in_pool(pool, StoreOperations.confirm_share, manifest, verify)
+        return await self._run_in_pool(pool, StoreOperations.confirm_share, manifest, verify, order=order)
 
     async def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
         return await self._run_in_pool(PoolName.QUERY, StoreOperations.get_manifest, sequence)
@@ -202,9 +204,13 @@ class FileStore:
         await self._run_in_pool(PoolName.QUERY, StoreOperations.delete_files, files)
 
     def _run_in_pool(
-        self, pool: PoolName, method: Callable[[StoreOperations, *Arguments], T], *arguments: *Arguments
+        self,
+        pool: PoolName,
+        method: Callable[[StoreOperations, *Arguments], T],
+        *arguments: *Arguments,
+        order: float = 0.0,
     ) -> "asyncio.Future[T]":
-        return self._client.submit_call(pool, method, *arguments).result
+        return self._client.submit_call(pool, method, *arguments, order=order).result
 
     async def _abort_upload(self, upload_id: int, last_write: "asyncio.Future[None]") -> None:
         with contextlib.suppress(PolarisError):

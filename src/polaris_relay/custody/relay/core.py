@@ -31,7 +31,7 @@ from polaris_relay.model.custody_messages import (
     ShareQuery,
     Urgency,
 )
-from polaris_relay.model.identifiers import FileKey, ObjectKind
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.network import Envelope, NetworkView, Outbox, Priority
 
 MAX_QUERIED_FILES = 16_384
@@ -132,6 +132,11 @@ class RelayCore:
         self._reservation.handle_tick(now)
         self._reporter.handle_tick(now)
 
+    def get_query_order(self, key: ObjectKey, now: float) -> float:
+        """Order store queries by readout for fresh images, and otherwise by arrival, so that none starves."""
+        readout = self._urgencies.get_fresh_readout(key)
+        return now if readout is None else readout
+
     def get_pending_priority(self, peer: str) -> Priority | None:
         queue = self._sender.queues.get(peer)
         return None if queue is None or self._reservation.is_reserved(peer) else queue.get_pending_priority()
@@ -160,7 +165,7 @@ class RelayCore:
     def _handle_ledger_message(self, envelope: Envelope, now: float) -> None:
         match envelope.message:
             case ProcessRequest() as request:
-                self._tasks.handle_request(request, envelope.sent_time)
+                self._tasks.handle_request(request, envelope.sent_time, now)
             case ImageResolved(object_key):
                 self._urgencies.mark_resolved(object_key)
                 self._reservation.handle_image_resolved(object_key, now)

@@ -70,7 +70,7 @@ class TaskScheduler:
         self._queue = [entry for entry in self._queue if entry[-1].task in self._unfinished]
         heapq.heapify(self._queue)
 
-    def handle_request(self, request: ProcessRequest, sent_time: float) -> None:
+    def handle_request(self, request: ProcessRequest, sent_time: float, now: float) -> None:
         unstarted: dict[FileKey, DetectorTask] = {}
         for task in request.tasks:
             if task in self._results:
@@ -78,7 +78,10 @@ class TaskScheduler:
             elif task not in self._unfinished:
                 unstarted[task.science] = task
         if unstarted:
-            callback = partial(self._start_held_tasks, unstarted, sent_time - request.age_s)
+            # After a restart, the request may be the only source of the readout time that orders queries.
+            key = next(iter(unstarted)).object_key
+            _, readout = self._urgencies.rank_object(key, Urgency.FRESH, sent_time - request.age_s, now)
+            callback = partial(self._start_held_tasks, unstarted, readout)
             self._instructions.append(LookUpCustody(list(unstarted), callback, request_key=self._ledger))
 
     def send_results(self) -> None:

@@ -33,6 +33,10 @@ class UrgencyTracker:
         self._fresh_deadlines[key] = readout + self._deadline_s
         return claimed, readout
 
+    def get_fresh_readout(self, key: ObjectKey) -> float | None:
+        """Return the readout time of an unresolved image within its deadline, else None."""
+        return self._readouts.get(key) if key in self._fresh_deadlines else None
+
     def mark_resolved(self, key: ObjectKey) -> None:
         self._resolved[key] = None
         self._fresh_deadlines.pop(key, None)
