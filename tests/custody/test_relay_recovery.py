@@ -4,8 +4,10 @@ import gc
 import itertools
 import random
 import sys
+import tracemalloc
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -13,6 +15,7 @@ from polaris_relay.custody.placement import Placement
 from polaris_relay.custody.relay.core import RelayCore
 from polaris_relay.custody.relay.sender import RECONNECTION_GRACE_S
 from polaris_relay.model.custody_messages import (
+    Chunk,
     CustodyQuery,
     CustodySignal,
     FileCustody,
@@ -97,17 +100,42 @@ def test_reference_that_a_fresh_image_waits_for_is_sent_as_fresh():
     assert owner.get_pending_priority(SIBLING) is Priority.FRESH
 
 
-def test_archive_relay_forgets_a_stored_file_after_the_deadline():
+@pytest.mark.parametrize(
+    ("urgency", "now"), [(Urgency.FRESH, CONFIG.cluster.deadline_s), (Urgency.BACKLOG, 0.0)]
+)
+def test_archive_relay_references_a_stored_file_only_while_it_is_fresh(urgency, now):
     core, outbox = create_core("archive-relay-0")
-    chunk = replace(SampleFile().create_chunk()[0], forwarding=Forwarding(0, None))
-    initial_reference_count = sys.getrefcount(chunk.file)
+    chunk = replace(SampleFile().create_chunk(urgency=urgency)[0], forwarding=Forwarding(0, None))
+    initial_reference_counts = sys.getrefcount(chunk.file), sys.getrefcount(chunk.forwarding)
     core.handle_message(Envelope("main-relay-0", CustodyQuery(1, [chunk.file], False), 0.0), 0.0)
     core.handle_chunk_stored("main-relay-0", chunk, FileCustody(chunk.file, chunk.blocks), 0.0, 0.0)
-    core.handle_tick(CONFIG.cluster.deadline_s)
-    take_messages(core, outbox, CustodySignal, CONFIG.cluster.deadline_s)
+    core.handle_tick(now)
+    take_messages(core, outbox, CustodySignal, now)
     gc.collect()
-    reference_count = sys.getrefcount(chunk.file)
-    assert reference_count == initial_reference_count
+    reference_counts = sys.getrefcount(chunk.file), sys.getrefcount(chunk.forwarding)
+    assert reference_counts == initial_reference_counts
+
+
+def test_queued_files_share_their_common_values():
+    core, outbox = create_core(OWNER)
+    template, _ = SampleFile().create_chunk()
+    messages = []
+    for image_index, index in itertools.product(range(50), repeat=2):
+        key = ObjectKey(ObjectKind.IMAGE, f"image-{image_index}")
+        file = replace(template.file, object_key=key, name=f"D{index}.fits")
+        reference = replace(file, object_key=ObjectKey(ObjectKind.REFERENCE, "sky"))
+        task = DetectorTask(file, reference, f"D{index}", "builtin-1", Exposure(image_index, "field", "r"))
+        messages.append(msgspec.msgpack.encode(replace(template, file=file, forwarding=Forwarding(index, task))))
+    tracemalloc.start()
+    try:
+        for message in messages:
+            chunk = msgspec.msgpack.decode(message, type=Chunk)
+            core.handle_chunk_stored("summit-relay-0", chunk, FileCustody(chunk.file, chunk.blocks), 0.0, 0.0)
+            take_messages(core, outbox, CustodySignal, 0.0)
+        allocated_bytes, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert allocated_bytes / len(messages) < 1000
 
 
 def test_backlog_of_tasks_runs_oldest_first_without_resolved_images():

@@ -10,6 +10,7 @@ import random
 from cachetools import FIFOCache
 
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody
+from polaris_relay.custody.relay.interning import intern_file_key
 from polaris_relay.custody.relay.link_reservation import LinkReservation
 from polaris_relay.custody.relay.sender import FileSender
 from polaris_relay.custody.relay.share_reporter import ShareReporter, StoreState
@@ -66,7 +67,7 @@ class RelayCore:
         self._is_ledger_live = False
         self._unsent_signals: dict[str, list[FileCustody]] = {}
         self._unreported_files: dict[FileKey, None] = {}
-        self._querying_peers: FIFOCache[FileKey, dict[str, None]] = FIFOCache(MAX_QUERIED_FILES)
+        self._querying_peers: FIFOCache[FileKey, tuple[str, ...]] = FIFOCache(MAX_QUERIED_FILES)
         """Peers that may be sending each file. They are told of blocks that another peer delivers."""
 
     def handle_file_ingested(self, file: FileKey, forwarding: Forwarding, readout: float, now: float) -> None:
@@ -186,5 +187,6 @@ class RelayCore:
             self._outbox.send(peer, CustodySignal(held, query.query_id), query.priority)
 
         for file in query.files:
-            self._querying_peers.setdefault(file, {})[peer] = None
+            if peer not in (peers := self._querying_peers.get(file, ())):
+                self._querying_peers[intern_file_key(file)] = (*peers, peer)
         self._instructions.append(LookUpCustody(query.files, send_signal, query.accepts_transit))

@@ -12,6 +12,7 @@ from functools import partial
 
 from polaris_relay.custody.placement import Placement
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody, VerifyFile
+from polaris_relay.custody.relay.interning import intern_file_key, intern_forwarding
 from polaris_relay.custody.relay.transfer_queue import Transfer, TransferQueue
 from polaris_relay.custody.relay.urgency import UrgencyTracker
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
@@ -45,7 +46,7 @@ class _Push:
     urgency: Urgency
     readout: float
     expiry_time: float
-    finished_sites: set[str]
+    finished_sites: tuple[str, ...]
     """The site that the file came from, and the sites that have taken custody."""
     available: RangeSet = EMPTY_RANGES
     peers_by_site: dict[str, str] = field(default_factory=dict)
@@ -81,8 +82,8 @@ class FileSender:
         """One queue for each live peer relay."""
         self._pushes: dict[FileKey, _Push] = {}
         # An archive forwards only on a detour, so its pushes usually end by expiry.
-        is_archive = config.sites[self._site].role is SiteRole.ARCHIVE
-        self._push_lifetime_s = config.cluster.deadline_s if is_archive else PUSH_LIFETIME_S
+        self._is_archive = config.sites[self._site].role is SiteRole.ARCHIVE
+        self._push_lifetime_s = config.cluster.deadline_s if self._is_archive else PUSH_LIFETIME_S
         self._grace_end_times: dict[str, float] = {}
         """Sites whose first relay has just connected."""
         self._downstream_sites: list[str] = []
@@ -100,13 +101,16 @@ class FileSender:
         now: float,
     ) -> None:
         """Forward the blocks in `custody` to every downstream site."""
-        push = self._pushes.get(custody.file)
+        file = intern_file_key(custody.file)
+        push = self._pushes.get(file)
         is_new = push is None
         if push is None:
-            push = _Push(forwarding, urgency, readout, now + self._push_lifetime_s, {origin_site})
-            self._pushes[custody.file] = push
+            if self._is_archive and not self._downstream_sites and urgency is not Urgency.FRESH:
+                return  # Only a fresh file gains from a detour that opens later.
+            forwarding, expiry_time = intern_forwarding(forwarding, file), now + self._push_lifetime_s
+            push = self._pushes[file] = _Push(forwarding, urgency, readout, expiry_time, (origin_site,))
         push.available |= custody.blocks
-        self._route_push(custody.file, push, now, is_new=is_new)
+        self._route_push(file, push, now, is_new=is_new)
 
     def demote_object(self, object_key: ObjectKey, urgency: Urgency) -> None:
         for queue in self.queues.values():
@@ -218,8 +222,9 @@ class FileSender:
 
     def _finish_push(self, file: FileKey, site: str) -> None:
         if (push := self._pushes.get(file)) is not None:
-            push.finished_sites.add(site)
-            if site != self._site and push.finished_sites.issuperset(self._downstream_sites):
+            finished_sites = {*push.finished_sites, site}
+            push.finished_sites = tuple(sorted(finished_sites))
+            if site != self._site and finished_sites.issuperset(self._downstream_sites):
                 del self._pushes[file]
 
     def _send_requested(
@@ -233,7 +238,7 @@ class FileSender:
             if custody.is_complete:
                 key = custody.file.object_key
                 urgency, readout = self._urgencies.rank_object(key, claimed, claimed_readout, now)
-                queue.add_transfer(Transfer(custody.file, urgency, readout, custody.blocks))
+                queue.add_transfer(Transfer(intern_file_key(custody.file), urgency, readout, custody.blocks))
 
     def _find_request_queue(self, target: str, now: float) -> TransferQueue | None:
         site = self._config.nodes[target].site
