@@ -82,6 +82,28 @@ async def test_results_are_identical_for_any_worker_count_and_order(pairs):
     assert all(result.alert_count > 0 for result in expected)
 
 
+async def test_worker_is_replaced_only_while_other_workers_run_every_job(tmp_path, pairs, monkeypatch):
+    monkeypatch.setattr("polaris_relay.pipeline.pool._USAGE_INTERVAL_S", 0.2)
+    log_path = tmp_path / "calls"
+    async with start_pool(2, {"logging": {"log_path": str(log_path)}}) as pool, asyncio.timeout(300):
+
+        async def run_jobs(job_count):
+            """Return the process IDs of the workers that ran them."""
+            await asyncio.gather(*(run_pair(pool, pair, "logging") for pair in pairs[:job_count]))
+            return {call[0] for call in read_calls(log_path)[-job_count:]}
+
+        while len(peak_ids := await run_jobs(2)) < 2:
+            pass
+        await asyncio.sleep(1.2)
+        assert all(map(is_running, peak_ids))
+        active_ids = await run_jobs(1)
+        (unused_id,) = peak_ids - active_ids
+        while is_running(unused_id) or len(pool._idle_workers) < 2:
+            assert await run_jobs(1) == active_ids
+        assert await run_jobs(1) == active_ids
+        assert len(await run_jobs(2)) == 2
+
+
 async def test_queued_tasks_run_in_order_and_cancelled_ones_do_not_run(tmp_path, pairs):
     log_path = tmp_path / "calls"
     async with start_pool(1, {"logging": {"log_path": str(log_path)}}) as pool:

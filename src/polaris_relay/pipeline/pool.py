@@ -36,6 +36,9 @@ _MEMORY_PER_FILE_BYTE = 4.5
 """Two float32 images and smaller arrays, for a file of 16 bits a pixel."""
 _MIN_PREFAULT_BYTES = 16 * 1024**2
 _MAX_PREFAULT_BYTES = 256 * 1024**2
+_USAGE_INTERVAL_S = 5.0
+_MAX_UNUSED_INTERVALS = 3
+"""Intervals in which the pool ran no job do not count, so a pause of the camera replaces no worker."""
 
 Order = tuple[int, float]
 
@@ -54,6 +57,9 @@ class WorkerPool:
         self._workers = [WorkerProcess(self._fork_server, index) for index in range(worker_count)]
         self._idle_workers: list[WorkerProcess] = []
         """A stack: under light load, the same few workers stay in the processor's caches."""
+        self._interval_index = 0
+        self._last_used_intervals: dict[WorkerProcess, int] = {}
+        """For each worker that has run a job since its start, the `_interval_index` of its last one."""
         self._queue: list[tuple[Order, int, Job, asyncio.Future[Reply]]] = []
         self._arrival_counter = itertools.count()
         self._tasks = TaskSet(is_essential=True)
@@ -65,6 +71,7 @@ class WorkerPool:
         """Start the workers in the background. Jobs queue until one is ready."""
         for worker in self._workers:
             self._tasks.start_task(self._start_worker(worker))
+        self._tasks.start_task(self._replace_unused_workers())
 
     async def close(self) -> None:
         """End every worker. Callers that are waiting for a job are cancelled."""
@@ -160,7 +167,23 @@ class WorkerPool:
                 raise
             if not future.cancelled():
                 future.set_result(reply)
-        self._idle_workers.append(worker)
+            self._last_used_intervals[worker] = self._interval_index
+        is_used = worker in self._last_used_intervals
+        self._idle_workers.insert(len(self._idle_workers) if is_used else 0, worker)
+
+    async def _replace_unused_workers(self) -> None:
+        """Fork again each worker that only a peak needed. Nothing else frees the pages that it has copied."""
+        while True:
+            await asyncio.sleep(_USAGE_INTERVAL_S)
+            if self._interval_index not in self._last_used_intervals.values():
+                continue
+            for worker, index in list(self._last_used_intervals.items()):
+                if self._interval_index - index >= _MAX_UNUSED_INTERVALS and worker in self._idle_workers:
+                    del self._last_used_intervals[worker]
+                    self._idle_workers.remove(worker)
+                    worker.disconnect()
+                    self._tasks.start_task(self._start_worker(worker))
+            self._interval_index += 1
 
     async def _run_with_retries(self, worker: WorkerProcess, job: Job) -> Reply:
         file = job.task.science

@@ -126,6 +126,7 @@ class WorkerProcess:
         if self._streams is not None:
             self._streams[1].close()
             self._streams = None
+        self._next_prefault_time = 0.0
 
     def request_prefault(self, size_bytes: int) -> bool:
         """Have the idle worker fault in `size_bytes`. Returns False if it did so recently or has died."""
