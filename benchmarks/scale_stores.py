@@ -141,7 +141,7 @@ def _write_catalog(config: ClusterConfig, name: str, directory: Path, dataset: D
         for manifest in dataset.create_manifests(dataset.get_known(site)):
             catalog.put_manifest(manifest)
         sets = DurableSets(catalog)
-        holdings = SiteHoldings(config, site, sets, time.monotonic())
+        holdings = SiteHoldings(config, site, b"", sets, time.monotonic())
         holdings.record_survey(first, holdings.assign_shares(first))
         for set_name in sets.list_names(""):
             sets[set_name] = dataset.get_held(site)

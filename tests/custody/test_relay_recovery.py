@@ -44,6 +44,7 @@ def create_core(node_name):
         free_bytes=1,
         capacity_bytes=1,
         confirmation_count=0,
+        generation=0,
     )
     return RelayCore(CONFIG, node_name, store, [], outbox, random.Random(0)), outbox
 

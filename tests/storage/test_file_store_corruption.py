@@ -4,7 +4,9 @@ import shutil
 
 import pytest
 
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import BLOCK_BYTES
+from polaris_relay.storage.database import Database
 from polaris_relay.storage.files.digests import is_chunk_valid
 from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.storage.files.shares import Share
@@ -174,3 +176,35 @@ async def test_confirmation_count_survives_a_restart_and_decreases_with_a_rollba
     assert (await open_store(tmp_path / "data")).confirmation_count == 2
     restored = await open_store(tmp_path / "snapshot")
     assert manifest.sequence in restored.intact and restored.confirmation_count == 1
+
+
+@pytest.mark.parametrize("has_new_file", [False, True])
+async def test_restart_after_failed_commits_decreases_the_count_only_if_a_new_file_was_confirmed(
+    open_store, monkeypatch, has_new_file
+):
+    def fail_commit(database):
+        raise RetryableError("injected commit failure")
+
+    store = await open_store()
+    sample = SampleFile("0.fits")
+    manifest = create_manifest([sample])
+    await store.confirm_share(manifest, False)
+    with monkeypatch.context() as patches:
+        patches.setattr(Database, "commit", fail_commit)
+        if has_new_file:
+            await store.write_chunk(*sample.create_chunk())
+        await store.confirm_share(manifest, True)
+        reported_count = store.confirmation_count
+        await store.close()
+    store = await open_store()
+    assert manifest.sequence in store.intact
+    assert (store.confirmation_count < reported_count) == has_new_file
+
+
+async def test_largest_generation_survives_a_restart(open_store):
+    store = await open_store()
+    manifest = create_manifest([SampleFile("0.fits")])
+    for generation in (7, 3):
+        await store.confirm_share(manifest, False, generation)
+        assert store.generation == 7
+    assert (await open_store()).generation == 7

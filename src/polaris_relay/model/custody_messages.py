@@ -137,7 +137,9 @@ class RelayReport(Message, frozen=True):
     capacity_bytes: int
     pipeline_ids: list[str]
     confirmation_count: int | None = None
-    """Share confirmations in the history of the relay's disk. None from a relay of release 0.1.0."""
+    """Confirmations of new files in the history of the relay's disk. None from a relay of release 0.1.0."""
+    generation: int | None = None
+    """The largest `generation` of a confirmed ShareQuery. None from a relay of release 0.2.0 or older."""
 
 
 class RelayTelemetry(Message, frozen=True):
@@ -168,6 +170,8 @@ class ShareQuery(Message, frozen=True):
     """Incarnation and version of the ledger's newest RelayReport. A query must not mask an unseen loss."""
     verify: bool = False
     """Read the files from disk again, and quarantine those that fail their digest."""
+    generation: int = 0
+    """Stored with the confirmation, to detect a rollback. 0 from a ledger of release 0.2.0 or older."""
 
 
 class ShareReply(Message, frozen=True):

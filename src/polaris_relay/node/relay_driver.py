@@ -156,14 +156,17 @@ class RelayDriver:
                     instruction.callback(await self._look_up_custody(instruction), time.monotonic())
                 case VerifyFile(file):
                     instruction.callback(await self._store.verify_file(file), time.monotonic())
-                case ConfirmShare(manifest, verify):
+                case ConfirmShare(manifest, verify, generation):
                     order = self._core.get_query_order(manifest.object_key, time.monotonic())
-                    share = await self._store.confirm_share(manifest, verify, order=order)
+                    share = await self._store.confirm_share(manifest, verify, generation, order=order)
                     instruction.callback(share.held, share.corrupt, time.monotonic())
                 case LoadManifest(sequence):
                     instruction.callback(await self._store.get_manifest(sequence), time.monotonic())
                 case DeleteFiles(files):
-                    await self._store.delete_files(files)
+                    try:
+                        await self._store.delete_files(files)
+                    finally:
+                        instruction.callback(time.monotonic())
                 case RunTask():
                     instruction.callback(await self._run_task(instruction), time.monotonic())
         except (PolarisError, OSError) as error:

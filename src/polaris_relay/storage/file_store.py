@@ -92,8 +92,13 @@ class FileStore:
 
     @property
     def confirmation_count(self) -> int:
-        """Calls of `confirm_share`. Decreases only if a restart finds an older catalog, or none."""
+        """Confirmations of new files. Decreases only if a restart finds an older catalog, or none."""
         return self._client.confirmation_count
+
+    @property
+    def generation(self) -> int:
+        """The largest `generation` passed to `confirm_share`. Changes atomically with `intact`."""
+        return self._client.generation
 
     @property
     def free_bytes(self) -> int:
@@ -186,13 +191,17 @@ class FileStore:
         self._cache.remove_files({file})
         return await self._run_in_pool(PoolName.VERIFICATION, StoreOperations.verify_file, file)
 
-    async def confirm_share(self, manifest: Manifest, verify: bool, *, order: float = 0.0) -> Share:
+    async def confirm_share(
+        self, manifest: Manifest, verify: bool, generation: int = 0, *, order: float = 0.0
+    ) -> Share:
         """Store `manifest` durably, list its complete, durable files, and add its sequence to `intact`.
 
         A call that discovers a loss leaves the sequence out, so the ledger asks again if the reply is lost.
         """
         pool = PoolName.VERIFICATION if verify else PoolName.QUERY
-        return await self._run_in_pool(pool, StoreOperations.confirm_share, manifest, verify, order=order)
+        return await self._run_in_pool(
+            pool, StoreOperations.confirm_share, manifest, verify, generation, order=order
+        )
 
     async def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
         return await self._run_in_pool(PoolName.QUERY, StoreOperations.get_manifest, sequence)

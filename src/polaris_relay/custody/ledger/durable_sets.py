@@ -1,4 +1,4 @@
-"""A ledger's persistent sequence sets and counts. A restart reads nothing else from the catalog."""
+"""A ledger's persistent sets, counts and generations. A restart reads nothing else from the catalog."""
 
 import msgspec
 
@@ -7,10 +7,11 @@ from polaris_relay.storage.catalog import Catalog
 
 _KEY_PREFIX = "set/"
 _COUNT_PREFIX = "count/"
+_GENERATIONS_PREFIX = "generations/"
 
 
 class DurableSets:
-    """Named SequenceSets and counts. An unknown name is the empty set, or 0."""
+    """Named SequenceSets, counts and lists of generations. An unknown name is the empty set, 0 or [0]."""
 
     def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
@@ -20,7 +21,11 @@ class DurableSets:
         }
         self._changed_names: dict[str, None] = {}
         self._counts = {key: int(value) for key, value in catalog.list_state(_COUNT_PREFIX).items()}
-        self._changed_counts: dict[str, int] = {}
+        self._generations = {
+            key: msgspec.json.decode(value, type=list[int])
+            for key, value in catalog.list_state(_GENERATIONS_PREFIX).items()
+        }
+        self._changed_values: dict[str, int | list[int]] = {}
 
     def __getitem__(self, name: str) -> SequenceSet:
         return self._sets.get(name, EMPTY_SEQUENCES)
@@ -44,13 +49,21 @@ class DurableSets:
 
     def set_count(self, name: str, count: int) -> None:
         if count != self.get_count(name):
-            self._counts[_COUNT_PREFIX + name] = self._changed_counts[_COUNT_PREFIX + name] = count
+            self._counts[_COUNT_PREFIX + name] = self._changed_values[_COUNT_PREFIX + name] = count
+
+    def get_generations(self, name: str) -> list[int]:
+        return self._generations.get(_GENERATIONS_PREFIX + name, [0])
+
+    def set_generations(self, name: str, generations: list[int]) -> None:
+        if generations != self.get_generations(name):
+            key = _GENERATIONS_PREFIX + name
+            self._generations[key] = self._changed_values[key] = generations
 
     def write_changes(self) -> None:
-        """Add the changed sets and counts to the catalog's transaction."""
+        """Add the changed values to the catalog's transaction."""
         names, self._changed_names = self._changed_names, {}
         for name in names:
             self._catalog.put_state(_KEY_PREFIX + name, msgspec.msgpack.encode(self._sets[name]))
-        counts, self._changed_counts = self._changed_counts, {}
-        for key, count in counts.items():
-            self._catalog.put_state(key, str(count).encode())
+        values, self._changed_values = self._changed_values, {}
+        for key, value in values.items():
+            self._catalog.put_state(key, msgspec.json.encode(value))

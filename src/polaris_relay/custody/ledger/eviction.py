@@ -120,6 +120,9 @@ class Evictor:
         manifest = result.manifest
         if manifest.sequence not in self._find_evictable():
             return
+        # A reply to another survey may predate the release, and would restore the receipt of deleted files.
+        if self._state.surveyor.is_surveying(manifest.object_key):
+            return
         self._state.holdings.record_eviction(manifest.sequence)
         logger.warning(
             "evicting %s for lack of space", manifest.object_key, extra={"image_id": manifest.object_id}

@@ -5,12 +5,16 @@ is answering and has reported no loss since. An empty or rolled-back relay disk,
 lost relay catalog all show as a smaller `intact` set, and all withdraw the receipt in the same way.
 A disk that is rolled back to an earlier, smaller share of an object still lists it as `intact`. That shows
 as a smaller `confirmation_count`, which withdraws every receipt that relies on the relay.
+A rolled-back ledger has no record of the losses that it has acknowledged since. Each withdrawal and each
+reconnection therefore starts a generation, and an unaccepted `generation` withdraws the same receipts.
 """
 
+import logging
 from functools import reduce
 from operator import or_
 
 from polaris_relay.custody.ledger.durable_sets import DurableSets
+from polaris_relay.custody.ledger.generations import Generations
 from polaris_relay.custody.placement import Placement
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.custody_messages import RelayReport
@@ -18,6 +22,8 @@ from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.network import NetworkView
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.storage.space import get_reserved_bytes
+
+logger = logging.getLogger(__name__)
 
 Shares = dict[str, list[int]]
 """The indexes of the manifest entries that each answering relay holds."""
@@ -31,9 +37,12 @@ def list_missing_indexes(manifest: Manifest, shares: Shares) -> list[int]:
 
 
 class SiteHoldings:
-    def __init__(self, config: ClusterConfig, site: str, sets: DurableSets, now: float) -> None:
+    def __init__(
+        self, config: ClusterConfig, site: str, incarnation: bytes, sets: DurableSets, now: float
+    ) -> None:
         self._site = site
         self._sets = sets
+        self.generations = Generations(sets, incarnation)
         self._placement = Placement(config)
         self._relays = config.list_nodes(site, NodeRole.RELAY)
         self._replacement_timeout_s = config.cluster.relay_replacement_timeout_s
@@ -101,11 +110,20 @@ class SiteHoldings:
         self.reports[relay] = report
         if self._absence_times.pop(relay, None) is not None:
             self._receipts = None
-        if report.confirmation_count is not None and report.confirmation_count < self._sets.get_count(relay):
-            self._withdraw_receipts(self.get_share(relay))
+        if self._is_rolled_back(relay, report):
+            if share := self.get_share(relay):
+                logger.warning(
+                    "the catalog of %s or of this ledger was rolled back: withdrawn_receipt_count=%d",
+                    relay,
+                    len(share),
+                )
+            self._withdraw_receipts(share)
+            self._start_generation(relay)
             self._sets.set_count(relay, 0)
         elif known is None or known.intact != report.intact:
             self._withdraw_receipts(self.get_share(relay) - report.intact)
+        if known is None or known.incarnation != report.incarnation:
+            self._start_generation(relay)
 
     def handle_view(self, view: NetworkView, now: float) -> None:
         self._live_peers = view.live_peers
@@ -124,9 +142,7 @@ class SiteHoldings:
         self._sets.set_membership("evicted", sequence, False)
         self._sets.set_membership(self._placed_name, sequence, self._is_placed(manifest, shares))
         for relay in self._relays:
-            self._sets.set_membership(_SHARE_PREFIX + relay, sequence, bool(shares.get(relay)))
-            if shares.get(relay) and (report := self.reports.get(relay)) and report.confirmation_count:
-                self._sets.set_count(relay, report.confirmation_count)
+            self._record_share(relay, sequence, bool(shares.get(relay)))
         self._receipts = None
 
     def record_eviction(self, sequence: SequenceNumber) -> None:
@@ -141,6 +157,27 @@ class SiteHoldings:
                 shares[relay].append(index)
         return shares
 
+    def _is_rolled_back(self, relay: str, report: RelayReport) -> bool:
+        if report.generation is not None and not self.generations.is_accepted(relay, report.generation):
+            return True
+        count = report.confirmation_count
+        return count is not None and count < self._sets.get_count(relay)
+
+    def _start_generation(self, relay: str) -> None:
+        """Does nothing for an absent `relay`, whose next report starts one."""
+        if (report := self.reports.get(relay)) and report.generation is not None:
+            self.generations.start_generation(relay, report.generation)
+
+    def _record_share(self, relay: str, sequence: SequenceNumber, has_files: bool) -> None:
+        if not has_files and sequence in self.get_share(relay):
+            self._start_generation(relay)
+        self._sets.set_membership(_SHARE_PREFIX + relay, sequence, has_files)
+        if report := self.reports.get(relay):
+            if has_files and report.confirmation_count:
+                self._sets.set_count(relay, report.confirmation_count)
+            if report.generation is not None:
+                self.generations.discard_older(relay, report.generation)
+
     def _is_placed(self, manifest: Manifest, shares: Shares) -> bool:
         return all(
             sorted(shares.get(relay, [])) == indexes
@@ -152,6 +189,9 @@ class SiteHoldings:
 
     def _withdraw_receipts(self, sequences: SequenceSet) -> None:
         if sequences & self.complete:
+            for relay in self.reports:
+                if sequences & self.get_share(relay):
+                    self._start_generation(relay)
             for name in ["complete", *self._sets.list_names(_SHARE_PREFIX)]:
                 self._sets[name] -= sequences
             self._receipts = None

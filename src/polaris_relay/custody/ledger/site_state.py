@@ -55,7 +55,7 @@ class SiteState:
         self.timeline = Timeline(camera_clock, get_wall_time)
         self.sets = DurableSets(catalog)
         self.manifests = ManifestIndex(catalog, self.sets)
-        self.holdings = SiteHoldings(config, site, self.sets, now)
+        self.holdings = SiteHoldings(config, site, incarnation, self.sets, now)
         self.surveyor = Surveyor(self.holdings, outbox, rng)
         self.inventories = InventoryExchange(config, site, incarnation, outbox)
         self.unresolved = EMPTY_SEQUENCES

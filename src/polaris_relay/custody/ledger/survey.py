@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 from polaris_relay.custody.ledger.holdings import Shares, SiteHoldings, list_missing_indexes
 from polaris_relay.model.custody_messages import RelayReport, ShareQuery, ShareReply
+from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
 from polaris_relay.model.network import Outbox
 
@@ -51,6 +52,9 @@ class Surveyor:
     def start_survey(self, manifest: Manifest, callback: SurveyCallback, *, verify: bool = False) -> None:
         """`callback` runs exactly once, after the holdings have recorded the result."""
         self._surveys[self._rng.getrandbits(63)] = _Survey(manifest, verify, callback)
+
+    def is_surveying(self, key: ObjectKey) -> bool:
+        return any(survey.manifest.object_key == key for survey in self._surveys.values())
 
     def handle_report(self, relay: str, report: RelayReport) -> None:
         previous = self._holdings.reports.get(relay)
@@ -95,6 +99,7 @@ class Surveyor:
                     interval_s = scale_retry_interval(QUERY_INTERVAL_S, len(survey.manifest.entries))
                     survey.next_query_times[relay] = now + interval_s
                     acknowledged = (report.incarnation, report.version)
+                    generation = self._holdings.generations.get_newest(relay)
                     self._outbox.send(
-                        relay, ShareQuery(query_id, survey.manifest, acknowledged, survey.verify)
+                        relay, ShareQuery(query_id, survey.manifest, acknowledged, survey.verify, generation)
                     )

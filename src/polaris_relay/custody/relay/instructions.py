@@ -1,7 +1,8 @@
 """What a relay's state machines ask their driver to do.
 
 The driver may run instructions concurrently and finish them in any order. It passes each result to the
-instruction's `callback`, with the current time. An instruction that fails gets no callback, except RunTask.
+instruction's `callback`, with the current time. An instruction that fails gets no callback, except RunTask
+and DeleteFiles.
 """
 
 from collections.abc import Callable, Hashable
@@ -42,6 +43,7 @@ class ConfirmShare:
 
     manifest: Manifest
     verify: bool
+    generation: int
     callback: Callable[[list[int], list[int], float], None]
 
 
@@ -54,6 +56,7 @@ class LoadManifest:
 @dataclass(frozen=True)
 class DeleteFiles:
     files: list[FileKey]
+    callback: Callable[[float], None]
 
 
 @dataclass(frozen=True)

@@ -1,7 +1,9 @@
 """A relay's side of its site's bookkeeping: reports, share confirmations and releases.
 
-Invariant: a sequence that left `intact` does not enter it again before the ledger has seen a report
-without it. The ledger therefore never keeps a receipt across the loss of a file.
+Invariants:
+- A sequence that left `intact` does not enter it again before the ledger has seen a report without it. The
+  ledger therefore never keeps a receipt across the loss of a file.
+- No confirmation of an object starts between its release and the end of the deletion.
 """
 
 import itertools
@@ -41,6 +43,8 @@ class StoreState(Protocol):
     @property
     def confirmation_count(self) -> int: ...
     @property
+    def generation(self) -> int: ...
+    @property
     def free_bytes(self) -> int: ...
     @property
     def capacity_bytes(self) -> int: ...
@@ -69,6 +73,7 @@ class ShareReporter:
         self._next_report_time = 0.0
         self._running_queries: FIFOCache[int, float] = FIFOCache(MAX_TRACKED_QUERIES)
         self._latest_query_ids: FIFOCache[ObjectKey, int] = FIFOCache(MAX_TRACKED_QUERIES)
+        self._running_deletions: set[ObjectKey] = set()
 
     def send_report(self, now: float) -> None:
         self._next_report_time = now + REPORT_INTERVAL_S
@@ -83,24 +88,30 @@ class ShareReporter:
         incarnation, version = query.acknowledged
         if incarnation == self._incarnation and version >= self._loss_version:
             self._unacknowledged_losses = EMPTY_SEQUENCES
+        is_deleting = query.manifest.object_key in self._running_deletions
         if incarnation != self._incarnation or query.manifest.sequence in self._unacknowledged_losses:
             self.send_report(now)
-        elif now >= self._running_queries.get(query.query_id, now):
+        elif not is_deleting and now >= self._running_queries.get(query.query_id, now):
             self._running_queries[query.query_id] = now + CONFIRMATION_TIMEOUT_S
             self._latest_query_ids[query.manifest.object_key] = query.query_id
             callback = partial(self._send_share, query.query_id)
-            self._instructions.append(ConfirmShare(query.manifest, query.verify, callback))
+            self._instructions.append(ConfirmShare(query.manifest, query.verify, query.generation, callback))
 
     def handle_release(self, release: ReleaseFiles) -> None:
         files = [f for f in release.files if self._latest_query_ids.get(f.object_key) == release.query_id]
-        for file in files:
-            self._latest_query_ids.pop(file.object_key, None)
+        keys = {file.object_key for file in files}
+        for key in keys:
+            del self._latest_query_ids[key]
         if files:
-            self._instructions.append(DeleteFiles(files))
+            self._running_deletions |= keys
+            self._instructions.append(DeleteFiles(files, partial(self._finish_deletion, keys)))
 
     def handle_manifest_request(self, request: ManifestRequest) -> None:
         for sequence in itertools.islice(request.sequences, MAX_MANIFESTS_PER_REQUEST):
             self._instructions.append(LoadManifest(sequence, self._send_manifest))
+
+    def _finish_deletion(self, keys: set[ObjectKey], now: float) -> None:
+        self._running_deletions -= keys
 
     def _send_share(self, query_id: int, held: list[int], corrupt: list[int], now: float) -> None:
         self._running_queries.pop(query_id, None)
@@ -131,4 +142,5 @@ class ShareReporter:
             capacity_bytes=self._store.capacity_bytes,
             pipeline_ids=self._pipeline_ids,
             confirmation_count=self._store.confirmation_count,
+            generation=self._store.generation,
         )

@@ -64,6 +64,9 @@ class Summary(msgspec.Struct, frozen=True):
     intact: SequenceSet = EMPTY_SEQUENCES
     used_bytes: int = 0
     confirmation_count: int = 0
+    has_new_entries: bool = True
+    """Whether an entry was added since the last confirmation. Only then does the next one count."""
+    generation: int = 0
 
 
 def _get_entry_key(file: FileKey, is_alternate: bool) -> str:
@@ -86,7 +89,10 @@ class FileIndex:
             self.summary = stored[0][1]
         self._written_summary = self._committed_summary = self.summary
         self.confirmation_count = self.summary.confirmation_count
-        """As of the last finished `commit`, so that a crash during one does not look like a rollback."""
+        """As of the last finished `commit`, so that a crash during one does not look like a rollback.
+
+        A failed commit counts too: its confirmation is still sent, and a rollback to before it must show.
+        """
         if not stored:
             self._rebuild()
         elif not layout.catalog_marker_path.exists():
@@ -109,8 +115,8 @@ class FileIndex:
     def add_entry(self, file: FileKey, is_alternate: bool, mtime_ns: int) -> None:
         entry_key = _get_entry_key(file, is_alternate)
         with self._lock_row(file.object_key) as row:
-            if entry_key not in row.entries:
-                self.summary = replace(self.summary, used_bytes=self.summary.used_bytes + file.size)
+            used_bytes = self.summary.used_bytes + (0 if entry_key in row.entries else file.size)
+            self.summary = replace(self.summary, used_bytes=used_bytes, has_new_entries=True)
             row.entries[entry_key] = IndexEntry(file.name, file.size, file.digest, is_alternate, mtime_ns)
             self._dirty_rows[row.key] = row
 
@@ -126,7 +132,7 @@ class FileIndex:
             self._revoke_row(row)
 
     def confirm_sequence(
-        self, key: ObjectKey, sequence: SequenceNumber, is_intact: bool
+        self, key: ObjectKey, sequence: SequenceNumber, is_intact: bool, generation: int
     ) -> set[tuple[str, bytes]]:
         """Record a stored manifest, and return the names and digests that are indexed at that instant."""
         with self._lock_row(key) as row:
@@ -137,7 +143,9 @@ class FileIndex:
                 self.summary,
                 manifests=self.summary.manifests.with_number(sequence),
                 intact=self.summary.intact.with_number(sequence),
-                confirmation_count=self.summary.confirmation_count + 1,
+                confirmation_count=self.summary.confirmation_count + self.summary.has_new_entries,
+                has_new_entries=False,
+                generation=max(self.summary.generation, generation),
             )
             if not is_intact:
                 self._revoke_row(row)
@@ -264,7 +272,9 @@ class FileIndex:
         with self._mutex:
             self._cached_rows.clear()
             self._dirty_rows.clear()
-            self.summary = self._written_summary = Summary(confirmation_count=self.summary.confirmation_count)
+            self.summary = self._written_summary = Summary(
+                confirmation_count=self.summary.confirmation_count, generation=self.summary.generation
+            )
         self._database = self._open_empty_database()
         manifests = scan_manifests(self._layout)
         with self._mutex:

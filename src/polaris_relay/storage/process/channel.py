@@ -56,6 +56,7 @@ class Reply(NamedTuple):
     sequence_sets: bytes | None
     """MessagePack of `manifests` and `intact`, or None if they are as in this channel's previous reply."""
     confirmation_count: int
+    generation: int
 
 
 def map_channel_memory(descriptor: int) -> list[memoryview]:

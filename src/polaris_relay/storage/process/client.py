@@ -142,7 +142,7 @@ class _Channel(asyncio.Protocol):
             client.state_version = reply.state_version
             client.manifests, client.intact = _decode_sequence_sets(self._sequence_sets)
             client.used_bytes, client.counters = reply.used_bytes, reply.counters
-            client.confirmation_count = reply.confirmation_count
+            client.confirmation_count, client.generation = reply.confirmation_count, reply.generation
 
 
 class StoreClient:
@@ -150,7 +150,7 @@ class StoreClient:
         """`serve_store` runs at the other end of `control`."""
         self.state_version = 0
         self.manifests = self.intact = EMPTY_SEQUENCES
-        self.used_bytes = self.confirmation_count = 0
+        self.used_bytes = self.confirmation_count = self.generation = 0
         self.counters: dict[str, int] = {}
         self.is_stopped = asyncio.Event()
         self._control = control

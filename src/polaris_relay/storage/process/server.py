@@ -107,8 +107,8 @@ class StoreOperations:
     def verify_file(self, file: FileKey) -> bool:
         return self._store.verify_file(file)
 
-    def confirm_share(self, manifest: Manifest, verify: bool) -> shares.Share:
-        return shares.confirm_share(self._store, manifest, verify)
+    def confirm_share(self, manifest: Manifest, verify: bool, generation: int) -> shares.Share:
+        return shares.confirm_share(self._store, manifest, verify, generation)
 
     def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
         return shares.get_manifest(self._store, sequence)
@@ -118,7 +118,7 @@ class StoreOperations:
 
     def create_reply(self, result: object) -> Reply:
         if not self._is_initialized:
-            return Reply(result, 0, 0, {}, None, 0)
+            return Reply(result, 0, 0, {}, None, 0, 0)
         store = self._store
         with self._state_mutex:
             summary, counters = store.index.summary, store.counters.values.copy()
@@ -133,6 +133,7 @@ class StoreOperations:
                 counters,
                 self._encoded_sets,
                 store.index.confirmation_count,
+                summary.generation,
             )
 
 

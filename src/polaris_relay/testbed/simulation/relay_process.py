@@ -132,13 +132,14 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
                 )
             case VerifyFile():
                 instruction.callback(store.verify_file(instruction.file), now)
-            case ConfirmShare():
-                instruction.callback(*store.confirm_share(instruction.manifest, instruction.verify), now)
+            case ConfirmShare(manifest, verify, generation):
+                instruction.callback(*store.confirm_share(manifest, verify, generation), now)
             case LoadManifest():
                 instruction.callback(self.disk.manifests.get(instruction.sequence), now)
             case DeleteFiles():
                 for file in instruction.files:
                     self._delete_file(file)
+                instruction.callback(now)
             case RunTask(task):
                 unusable = [file for file in (task.science, task.reference) if not store.verify_file(file)]
                 instruction.callback(

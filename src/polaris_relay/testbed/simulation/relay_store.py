@@ -25,6 +25,8 @@ class RelayDisk:
     intact: SequenceSet = dataclasses.field(default_factory=SequenceSet)
     capacity_bytes: int = DEFAULT_CAPACITY_BYTES
     confirmation_count: int = 0
+    has_new_files: bool = True
+    generation: int = 0
 
     def is_complete(self, file: FileKey) -> bool:
         return file in self.blocks and self.blocks[file] == file.all_blocks
@@ -51,6 +53,10 @@ class MemoryFileStore:
         return self._disk.confirmation_count
 
     @property
+    def generation(self) -> int:
+        return self._disk.generation
+
+    @property
     def capacity_bytes(self) -> int:
         return self._disk.capacity_bytes
 
@@ -64,6 +70,7 @@ class MemoryFileStore:
         if file not in self._disk.blocks and file.size > self.free_bytes - reserved_bytes:
             return False
         self._disk.blocks[file] = self._disk.blocks.get(file, EMPTY_RANGES) | blocks
+        self._disk.has_new_files |= self._disk.is_complete(file)
         self._on_sync(file)
         return True
 
@@ -97,10 +104,12 @@ class MemoryFileStore:
             self.delete_file(file)
         return self.get_custody(file).is_complete
 
-    def confirm_share(self, manifest: Manifest, verify: bool) -> tuple[list[int], list[int]]:
+    def confirm_share(self, manifest: Manifest, verify: bool, generation: int) -> tuple[list[int], list[int]]:
         """Return the indexes of the held entries and of the entries that this call has quarantined."""
         self._disk.manifests[manifest.sequence] = manifest
-        self._disk.confirmation_count += 1
+        self._disk.confirmation_count += self._disk.has_new_files
+        self._disk.has_new_files = False
+        self._disk.generation = max(self._disk.generation, generation)
         if manifest.sequence not in self.intact:
             self.manifests = self.manifests.with_number(manifest.sequence)
             self._disk.intact = self.intact.with_number(manifest.sequence)

@@ -1,0 +1,227 @@
+"""A receipt is withdrawn when its files are lost or deleted. The scrubber is disabled in every test."""
+
+import itertools
+from functools import partial
+
+import pytest
+
+from polaris_relay.custody.ledger.verification import Scrubber
+from polaris_relay.custody.relay.instructions import DeleteFiles
+from polaris_relay.model.custody_messages import RelayReport, ShareQuery, ShareReply, VerificationReply
+from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
+from polaris_relay.testbed.simulation.cluster import ARCHIVE, SUMMIT, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
+
+SETTLING_TIME_S = 5.0
+
+
+@pytest.fixture(autouse=True)
+def disable_scrubber(monkeypatch):
+    monkeypatch.setattr(Scrubber, "handle_tick", lambda self, now: None)
+
+
+class SiteScript:
+    """Operations on one site's copy of one image."""
+
+    def __init__(self, ledger_name, relays_per_site=1):
+        self.cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, relays_per_site))
+        self.ledger = self.cluster.ledgers[ledger_name]
+        self.relay = self.cluster.relays[f"{self.ledger.site}-relay-0"]
+        self.advance_clock = self.cluster.scheduler.advance_clock
+
+    @property
+    def state(self):
+        return self.ledger.machine.state
+
+    def submit_image(self):
+        """Return when `relay` has first confirmed its share, which may still be empty."""
+        key = self.cluster.submit_object().key
+        self.cluster.wait_until(partial(self.state.manifests.list_manifests, key), "the manifest")
+        (self.manifest,) = self.state.manifests.list_manifests(key)
+        if self.relay.is_running:
+            self.cluster.wait_until(self.is_share_confirmed, "the first confirmation")
+
+    def is_share_confirmed(self):
+        return self.manifest.sequence in self.relay.disk.intact
+
+    def is_evicted(self):
+        return self.manifest.sequence in self.state.holdings.evicted
+
+    def has_receipt(self):
+        return self.manifest.sequence in self.state.holdings.receipts
+
+    def has_files(self):
+        find_sites = self.cluster.checker.find_file_sites
+        return all(self.ledger.site in find_sites(entry.file) for entry in self.manifest.entries)
+
+    def set_isolated(self, is_isolated):
+        links = self.cluster.config.links.items() if is_isolated else ()
+        self.cluster.network.cuts = [
+            (name, site) for name, link in links if self.ledger.site in link.sites for site in link.sites
+        ]
+        self.cluster.update_topology()
+
+    def start_verification(self):
+        start_survey = partial(self.state.surveyor.start_survey, verify=True)
+        self.ledger.run_event(start_survey, self.manifest, lambda result, now: None)
+
+    def quarantine_file(self):
+        self.relay.corrupt_file(self.manifest.entries[0].file)
+        self.start_verification()
+        self.advance_clock(SETTLING_TIME_S)
+        assert self.is_share_confirmed() and not self.has_files() and not self.has_receipt()
+
+    def fill_disk(self):
+        self.relay.disk.capacity_bytes = 2 * OBJECT_BYTES
+
+    def take_snapshots(self):
+        return {process: process.copy_disk() for process in (self.ledger, self.relay)}
+
+    def restore_snapshots(self, snapshots):
+        for process, snapshot in snapshots.items():
+            process.replace_disk(snapshot)
+        self.advance_clock(0.1)
+        for process in snapshots:
+            process.start_process()
+        self.advance_clock(SETTLING_TIME_S)
+
+
+def create_site_with_image(ledger_name):
+    site = SiteScript(ledger_name)
+    site.submit_image()
+    site.cluster.wait_for_convergence()
+    return site
+
+
+def check_withdrawal_and_repair(site):
+    assert site.state.holdings.has_all_relays and not site.has_files()
+    assert not site.has_receipt()
+    site.set_isolated(False)
+    site.cluster.wait_for_convergence()
+
+
+def test_ledger_rollback_across_a_file_loss_withdraws_the_receipt():
+    site = create_site_with_image(ARCHIVE)
+    snapshot = site.ledger.copy_disk()
+    site.set_isolated(True)
+    site.quarantine_file()
+    site.restore_snapshots({site.ledger: snapshot})
+    check_withdrawal_and_repair(site)
+
+
+def test_ledger_rollback_is_detected_after_restarts_during_which_the_relay_is_down():
+    site = create_site_with_image(ARCHIVE)
+    snapshot = site.ledger.copy_disk()
+    site.set_isolated(True)
+    site.quarantine_file()
+    site.relay.crash_process()
+    site.restore_snapshots({site.ledger: snapshot})
+    for _ in range(3):
+        site.cluster.restart_ledger(ARCHIVE)
+        site.advance_clock(SETTLING_TIME_S)
+    site.relay.start_process()
+    site.advance_clock(SETTLING_TIME_S)
+    check_withdrawal_and_repair(site)
+
+
+def test_ledger_rollback_across_an_eviction_withdraws_the_receipt():
+    site = create_site_with_image(SUMMIT)
+    snapshot = site.ledger.copy_disk()
+    site.fill_disk()
+    site.cluster.wait_until(lambda: not site.has_files(), "the eviction")
+    site.set_isolated(True)
+    site.relay.set_disk_full(False)
+    site.cluster.wait_until(site.is_share_confirmed, "the survey for the refill")
+    site.restore_snapshots({site.ledger: snapshot})
+    check_withdrawal_and_repair(site)
+
+
+def test_ledger_rollback_across_rebalancing_withdraws_the_receipt():
+    site = SiteScript(ARCHIVE, relays_per_site=2)
+    site.relay.crash_process()
+    site.submit_image()
+    site.cluster.wait_until(site.has_receipt, "a receipt that relies only on the sibling")
+    site.advance_clock(SETTLING_TIME_S)
+    snapshot = site.ledger.copy_disk()
+    site.relay.start_process()
+    site.cluster.wait_until(lambda: site.has_receipt() and not site.state.holdings.misplaced, "rebalancing")
+    site.set_isolated(True)
+    site.relay.replace_disk(None)
+    site.restore_snapshots({site.ledger: snapshot})
+    assert site.state.holdings.reports and not site.has_files()
+    assert not site.has_receipt()
+
+
+@pytest.mark.parametrize(
+    ("ledger_stage", "relay_stage"),
+    list(itertools.product(["arriving", "complete", "quarantined", "diverged"], repeat=2)),
+)
+def test_receipt_matches_the_files_after_a_rollback_of_both_disks(ledger_stage, relay_stage):
+    site = SiteScript(ARCHIVE)
+    site.submit_image()
+    snapshots = {"arriving": site.take_snapshots()}
+    site.cluster.wait_for_convergence()
+    snapshots["complete"] = site.take_snapshots()
+    site.set_isolated(True)
+    site.quarantine_file()
+    snapshots["quarantined"] = site.take_snapshots()
+    last_count = site.relay.disk.confirmation_count
+    site.restore_snapshots(snapshots["arriving"])
+    site.relay.disk.confirmation_count = last_count  # As after the confirmation of other images.
+    snapshots["diverged"] = site.take_snapshots()
+
+    stages = {site.ledger: ledger_stage, site.relay: relay_stage}
+    site.restore_snapshots({process: snapshots[stage][process] for process, stage in stages.items()})
+    assert site.has_receipt() == site.has_files() == (relay_stage == "complete")
+
+
+@pytest.mark.parametrize("node_name", [ARCHIVE, "archive-relay-0"])
+def test_restart_after_a_repair_starts_no_survey(node_name):
+    site = create_site_with_image(ARCHIVE)
+    site.set_isolated(True)
+    site.quarantine_file()
+    check_withdrawal_and_repair(site)
+    queries = site.cluster.network.add_filter(ShareQuery, source=ARCHIVE)
+    for _ in range(3):
+        site.cluster.processes[node_name].crash_process()
+        site.cluster.processes[node_name].start_process()
+        site.advance_clock(SETTLING_TIME_S)
+        assert site.has_receipt() and not queries.withheld
+
+
+def test_survey_that_precedes_an_eviction_does_not_restore_the_receipt():
+    site = create_site_with_image(SUMMIT)
+    network = site.cluster.network
+    verifications = network.add_filter(VerificationReply)
+    site.fill_disk()
+    site.cluster.wait_until(lambda: len(verifications.withheld) >= 2, "two verified copies")
+    replies = network.add_filter(ShareReply, destination=SUMMIT)
+    site.start_verification()
+    site.cluster.wait_until(lambda: replies.withheld, "a reply that lists every file")
+    replies.types = ()
+    reports = network.add_filter(RelayReport, destination=SUMMIT)
+    network.release_filter(verifications)
+    site.advance_clock(0.1)
+    network.release_filter(replies)
+    site.advance_clock(0.1)
+    assert site.has_receipt() == site.has_files()
+    network.release_filter(reports)
+    site.cluster.wait_until(lambda: site.is_evicted() and not site.has_files(), "the eviction")
+
+
+def test_survey_during_a_deletion_does_not_restore_the_receipt(monkeypatch):
+    site = create_site_with_image(SUMMIT)
+    run_instruction = site.relay._run_instruction
+
+    def delay_deletion(instruction):
+        delay_s = 0.5 * isinstance(instruction, DeleteFiles)
+        site.cluster.scheduler.call_later(delay_s, site.relay.create_callback(run_instruction), instruction)
+
+    monkeypatch.setattr(site.relay, "_run_instruction", delay_deletion)
+    site.fill_disk()
+    site.cluster.wait_until(site.is_evicted, "the eviction")
+    site.start_verification()
+    site.advance_clock(0.1)
+    assert not site.has_receipt()
+    site.advance_clock(SETTLING_TIME_S)
+    assert site.is_evicted() and site.is_share_confirmed() and not site.has_files()
