@@ -131,7 +131,9 @@ class Channel:
         return min(max(self._count_sending_streams(), requested_count), MAX_STREAM_COUNT)
 
     def _count_sending_streams(self) -> int:
-        minimum_count = count_minimum_streams(self.spec, self.rtt_s, self.estimator.capacity)
+        is_rate_known = self.estimator.capacity is not None or self.pacer.load.has_overflowed
+        rate = self.estimator.peak_rate if is_rate_known else math.inf
+        minimum_count = count_minimum_streams(self.spec, self.rtt_s, rate)
         return max(minimum_count, min(self.limits.stream_count, self._demand.stream_count))
 
     def _count_chunk_streams(self) -> int:

@@ -25,14 +25,14 @@ _SHORT_CHANNEL_BUSY_S = 0.5
 """One stream of a short channel delivers a batch or a few files well within this time."""
 
 
-def count_minimum_streams(spec: ChannelSpec, rtt_s: float, capacity_bytes_per_s: float | None) -> int:
-    """Return the number of data streams that stay open without traffic."""
+def count_minimum_streams(spec: ChannelSpec, rtt_s: float, rate_bytes_per_s: float) -> int:
+    """Return the number of data streams that stay open without traffic. An unknown rate is infinite."""
     if not spec.is_partner:
         return 1
     if rtt_s <= LONG_RTT_S:
         return SHORT_CHANNEL_STREAM_COUNT if spec.is_upstream else 1
     share_count = math.ceil(LINK_STREAM_COUNT / spec.partner_count)
-    is_fast = (capacity_bytes_per_s or math.inf) * spec.partner_count >= SLOW_LINK_BYTES_PER_S
+    is_fast = rate_bytes_per_s * spec.partner_count >= SLOW_LINK_BYTES_PER_S
     return max(share_count, FAST_CHANNEL_STREAM_COUNT) if spec.is_upstream and is_fast else share_count
 
 
