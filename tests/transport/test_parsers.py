@@ -168,3 +168,10 @@ def test_oldest_incomplete_message_is_dropped_at_the_memory_limit() -> None:
         reassembler.add_fragment(create_fragment(bytes([index]), 0, 2), payload, 0.0)
     assert reassembler.add_fragment(create_fragment(b"ab", 1, 2), b"b", 0.0) is None
     assert reassembler.add_fragment(create_fragment(b"ab", 0, 2), b"a", 0.0) == b"ab"
+
+
+def test_complete_message_evicts_an_expired_incomplete_one() -> None:
+    reassembler = fragments.Reassembler()
+    reassembler.add_fragment(create_fragment(b"ab", 0, 2), b"a", 0.0)
+    assert reassembler.add_fragment(create_fragment(b"c", 0, 1), b"c", 121.0) == b"c"
+    assert not reassembler._partials

@@ -38,6 +38,13 @@ def test_relay_forwards_a_control_message_once_on_every_link() -> None:
     assert [len(relay.take_frames(channel)) for channel in relay.table.by_peer["main-relay-0"]] == [2, 1]
 
 
+def test_relay_forgets_a_message_id_after_its_timeout() -> None:
+    relay = VirtualNode("base-relay-0")
+    for now in range(100):
+        relay.router.handle_fragment(replace(FRAGMENT, message_id=now), b"", now, now)
+    assert list(relay.router._finished_ids) == list(range(79, 100))
+
+
 def test_fragment_in_a_routing_loop_is_dropped() -> None:
     relay = VirtualNode("base-relay-0")
     deliver_frames(relay, [Frame(replace(FRAGMENT, hop_count=100))])

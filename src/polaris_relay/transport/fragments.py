@@ -99,6 +99,7 @@ class Reassembler:
         if fragment.index >= fragment.required_count and not _IS_PARITY_SUPPORTED:
             return None
         key = (fragment.source, fragment.digest, fragment.required_count, fragment.is_erasure_coded)
+        self._evict_partials(now)
         partial = self._remove_partial(key)
         if fragment.index not in partial.payloads:
             partial.payloads[fragment.index] = bytes(payload)
@@ -119,7 +120,7 @@ class Reassembler:
         return partial
 
     def _evict_partials(self, now: float) -> None:
-        while True:
+        while self._partials:
             key, oldest = next(iter(self._partials.items()))
             is_full = self._total_bytes > _MAX_PARTIAL_BYTES or len(self._partials) > _MAX_PARTIAL_COUNT
             if not is_full and now - oldest.update_time < _PARTIAL_TIMEOUT_S:

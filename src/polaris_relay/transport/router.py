@@ -29,7 +29,8 @@ from polaris_relay.transport.routing import estimate_transfer_s, find_tree_path,
 from polaris_relay.transport.transfer import FragmentQueue
 
 _REMEMBERED_ID_COUNT = 10_000
-"""Seconds of messages at the busiest node. A later copy is delivered again, which every protocol allows."""
+_REMEMBERED_ID_TIMEOUT_S = 20.0
+"""A copy that arrives past either limit is delivered again, which every protocol allows."""
 _MAX_PARITY_DURATION_S = 0.1
 """All parity is sent only where it occupies the route for less time than a retransmission would take."""
 _SLOW_ROUTE_PARITY_RATIO = 0.25
@@ -53,7 +54,8 @@ class MessageRouter:
         self._link_state = link_state
         self._rng = rng
         self._reassembler = fragments.Reassembler()
-        self._finished_ids: OrderedDict[int, None] = OrderedDict()
+        self._finished_ids: OrderedDict[int, float] = OrderedDict()
+        """Expiry time by message ID, oldest first."""
         self._next_hops: dict[str, list[str]] = {}
         self._view: NetworkView | None = None
 
@@ -133,7 +135,7 @@ class MessageRouter:
             return None
         if fragment.destination != self._node_name:
             if _is_sent_as_copies(fragment, payload):
-                self._mark_finished(fragment)
+                self._mark_finished(fragment, now)
             self.forward_fragment(
                 replace(fragment, sent_time=sent_time, hop_count=fragment.hop_count + 1), payload
             )
@@ -141,7 +143,7 @@ class MessageRouter:
         data = self._reassembler.add_fragment(fragment, payload, now)
         if data is None:
             return None
-        self._mark_finished(fragment)
+        self._mark_finished(fragment, now)
         return Envelope(fragment.source, decode_message(data), sent_time)
 
     def forward_fragment(self, fragment: Fragment, payload: Buffer) -> None:
@@ -167,9 +169,9 @@ class MessageRouter:
             channel.sent_bytes[fragment.priority.name] += len(payload) if results[-1] else 0
         return results[0]
 
-    def _mark_finished(self, fragment: Fragment) -> None:
-        self._finished_ids[fragment.message_id] = None
-        if len(self._finished_ids) > _REMEMBERED_ID_COUNT:
+    def _mark_finished(self, fragment: Fragment, now: float) -> None:
+        self._finished_ids[fragment.message_id] = now + _REMEMBERED_ID_TIMEOUT_S
+        while len(self._finished_ids) > _REMEMBERED_ID_COUNT or next(iter(self._finished_ids.values())) < now:
             self._finished_ids.popitem(last=False)
 
     def _choose_parity_ratio(self, destination: str, size: int) -> float:
