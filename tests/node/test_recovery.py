@@ -15,6 +15,7 @@ from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.watcher import DirectoryWatcher
 from polaris_relay.model.api import CopyState
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
+from polaris_relay.model.config import NodeRole
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.records import decode_record
@@ -141,6 +142,32 @@ async def test_sites_refill_after_corruption_rollback_and_disk_loss(start_observ
     for image_id in ("first", "second"):
         await observatory.wait_for_copies(image_id)
     assert (await observatory.wait_for_batch("summit", "second")).digest == expected_digest
+
+
+async def test_rolled_back_ledger_does_not_report_a_quarantined_file_as_held(start_observatory, tmp_path):
+    observatory = await start_observatory()
+    await observatory.ingest_image("image")
+    await observatory.wait_for_copies("image")
+    await observatory.set_links(["main-archive", "base-archive"], "down")
+
+    async def has_relay_reports():
+        nodes = (await observatory.operator.get_site_status("archive")).nodes
+        return all(node.capacity_bytes for node in nodes if node.role is NodeRole.RELAY)
+
+    async with observatory.stop_nodes("archive-ledger") as (directory,):
+        shutil.copytree(directory, tmp_path / "snapshot")
+    await wait_until(has_relay_reports)
+    corrupt_file(observatory.list_copies("archive", "image")[0])
+    await observatory.operator.verify_site("archive")
+    log_path = observatory.cluster.get_log_path("archive-ledger")
+    assert "rolled back" not in log_path.read_text()
+
+    async with observatory.stop_nodes("archive-ledger") as (directory,):
+        shutil.rmtree(directory)
+        shutil.copytree(tmp_path / "snapshot", directory)
+    await wait_until(has_relay_reports)
+    assert (await observatory.get_summary("archive", "image")).copies["archive"] is CopyState.MISSING
+    assert "rolled back" in log_path.read_text()
 
 
 async def test_base_keeps_alerting_after_a_restart_and_a_dead_relay_during_an_ocean_outage(start_observatory):

@@ -113,7 +113,7 @@ class SiteHoldings:
         if self._is_rolled_back(relay, report):
             if share := self.get_share(relay):
                 logger.warning(
-                    "the catalog of %s or of this ledger was rolled back: withdrawn_receipt_count=%d",
+                    "the catalog of %s or of this ledger was lost or rolled back: withdrawn_receipt_count=%d",
                     relay,
                     len(share),
                 )
