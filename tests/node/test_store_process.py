@@ -4,6 +4,7 @@ import asyncio
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -70,3 +71,12 @@ async def test_second_store_opens_only_after_the_first_relay_is_killed(tmp_path)
         relay.kill()
         await relay.wait()
     assert await asyncio.wait_for(task, 60) == sample.content
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="requires /proc")
+async def test_store_process_runs_without_thread_caches(tmp_path, started_processes, monkeypatch):
+    monkeypatch.delenv("GLIBC_TUNABLES", raising=False)
+    async with run_store_process("relay", tmp_path, None):
+        assert (
+            b"glibc.malloc.tcache_count=0" in Path(f"/proc/{started_processes[0].pid}/environ").read_bytes()
+        )

@@ -21,6 +21,9 @@ from polaris_relay.node.logs import configure_logging, exit_after_crash
 from polaris_relay.storage.file_store import FileStore
 from polaris_relay.storage.process.server import serve_store
 
+_STORE_ENVIRONMENT = {"GLIBC_TUNABLES": "glibc.malloc.tcache_count=0"}
+"""The free blocks that glibc caches for each of 36 threads accumulate slowly, and pin their pages."""
+
 
 @contextlib.asynccontextmanager
 async def run_store_process(
@@ -30,7 +33,7 @@ async def run_store_process(
     log_level = logging.getLevelName(logging.getLogger("polaris_relay").getEffectiveLevel())
     with server_end:
         command = [sys.executable, "-P", "-m", __name__, node_name, log_level]
-        process = subprocess.Popen(command, stdin=server_end.fileno())
+        process = subprocess.Popen(command, stdin=server_end.fileno(), env=_STORE_ENVIRONMENT | os.environ)
     try:
         store = await FileStore.open(control, directory, capacity_bytes)
         try:
