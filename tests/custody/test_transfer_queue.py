@@ -5,6 +5,7 @@ import pytest
 from polaris_relay.custody.relay.transfer_queue import (
     MIN_BACKOFF_S,
     QUERY_TIMEOUT_S,
+    QUERY_WINDOW_FILES,
     SIGNAL_TIMEOUT_S,
     Transfer,
     TransferQueue,
@@ -89,3 +90,18 @@ def test_answer_to_a_query_from_before_a_lost_chunk_is_ignored(queue):
     queue.handle_chunk_lost(second_chunk)
     queue.handle_custody(FileCustody(file, EMPTY_RANGES), query.query_id, 0.1)
     assert take_chunks(queue) == []
+
+
+def test_backlog_that_precedes_a_sendable_file_is_queried_one_window_at_a_time(queue):
+    def add_unqueried_file(image_id, urgency):
+        file = FileKey(ObjectKey(ObjectKind.IMAGE, image_id), "a.fits", 1, bytes(32))
+        queue.add_transfer(Transfer(file, urgency, 0.0, file.all_blocks))
+        return file
+
+    add_file(queue, "newest", Urgency.BACKLOG, readout=1)
+    for index in range(2 * QUERY_WINDOW_FILES):
+        add_unqueried_file(f"image-{index}", Urgency.BACKLOG)
+    queried_count = sum(len(query.files) for query in queue.take_queries(0.0))
+    assert QUERY_WINDOW_FILES <= queried_count < 1.2 * QUERY_WINDOW_FILES
+    urgent_file = add_unqueried_file("unprocessed", Urgency.UNPROCESSED)
+    assert [query.files for query in queue.take_queries(0.0)] == [[urgent_file]]

@@ -203,7 +203,9 @@ class TransferQueue:
         if transfer.urgency is Urgency.FRESH or len(self._sendable) + len(self._timers) < QUERY_WINDOW_FILES:
             return True
         first_sendable = self._sendable.get_first()
-        return first_sendable is not None and transfer.order < first_sendable.order
+        if first_sendable is None or first_sendable.order < transfer.order:
+            return False
+        return transfer.urgency < first_sendable.urgency or len(self._timers) < QUERY_WINDOW_FILES
 
     def _acknowledge_blocks(self, transfer: Transfer, blocks: RangeSet, now: float) -> None:
         transfer.acknowledged = blocks
