@@ -15,6 +15,8 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _OPEN_RETRY_INTERVAL_S = 0.5
+_PAGE_CACHE_KIB = 128
+"""Holds the upper B-tree levels; the kernel caches the rest. SQLite's default, 2 MiB, fills for hours."""
 _TRANSIENT_CODES = (
     sqlite3.SQLITE_BUSY,
     sqlite3.SQLITE_CANTOPEN,
@@ -44,6 +46,7 @@ def _connect(path: Path, schema: str, version: int, locking_mode: str) -> sqlite
     try:
         connection.executescript(
             f"PRAGMA locking_mode={locking_mode}; PRAGMA journal_mode=WAL;"
+            f"PRAGMA cache_size=-{_PAGE_CACHE_KIB};"
             "PRAGMA synchronous=FULL; PRAGMA cache_spill=OFF; SELECT count(*) FROM sqlite_master;"
         )
         (stored_version,) = connection.execute("PRAGMA user_version").fetchone()
