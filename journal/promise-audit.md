@@ -133,8 +133,7 @@ The seed does not fix the timing, so the passing repeat is weak evidence. The re
 `tests/simulation/test_custody_scripts.py` fails at 724a9bb and bbfb776. Its first version only waited for the refill, and
 passed without the fix because of the scrubber. An independent review of the fix found no fault.
 
-One related case was found by reading and is not tested: a relay loses a file and confirms its smaller share, and the
-ledger alone is rolled back before the repair. The old receipt would then last until the scrubber reaches it.
+The count does not show a rollback of the ledger: see [below](#a-receipt-survived-a-rollback-of-the-ledger).
 
 ### Seed 203: a race in the audit
 
@@ -155,8 +154,8 @@ The check is weaker than the old one in one case. If a file disappears after the
 excused when the eviction is logged between its request and the read of that file. Detecting that needs the time of each
 deletion. Conversely, a true reply still fails if the eviction overtakes the audit's first read of the object.
 
-An independent review reproduced that weakness, so **the excuse was reverted**. The strict check stands, and with 60 MB
-frames it can fail on this race. Reading the object just before each request as well would close the gap.
+An independent review reproduced that weakness, so **the excuse was reverted**. Its
+[replacement](#the-held-check-uses-the-time-of-each-deletion) observes the time of each deletion.
 
 ### New promises that only tests cover
 
@@ -173,6 +172,81 @@ The audit's faults and workload do not reach these. Their tests passed at bbfb77
 
 A rolling upgrade from 724a9bb to this code delivered 168 images once and on time, and `verify` passed. Five differences
 between the sites' files cleared within 35 s.
+
+## After 0.2.0
+
+### A receipt survived a rollback of the ledger
+
+A relay confirms a smaller share only after its ledger has acknowledged the loss. A rolled-back ledger has no record of
+that acknowledgement, so it found the object in `intact` and kept its old receipt. This was found by reading. With the
+scrubber disabled, six scripts of `tests/simulation/test_receipts.py` reproduce it at 12ba23a: a rollback across a
+quarantine (also with the relay down at first), an eviction and rebalancing, and 2 of 16 pairs of ledger and relay
+snapshots. A test on real processes also got "held". The audit had missed it because it rolls back a few seconds, four
+times a run.
+
+| Option | Outcome |
+| --- | --- |
+| Survey everything at each start | Rejected: a restart would take time in proportion to the catalog. |
+| The relay counts its losses, and the ledger requires the same count | Rejected: a crash during an eviction, or a quarantine while the ledger is down, would cause a full survey. |
+| The relay keeps a log of its losses | Withdraws the fewest receipts, but needs a bound, and a full survey beyond it. Not built. |
+| The ledger issues a counter, and a larger one at the relay shows a rollback | Rejected: after a rollback of both disks, equal counters can belong to different histories. |
+| **The ledger issues a counter with a nonce, and accepts only those that it has stored** | Chosen (2056c21). The ledger commits before it sends, so its own crash never looks like a rollback. |
+
+Only the last was built. `docs/storage.md` calls the number a generation. A detected rollback costs a survey of the relay's
+whole share, as an empty ledger disk does; that was not timed on a large catalog.
+
+`scale.py catalog --history 1000000 --images 2 --idle-s 4 --workers 1` ran once at each commit, with all 14 nodes on 3
+cores and a RAM disk. The three ledgers restarted in 1.4 to 1.7 s at d9ac7cd and logged no rollback, against 1.8 to 2.2 s
+at 12ba23a. Relays took 5.2 and 5.4 s, against 7.8 and 8.7 s. The commits also differ in unrelated changes. A run with 3.65
+million images was stopped during its setup, at 19 GB of RAM disk.
+
+Upgrades from 12ba23a, ledgers first and relays first, archived each image and logged no rollback.
+`polaris simulate --seed 9300000 --schedules 2000` had no violation at d9ac7cd.
+
+### Confirmations whose commit fails
+
+The reported count advanced even if the commit failed, so a later crash caused a full survey. The obvious fix, reporting
+only the committed count, is unsafe. The confirmation is still sent, because an eviction on a full disk needs it. Its
+receipt would carry the count of an earlier, smaller share, and a rollback to that share would not show.
+
+A confirmation now counts only if a file was indexed since the previous one. Failed commits during scrubbing therefore
+cost nothing. A crash after an uncommitted confirmation of a new file or generation still causes a full survey.
+
+### "Held" during a deletion
+
+The ledger withdraws a receipt before it releases the files, but any survey that found every file restored it. Two
+orders did that, and each has a script that fails at 12ba23a. The false receipt lasted until the relay's next report.
+
+| Order | Fix |
+| --- | --- |
+| A reply to another survey predates the release and arrives after it. | The ledger does not release an object during another survey of it. The next round, a second later, tries again. |
+| A later query runs on another store thread before the deletion. | The relay ignores queries for the object until the deletion ends. |
+
+Two orders were found by reading and are neither tested nor excluded. Each needs a release that is delayed: past a later
+survey and then a duplicate of its own query, or past a restart of the ledger from an older disk. The receipt then lasts
+until the relay's next report, and two other sites have verified their copies.
+
+### The "held" check uses the time of each deletion
+
+| Option | Outcome |
+| --- | --- |
+| Also read the object before each request | Rejected: it doubles the reads of a poll, and a file can still disappear between its read and the request. |
+| inotify | Rejected: its events have no time, and do not show which log line a write added. |
+| **Keep each file open across the request** | Chosen (91bf48a). The bytes stay readable, and the ctime of an unlinked inode is the time of its deletion. Opening 189 files takes 0.7 ms. |
+
+The audit opens the files before the request and again at the reply, and then runs the old comparison. If that fails, the
+reply is accepted only if the ledger logged the object's eviction after the request, and one of the two sets of open files
+is complete, has the camera's bytes, and lost no file before that eviction. The log's timestamp is corrected for the
+injected clock step. `tests/testbed/test_audit_held_check.py` has 7 true and 20 false replies, each with three clock offsets.
+
+Two limits remain. A ctime can be one kernel tick early, so a file that disappears within 10 ms before the eviction, and after
+it was opened, counts as evicted. A true reply still fails if one request spans the arrival of the last file, the
+verification at two other sites and the start of the deletion.
+
+A stress run on real processes had 30 small images, 39 evictions, concurrent verifications and a delay of 0.2 s before each
+comparison. Of 469 "held" replies the old comparison failed 20, and the new check none. Seed 301
+(`--image-count 45 --fault-count 55 --cadence-s 4`, 3 cores, with both changes) passed all nine checks with 3,027 copy
+reports, but had no eviction. Seed 203 has not been repeated.
 
 ## What this does not show
 
