@@ -10,6 +10,7 @@ import http.client
 import math
 import socket
 import ssl
+import time
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Generic, TypeVar, cast
@@ -28,6 +29,8 @@ DEFAULT_TIMEOUT_S = 5.0
 _CONNECT_TIMEOUT_S = 3.5
 """Allows two SYN retransmissions. It is short because `abort` cannot interrupt a TCP connect."""
 _MAX_CONCURRENT_REQUESTS = 512
+_IDLE_TIMEOUT_S = 45.0
+"""Exceeds the interval between images, so only the connections that a backlog added expire."""
 
 T = TypeVar("T")
 
@@ -62,6 +65,7 @@ class _Connection(http.client.HTTPConnection):
 
     def __init__(self, node: NodeConfig, context: ssl.SSLContext) -> None:
         super().__init__(node.public_host or node.host, node.http_port)
+        self.release_time = 0.0
         self._context = context
 
     def connect(self) -> None:
@@ -154,7 +158,7 @@ class ConnectionPool:
                 if is_reused and not isinstance(error, TimeoutError):
                     continue
                 raise self._convert_error(node_name, error) from error
-            self._idle[node_name].append(connection)
+            self._release_connection(node_name, connection)
             return result
 
     async def send_request(self, node_name: str, request: Request) -> bytes:
@@ -211,6 +215,14 @@ class ConnectionPool:
         with contextlib.suppress(IndexError):
             return self._idle[node_name].pop()
         return _Connection(self._config.nodes[node_name], self._context)
+
+    def _release_connection(self, node_name: str, connection: _Connection) -> None:
+        """Pool `connection`, and close those to `node_name` that have been idle for _IDLE_TIMEOUT_S."""
+        connections, connection.release_time = self._idle[node_name], time.monotonic()
+        with contextlib.suppress(IndexError):
+            while connections[0].release_time < connection.release_time - _IDLE_TIMEOUT_S:
+                connections.pop(0).close()
+        connections.append(connection)
 
     def _convert_error(self, node_name: str, error: Exception) -> Exception:
         subject = f"{node_name} at {self._config.nodes[node_name].url}"
