@@ -7,13 +7,14 @@ import pytest
 TRIMMING_PROGRAM = """
 import os, time
 from concurrent.futures import ThreadPoolExecutor
-from polaris_relay.node.allocator import retain_freed_buffers, start_heap_trimming
+from polaris_relay.node.allocator import retain_freed_buffers, start_heap_trimming, start_periodic_collection
 
 def get_resident_mib():
     with open("/proc/self/statm") as file:
         return int(file.read().split()[1]) * os.sysconf("SC_PAGE_SIZE") >> 20
 
 retain_freed_buffers()
+start_periodic_collection()  # Starts a thread first, as in run_node.
 start_heap_trimming()
 initial_mib = get_resident_mib()
 buffers = list(ThreadPoolExecutor(1).map(os.urandom, [1024**2] * 48))

@@ -35,8 +35,6 @@ def retain_freed_buffers() -> None:
 def start_heap_trimming() -> None:
     """Return free pages to the kernel every _TRIM_INTERVAL_S. Call this before other threads start."""
     if _glibc is not None:
-        # malloc_trim leaves the free top of every arena but the main one resident.
-        _glibc.mallopt(_M_ARENA_MAX, 1)
         _call_periodically(partial(_glibc.malloc_trim, 0), _TRIM_INTERVAL_S)
 
 
@@ -56,4 +54,7 @@ def _call_periodically(function: Callable[[], object], interval_s: float) -> Non
             time.sleep(interval_s)
             function()
 
+    if _glibc is not None:
+        # Any thread that starts before this call adds an arena, whose free top malloc_trim leaves resident.
+        _glibc.mallopt(_M_ARENA_MAX, 1)
     threading.Thread(target=repeat_call, name="memory-release", daemon=True).start()
