@@ -119,6 +119,17 @@ def test_overdue_fresh_chunk_is_duplicated_once_and_counted_separately(node: Vir
     assert node.handler.lost == []
 
 
+def test_overdue_fresh_chunk_is_duplicated_after_bulk_has_resumed_on_every_stream(node: VirtualNode) -> None:
+    channel = node.get_channel(PEER, PRIMARY)
+    channel.estimator.peak_rate = 1e8
+    node.handler.add_chunks(PEER, [FRESH_CHUNK, *BACKLOG])
+    for node.now in (0.0, 2 * RTT_S):
+        assert take_chunks(node)
+    assert not channel.has_idle_stream
+    node.now = 4 * RTT_S
+    assert take_chunks(node) == [FRESH_CHUNK]
+
+
 def test_empty_frames_follow_urgent_data_until_it_is_acknowledged(node: VirtualNode) -> None:
     channel = node.get_channel(PEER, PRIMARY)
     node.handler.add_chunks(PEER, [FRESH_CHUNK])

@@ -165,8 +165,8 @@ class Scheduler:
         return self._duplicate_tail(channel, now) if priority is Priority.FRESH else channel.create_probe(now)
 
     def _duplicate_tail(self, channel: Channel, now: float) -> Transfer | None:
-        """Return a copy of the oldest overdue fresh chunk, if `channel` has an idle stream for it."""
-        if not channel.has_idle_stream:
+        """Return a copy of the oldest overdue fresh chunk, unless it would delay other fresh chunks."""
+        if not channel.has_idle_stream and channel.is_sending_fresh(now):
             return None
         overdue_time = now - _DUPLICATION_DELAY_RTT_COUNT * channel.rtt_s
         if channel.rtt_s <= LONG_RTT_S:
