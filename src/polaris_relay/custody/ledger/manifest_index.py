@@ -2,6 +2,7 @@
 
 from cachetools import LRUCache
 
+from polaris_relay.custody.interning import intern_manifest
 from polaris_relay.custody.ledger.durable_sets import DurableSets
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Manifest
@@ -46,17 +47,16 @@ class ManifestIndex:
             self._sets.set_membership(
                 "references", sequence, manifest.object_key.kind is ObjectKind.REFERENCE
             )
-            self._cache[sequence] = manifest
-            self._new_manifests.append(manifest)
+            self._new_manifests.append(self._cache_manifest(manifest))
 
     def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
         """A manifest whose row is corrupt leaves `sequences`, so reconciliation fetches it again."""
-        manifest = self._cache.get(sequence) or self._catalog.get_manifest(sequence)
-        if manifest is None:
-            self._sets.set_membership("manifests", sequence, False)
-        else:
-            self._cache[sequence] = manifest
-        return manifest
+        if sequence in self._cache:
+            return self._cache[sequence]
+        if (manifest := self._catalog.get_manifest(sequence)) is not None:
+            return self._cache_manifest(manifest)
+        self._sets.set_membership("manifests", sequence, False)
+        return None
 
     def list_manifests(self, key: ObjectKey) -> list[Manifest]:
         manifests = map(self.get_manifest, self._catalog.list_sequences(key))
@@ -65,3 +65,7 @@ class ManifestIndex:
     def take_new_manifests(self) -> list[Manifest]:
         manifests, self._new_manifests = self._new_manifests, []
         return manifests
+
+    def _cache_manifest(self, manifest: Manifest) -> Manifest:
+        interned = self._cache[manifest.sequence] = intern_manifest(manifest)
+        return interned

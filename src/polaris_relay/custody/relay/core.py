@@ -9,8 +9,8 @@ import random
 
 from cachetools import FIFOCache
 
+from polaris_relay.custody.interning import intern_file_key
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody
-from polaris_relay.custody.relay.interning import intern_file_key
 from polaris_relay.custody.relay.link_reservation import LinkReservation
 from polaris_relay.custody.relay.sender import FileSender
 from polaris_relay.custody.relay.share_reporter import ShareReporter, StoreState

@@ -10,9 +10,9 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
+from polaris_relay.custody.interning import intern_file_key, intern_forwarding
 from polaris_relay.custody.placement import Placement
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody, VerifyFile
-from polaris_relay.custody.relay.interning import intern_file_key, intern_forwarding
 from polaris_relay.custody.relay.transfer_queue import Transfer, TransferQueue
 from polaris_relay.custody.relay.urgency import UrgencyTracker
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole

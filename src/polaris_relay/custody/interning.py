@@ -1,4 +1,4 @@
-"""Interning of the values that the queued files of a backlog have in common.
+"""Interning of the values that the queued files and the manifests of a backlog have in common.
 
 Each decoded message has its own copy of every key and name. Python keeps an arena while one object in it is
 live, so most of the memory that a backlog's objects took stays resident (journal/memory-growth.md).
@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from polaris_relay.model.custody_messages import Forwarding
 from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.manifest import FileEntry, Manifest
 
 _MAX_INTERNED_VALUES = 1024
 """A file name, a detector name and a reference file for each detector, and two values for each image."""
@@ -45,3 +46,17 @@ def intern_forwarding(forwarding: Forwarding, file: FileKey) -> Forwarding:
         exposure=_intern_value(task.exposure),
     )
     return replace(forwarding, task=task)
+
+
+def intern_manifest(manifest: Manifest) -> Manifest:
+    """Return a value equal to `manifest`, which shares its names and reference files with other images."""
+    entries = tuple(
+        FileEntry(
+            intern_file_key(entry.file),
+            entry.placement_index,
+            _intern_value(entry.detector),
+            _intern_value(entry.reference),
+        )
+        for entry in manifest.entries
+    )
+    return replace(manifest, entries=entries)

@@ -1,0 +1,26 @@
+import contextlib
+
+from msgspec.structs import replace
+
+from polaris_relay.custody.ledger.durable_sets import DurableSets
+from polaris_relay.custody.ledger.manifest_index import ManifestIndex
+from polaris_relay.model.manifest import FileEntry
+from polaris_relay.storage.catalog import SqliteCatalog
+from tests.storage.samples import SampleFile, create_manifest
+
+
+def create_paired_manifest(counter):
+    entry = FileEntry(SampleFile(size=10, seed=counter).key, 3, "R22_S11", SampleFile(size=20).key)
+    return replace(create_manifest([], counter), entries=(entry,))
+
+
+def test_added_and_loaded_manifests_share_their_reference_keys(tmp_path):
+    expected = [create_paired_manifest(counter) for counter in range(2)]
+    with contextlib.closing(SqliteCatalog(tmp_path)) as catalog:
+        first_index = ManifestIndex(catalog, DurableSets(catalog))
+        for manifest in expected:
+            first_index.add_manifest(manifest)
+        for index in (first_index, ManifestIndex(catalog, DurableSets(catalog))):
+            manifests = [index.get_manifest(manifest.sequence) for manifest in expected]
+            assert manifests == expected
+            assert manifests[0].entries[0].reference is manifests[1].entries[0].reference
