@@ -6,8 +6,9 @@ from typing import Annotated
 import typer
 
 from polaris_relay.cli.options import ConfigOption, create_app
-from polaris_relay.model.config_file import load_config
-from polaris_relay.node.main import run_node
+from polaris_relay.model.config import NodeRole
+from polaris_relay.model.config_file import get_node, load_config
+from polaris_relay.node.allocator import reexecute_with_malloc
 
 app = create_app()
 
@@ -27,4 +28,9 @@ def start_node(
     ] = LogLevel.INFO,
 ) -> None:
     """Run one relay, ledger or gateway until SIGINT or SIGTERM. Logs are JSON lines on stderr."""
-    run_node(load_config(config_path), name, log_level)
+    config = load_config(config_path)
+    if get_node(config, name).role is not NodeRole.RELAY:
+        reexecute_with_malloc()
+    from polaris_relay.node.main import run_node  # Imported here so that only the final process pays for it.
+
+    run_node(config, name, log_level)

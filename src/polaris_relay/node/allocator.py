@@ -6,7 +6,9 @@ peak of a catch-up does not stay resident. See journal/memory-growth.md.
 
 import ctypes
 import gc
+import os
 import platform
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -23,6 +25,17 @@ _MAX_HEAP_BUFFER_BYTES = 8 * 1024**2
 _MAX_RETAINED_BYTES = 128 * 1024**2
 
 _glibc = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
+
+
+def reexecute_with_malloc() -> None:
+    """Run this command again with PYTHONMALLOC=malloc, under the same PID, unless that variable is set.
+
+    Trimming then reaches Python's objects. pymalloc keeps a 1 MiB arena while one object in it is live.
+    See journal/ledger-memory.md for the cost.
+    """
+    if _glibc is not None and not os.environ.get("PYTHONMALLOC"):
+        arguments = [sys.executable, *sys.orig_argv[1:]]
+        os.execve(sys.executable, arguments, os.environ | {"PYTHONMALLOC": "malloc"})
 
 
 def retain_freed_buffers() -> None:

@@ -67,8 +67,12 @@ class WorkerSupervisor:
 
     async def _start_process(self, worker_socket: socket.socket) -> asyncio.subprocess.Process:
         descriptors = self._listener.fileno(), worker_socket.fileno(), self._backend.cutouts.ring.descriptor
-        # Only the main process reports to systemd, and a worker uses no BLAS threads.
-        environment = os.environ | {"NOTIFY_SOCKET": "", "OPENBLAS_NUM_THREADS": "1"}
+        # Only the main process reports to systemd. A worker uses no BLAS threads, and the faster pymalloc.
+        environment = os.environ | {
+            "NOTIFY_SOCKET": "",
+            "OPENBLAS_NUM_THREADS": "1",
+            "PYTHONMALLOC": "default",
+        }
         command = sys.executable, "-P", "-m", "polaris_relay.node.gateway_worker"
         process = await asyncio.create_subprocess_exec(
             *command, stdin=asyncio.subprocess.PIPE, pass_fds=descriptors, env=environment
