@@ -22,6 +22,7 @@ from polaris_relay.model.custody_messages import (
     FileRequest,
     Forwarding,
     ImageResolved,
+    ProcessRequest,
     Urgency,
 )
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -126,7 +127,9 @@ def test_queued_files_share_their_common_values():
         file = replace(template.file, object_key=key, name=f"D{index}.fits")
         reference = replace(file, object_key=ObjectKey(ObjectKind.REFERENCE, "sky"))
         task = DetectorTask(file, reference, f"D{index}", "builtin-1", Exposure(image_index, "field", "r"))
-        messages.append(msgspec.msgpack.encode(replace(template, file=file, forwarding=Forwarding(index, task))))
+        messages.append(
+            msgspec.msgpack.encode(replace(template, file=file, forwarding=Forwarding(index, task)))
+        )
     tracemalloc.start()
     try:
         for message in messages:
@@ -137,6 +140,17 @@ def test_queued_files_share_their_common_values():
     finally:
         tracemalloc.stop()
     assert allocated_bytes / len(messages) < 1000
+
+
+def test_requested_tasks_share_their_reference_file():
+    core, _ = create_core(OWNER)
+    for name in ("first", "second"):
+        task = DetectorTask(SampleFile(name).key, SampleFile().key, "D0", "builtin-1", Exposure(0.0))
+        core.handle_message(Envelope("base-ledger", ProcessRequest([task], 0.0), 0.0), 0.0)
+    for lookup in core.take_instructions(0.0):
+        lookup.callback([FileCustody(file, file.all_blocks) for file in lookup.files], 0.0)
+    first_run, second_run = core.take_instructions(0.0)
+    assert first_run.task.reference is second_run.task.reference
 
 
 def test_backlog_of_tasks_runs_oldest_first_without_resolved_images():

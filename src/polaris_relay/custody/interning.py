@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from polaris_relay.model.custody_messages import Forwarding
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.model.manifest import FileEntry, Manifest
+from polaris_relay.model.manifest import DetectorTask, FileEntry, Manifest
 
 _MAX_INTERNED_VALUES = 1024
 """A file name, a detector name and a reference file for each detector, and two values for each image."""
@@ -33,19 +33,23 @@ def intern_file_key(file: FileKey) -> FileKey:
     return replace(file, object_key=_intern_value(file.object_key), name=_intern_value(file.name))
 
 
-def intern_forwarding(forwarding: Forwarding, file: FileKey) -> Forwarding:
-    """Return a value equal to `forwarding`, whose task references `file` instead of a copy of it."""
-    if (task := forwarding.task) is None or task.science != file:
-        return forwarding
-    task = replace(
+def intern_task(task: DetectorTask, science: FileKey | None = None) -> DetectorTask:
+    """`science` is an interned copy of `task.science`, if the caller has one."""
+    return replace(
         task,
-        science=file,
+        science=science or intern_file_key(task.science),
         reference=_intern_value(task.reference),
         detector=_intern_value(task.detector),
         pipeline_id=_intern_value(task.pipeline_id),
         exposure=_intern_value(task.exposure),
     )
-    return replace(forwarding, task=task)
+
+
+def intern_forwarding(forwarding: Forwarding, file: FileKey) -> Forwarding:
+    """Return a value equal to `forwarding`, whose task references `file` instead of a copy of it."""
+    if (task := forwarding.task) is None or task.science != file:
+        return forwarding
+    return replace(forwarding, task=intern_task(task, file))
 
 
 def intern_manifest(manifest: Manifest) -> Manifest:

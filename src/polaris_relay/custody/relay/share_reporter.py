@@ -12,6 +12,7 @@ from typing import Protocol
 
 from cachetools import FIFOCache
 
+from polaris_relay.custody.interning import intern_manifest
 from polaris_relay.custody.relay.instructions import ConfirmShare, DeleteFiles, Instruction, LoadManifest
 from polaris_relay.model.custody_messages import (
     MAX_MANIFESTS_PER_REQUEST,
@@ -95,7 +96,9 @@ class ShareReporter:
             self._running_queries[query.query_id] = now + CONFIRMATION_TIMEOUT_S
             self._latest_query_ids[query.manifest.object_key] = query.query_id
             callback = partial(self._send_share, query.query_id)
-            self._instructions.append(ConfirmShare(query.manifest, query.verify, query.generation, callback))
+            self._instructions.append(
+                ConfirmShare(intern_manifest(query.manifest), query.verify, query.generation, callback)
+            )
 
     def handle_release(self, release: ReleaseFiles) -> None:
         files = [f for f in release.files if self._latest_query_ids.get(f.object_key) == release.query_id]

@@ -7,6 +7,7 @@ from functools import partial
 
 from cachetools import FIFOCache
 
+from polaris_relay.custody.interning import intern_task
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody, RunTask
 from polaris_relay.custody.relay.urgency import UrgencyTracker
 from polaris_relay.model.batch import DetectorResult
@@ -59,6 +60,7 @@ class TaskScheduler:
     def start_task(self, task: DetectorTask, readout: float, now: float) -> None:
         urgency, readout = self._urgencies.rank_object(task.science.object_key, Urgency.FRESH, readout, now)
         if task not in self._unfinished and task not in self._results:
+            task = intern_task(task)
             self._unfinished.add(task)
             run = RunTask(task, (urgency, readout), partial(self._handle_outcome, task, readout))
             heapq.heappush(self._queue, (run.order, next(self._arrival_indexes), run))
@@ -72,7 +74,7 @@ class TaskScheduler:
 
     def handle_request(self, request: ProcessRequest, sent_time: float, now: float) -> None:
         unstarted: dict[FileKey, DetectorTask] = {}
-        for task in request.tasks:
+        for task in map(intern_task, request.tasks):
             if task in self._results:
                 self._unsent[task] = self._results[task]
             elif task not in self._unfinished:
