@@ -1,7 +1,7 @@
 import pytest
 
 from polaris_relay.model.network import Envelope
-from polaris_relay.model.publication_messages import BatchAdvertisement, BatchTransfer
+from polaris_relay.model.publication_messages import BatchAdvertisement, BatchRequest, BatchTransfer
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN
 from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
 from tests.publication.samples import create_batch
@@ -60,7 +60,7 @@ def test_gateway_with_a_full_disk_receives_each_new_batch_once():
     assert cluster.list_transfers().count((MAIN, MAIN_GATEWAY)) == 4
 
 
-def test_rolled_back_ledger_fetches_only_the_difference():
+def test_rolled_back_ledger_fetches_only_the_difference_in_bounded_requests():
     cluster = RecordingCluster()
     for image_count in (10, 40):
         snapshot = cluster.ledgers[ARCHIVE].copy_disk()
@@ -71,6 +71,8 @@ def test_rolled_back_ledger_fetches_only_the_difference():
     cluster.lose_disk(ARCHIVE, snapshot)
     cluster.wait_for_convergence()
     assert [destination for _, destination in cluster.list_transfers()] == [ARCHIVE] * 40
+    requests = [sent.message for _, sent in cluster.sent if isinstance(sent.message, BatchRequest)]
+    assert max(len(request.sequences) for request in requests) == 8
 
 
 def test_idle_advertisements_omit_the_sequence_set():

@@ -25,12 +25,7 @@ from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
-from polaris_relay.model.publication_messages import (
-    MAX_BATCHES_PER_REQUEST,
-    BatchAdvertisement,
-    BatchRequest,
-    BatchTransfer,
-)
+from polaris_relay.model.publication_messages import BatchAdvertisement, BatchRequest, BatchTransfer
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.publication.peers import (
     HEARTBEATS_PER_TIMEOUT,
@@ -46,6 +41,8 @@ logger = logging.getLogger(__name__)
 
 _RECENT_BATCH_COUNT = 2
 """Batches that can be within their deadline at once, at a 35 s cadence and a 60 s deadline."""
+_FETCH_BATCH_COUNT = 8
+"""The source loads every batch of a request at once, for each requester (journal/ledger-memory.md)."""
 _MAX_TIMEOUT_DOUBLINGS = 3
 _MAX_READOUT_TIMES = 8192
 _FINGERPRINT_BYTES = 16
@@ -325,7 +322,7 @@ class BatchReplicator:
 
     def _request_batches(self, fetch: _Fetch, source: str, missing: SequenceSet, now: float) -> None:
         if missing and not self._poll_fetch(fetch, now):
-            sequences = list(itertools.islice(missing, MAX_BATCHES_PER_REQUEST))
+            sequences = list(itertools.islice(missing, _FETCH_BATCH_COUNT))
             fetch.source, fetch.progress_time = source, now
             fetch.sequences = SequenceSet.from_numbers(sequences)
             self._outbox.send(source, BatchRequest(sequences))
