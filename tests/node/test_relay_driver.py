@@ -6,6 +6,7 @@ import pytest
 
 from polaris_relay.model.custody_messages import FileRequest, ProcessRequest, Urgency
 from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.manifest import DetectorTask, Exposure
 from polaris_relay.model.network import Envelope
 from polaris_relay.node import relay_driver
 from polaris_relay.runtime.tasks import TaskSet
@@ -52,7 +53,8 @@ async def test_repeated_request_adds_no_lookup_until_the_first_has_ended(monkeyp
 async def test_lookup_is_ordered_by_readout_only_within_the_deadline(monkeypatch, age_s, expected_age_s):
     store = Mock(counters={}, get_custody=AsyncMock(return_value=[]))
     send_message, tasks = start_driver(monkeypatch, store)
-    request = ProcessRequest([Mock(science=SampleFile().key)], age_s)
+    file = SampleFile().key
+    request = ProcessRequest([DetectorTask(file, file, "D0", "builtin-1", Exposure(0.0))], age_s)
     sent_time = time.monotonic()
     send_message(Envelope("base-ledger", request, sent_time))
     await wait_until(lambda: store.get_custody.called)
