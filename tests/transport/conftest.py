@@ -43,6 +43,8 @@ async def cluster(stopped_cluster: MeshCluster, monkeypatch: pytest.MonkeyPatch)
     """The standard topology with every channel up."""
     # All nodes share one thread, whose delay makes every link look long. Full pools take seconds to open.
     monkeypatch.setattr("polaris_relay.transport.channel.LINK_STREAM_COUNT", 4)
+    for name in ("LINK_STREAM_COUNT", "FAST_CHANNEL_STREAM_COUNT", "SHORT_CHANNEL_STREAM_COUNT"):
+        monkeypatch.setattr(f"polaris_relay.transport.stream_demand.{name}", 4)
     await stopped_cluster.start_nodes(*CONFIG.nodes)
     channels = [channel for node in stopped_cluster.nodes.values() for channel in node.mesh._table.channels]
     await wait_until(
