@@ -1,6 +1,7 @@
 """The audit accepts a true "held" reply that an eviction follows, and rejects each kind of false reply."""
 
 import logging
+import os
 import time
 from types import SimpleNamespace
 
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from polaris_relay.model.api import CopyState
 from polaris_relay.node.logs import JsonFormatter
+from polaris_relay.testbed.audit import snapshots
 from polaris_relay.testbed.audit.checks import check_copy_reports
 from polaris_relay.testbed.audit.clients import RecordingClients
 from polaris_relay.testbed.audit.copies import CopyInspector
@@ -135,8 +137,25 @@ async def test_true_reply_passes(tmp_path, clock_offset_s, script):
         "| corrupt evict delete |",
         "| delete corrupt evict delete |",
         "corrupt_second | evict delete |",
+        # An open file gets the camera's bytes only after the reply and the first deletion.
+        "corrupt | | evict delete_second store",
+        "corrupt | evict delete_second | store delete",
     ],
 )
 async def test_false_reply_fails(tmp_path, clock_offset_s, script):
     record = await record_reply(tmp_path, clock_offset_s, script)
+    assert len(list(check_copy_reports(record))) == 1
+
+
+async def test_deletion_between_opening_and_the_request_fails(tmp_path, monkeypatch):
+    open_file = os.open
+
+    def open_and_delete(path, flags):
+        descriptor = open_file(path, flags)
+        os.unlink(path)
+        return descriptor
+
+    monkeypatch.setattr(snapshots, "os", SimpleNamespace(**vars(os) | {"open": open_and_delete}))
+    monkeypatch.setattr(snapshots, "CTIME_RESOLUTION_S", 60)  # The eviction is in the deletion's tick.
+    record = await record_reply(tmp_path, 0, "| evict |")
     assert len(list(check_copy_reports(record))) == 1
