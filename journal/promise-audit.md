@@ -222,9 +222,22 @@ orders did that, and each has a script that fails at 12ba23a. The false receipt 
 | A reply to another survey predates the release and arrives after it. | The ledger does not release an object during another survey of it. The next round, a second later, tries again. |
 | A later query runs on another store thread before the deletion. | The relay ignores queries for the object until the deletion ends. |
 
-Two orders were found by reading and are neither tested nor excluded. Each needs a release that is delayed: past a later
-survey and then a duplicate of its own query, or past a restart of the ledger from an older disk. The receipt then lasts
-until the relay's next report, and two other sites have verified their copies.
+An independent review reproduced three more orders in the simulator. Each false receipt ended at the relay's next tick
+(0.1 s on a real relay, which must first get a reply from its store). Two other sites had verified their copies.
+
+| Order | False receipt | Fix |
+| --- | --- | --- |
+| A release is delayed past a later survey and a duplicate of its own query. | 45 ms | A duplicate query does not become the latest one again. |
+| A release is delayed past a rollback of the ledger. | 15 to 40 ms | A reconnection of the ledger invalidates earlier releases. |
+| The deletion is queued in the store across that rollback. | 15 to 40 ms | From the release on, reports omit the sequence from `intact`. |
+
+The second fix alone failed its test, because the relay did not notice a restart that took 0.1 s. The relay now also sends a
+report before it deletes. It does not wait for an acknowledgement, so after an unnoticed restart from an older disk the
+receipt lasts while that report is in transit.
+
+The review also reproduced a needless full survey. A report can carry a generation whose commit is still running. The
+ledger then stopped accepting older ones, so a crash of the relay looked like a rollback. It now discards only the
+generations below that of a query which the relay has answered.
 
 ### The "held" check uses the time of each deletion
 
@@ -237,10 +250,17 @@ until the relay's next report, and two other sites have verified their copies.
 The audit opens the files before the request and again at the reply, and then runs the old comparison. If that fails, the
 reply is accepted only if the ledger logged the object's eviction after the request, and one of the two sets of open files
 is complete, has the camera's bytes, and lost no file before that eviction. The log's timestamp is corrected for the
-injected clock step. `tests/testbed/test_audit_held_check.py` has 7 true and 20 false replies, each with three clock offsets.
+injected clock step. `tests/testbed/test_audit_held_check.py` has 7 true and 22 false replies, each with three clock offsets.
+
+An independent review found two false replies that the check of 12ba23a rejects and that of 91bf48a accepted:
+
+| False reply | Fix |
+| --- | --- |
+| A file is corrupt at the request and the reply, and is rewritten in place after the deletion has started. | A file whose size or mtime changes while it is open is rejected. |
+| A file is deleted between its opening and the request, within 10 ms of the eviction. | Each file must still be linked after the last one is opened. |
 
 Two limits remain. A ctime can be one kernel tick early, so a file that disappears within 10 ms before the eviction, and after
-it was opened, counts as evicted. A true reply still fails if one request spans the arrival of the last file, the
+all were open, counts as evicted. A true reply still fails if one request spans the arrival of the last file, the
 verification at two other sites and the start of the deletion.
 
 A stress run on real processes had 30 small images, 39 evictions, concurrent verifications and a delay of 0.2 s before each

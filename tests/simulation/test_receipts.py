@@ -7,7 +7,13 @@ import pytest
 
 from polaris_relay.custody.ledger.verification import Scrubber
 from polaris_relay.custody.relay.instructions import DeleteFiles
-from polaris_relay.model.custody_messages import RelayReport, ShareQuery, ShareReply, VerificationReply
+from polaris_relay.model.custody_messages import (
+    RelayReport,
+    ReleaseFiles,
+    ShareQuery,
+    ShareReply,
+    VerificationReply,
+)
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
@@ -73,6 +79,23 @@ class SiteScript:
 
     def fill_disk(self):
         self.relay.disk.capacity_bytes = 2 * OBJECT_BYTES
+
+    def delay_deletions(self, monkeypatch, delay_s):
+        run_instruction = self.relay.create_callback(self.relay._run_instruction)
+
+        def schedule_instruction(instruction):
+            is_deletion = isinstance(instruction, DeleteFiles)
+            self.cluster.scheduler.call_later(delay_s * is_deletion, run_instruction, instruction)
+
+        monkeypatch.setattr(self.relay, "_run_instruction", schedule_instruction)
+
+    def measure_false_receipt_s(self):
+        """Return for how much of the next SETTLING_TIME_S the site has a receipt and lacks a file."""
+        step_s, step_count = 0.005, 0
+        for _ in range(round(SETTLING_TIME_S / step_s)):
+            self.advance_clock(step_s)
+            step_count += self.has_receipt() and not self.has_files()
+        return step_count * step_s
 
     def take_snapshots(self):
         return {process: process.copy_disk() for process in (self.ledger, self.relay)}
@@ -211,13 +234,7 @@ def test_survey_that_precedes_an_eviction_does_not_restore_the_receipt():
 
 def test_survey_during_a_deletion_does_not_restore_the_receipt(monkeypatch):
     site = create_site_with_image(SUMMIT)
-    run_instruction = site.relay._run_instruction
-
-    def delay_deletion(instruction):
-        delay_s = 0.5 * isinstance(instruction, DeleteFiles)
-        site.cluster.scheduler.call_later(delay_s, site.relay.create_callback(run_instruction), instruction)
-
-    monkeypatch.setattr(site.relay, "_run_instruction", delay_deletion)
+    site.delay_deletions(monkeypatch, 0.5)
     site.fill_disk()
     site.cluster.wait_until(site.is_evicted, "the eviction")
     site.start_verification()
@@ -225,3 +242,76 @@ def test_survey_during_a_deletion_does_not_restore_the_receipt(monkeypatch):
     assert not site.has_receipt()
     site.advance_clock(SETTLING_TIME_S)
     assert site.is_evicted() and site.is_share_confirmed() and not site.has_files()
+
+
+def test_release_delayed_past_a_survey_and_a_duplicate_query_is_ignored():
+    site = create_site_with_image(SUMMIT)
+    network = site.cluster.network
+    releases, queries = network.add_filter(ReleaseFiles), network.add_filter(ShareQuery, source=SUMMIT)
+    site.fill_disk()
+    site.cluster.wait_until(lambda: queries.withheld, "the first copy of the eviction's query")
+    queries.types = ()
+    site.cluster.wait_until(lambda: releases.withheld, "the release")
+    site.relay.set_disk_full(False)
+    site.start_verification()
+    site.cluster.wait_until(site.has_receipt, "the restored receipt")
+    network.release_filter(queries)
+    site.advance_clock(0.1)
+    network.release_filter(releases)
+    assert site.measure_false_receipt_s() == 0
+    assert site.has_files()
+
+
+@pytest.mark.parametrize("delayed_stage", ["release", "deletion"])
+def test_eviction_delayed_past_a_ledger_rollback_leaves_no_false_receipt(monkeypatch, delayed_stage):
+    site = create_site_with_image(SUMMIT)
+    network = site.cluster.network
+    snapshot = site.ledger.copy_disk()
+    releases = network.add_filter(ReleaseFiles)
+    if delayed_stage == "deletion":
+        releases.types = ()
+        site.delay_deletions(monkeypatch, SETTLING_TIME_S + 1)
+    site.fill_disk()
+    site.cluster.wait_until(site.is_evicted, "the eviction")
+    site.advance_clock(0.1)
+    site.relay.set_disk_full(False)
+    site.restore_snapshots({site.ledger: snapshot})
+    assert site.has_files()
+    network.release_filter(releases)
+    assert site.measure_false_receipt_s() == 0
+
+
+def test_release_delayed_past_a_reconnection_of_the_ledger_is_ignored():
+    site = create_site_with_image(SUMMIT)
+    snapshot = site.ledger.copy_disk()
+    releases = site.cluster.network.add_filter(ReleaseFiles)
+    site.fill_disk()
+    site.cluster.wait_until(lambda: releases.withheld, "the release")
+    site.relay.set_disk_full(False)
+    site.ledger.crash_process()
+    site.advance_clock(SETTLING_TIME_S)
+    site.restore_snapshots({site.ledger: snapshot})
+    site.set_isolated(True)
+    site.cluster.network.release_filter(releases)
+    site.advance_clock(SETTLING_TIME_S)
+    assert site.has_receipt() and site.has_files()
+
+
+def test_relay_crash_during_the_commit_of_a_generation_withdraws_no_receipt():
+    site = SiteScript(ARCHIVE, relays_per_site=2)
+    site.submit_image()
+    site.cluster.wait_for_convergence()
+    network, generations = site.cluster.network, site.state.holdings.generations
+    replies = network.add_filter(ShareReply, source="archive-relay-1")
+    site.start_verification()
+    site.advance_clock(0.5)
+    committed_disk = site.relay.copy_disk()
+    # As when another object is rebalanced, and the commit of its next confirmation is still running.
+    generations.start_generation("archive-relay-0", committed_disk.generation)
+    site.relay.disk.generation = generations.get_newest("archive-relay-0")
+    site.advance_clock(1.0)
+    network.release_filter(replies)
+    site.advance_clock(0.1)
+    queries = network.add_filter(ShareQuery, source=ARCHIVE)
+    site.restore_snapshots({site.relay: committed_disk})
+    assert site.has_receipt() and not queries.withheld

@@ -30,7 +30,7 @@ class Generations:
         counter = (max(accepted) >> _NONCE_BITS) + 1
         self._sets.set_generations(relay, [*sorted(accepted), counter << _NONCE_BITS | self._nonce])
 
-    def discard_older(self, relay: str, reported: int) -> None:
-        """Stop accepting the generations below `reported`, which must be an accepted one."""
+    def discard_older(self, relay: str, minimum: int) -> None:
+        """Stop accepting the generations below `minimum`, which `relay` has committed."""
         accepted = self._sets.get_generations(relay)
-        self._sets.set_generations(relay, [generation for generation in accepted if generation >= reported])
+        self._sets.set_generations(relay, [generation for generation in accepted if generation >= minimum])

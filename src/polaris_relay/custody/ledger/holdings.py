@@ -172,11 +172,8 @@ class SiteHoldings:
         if not has_files and sequence in self.get_share(relay):
             self._start_generation(relay)
         self._sets.set_membership(_SHARE_PREFIX + relay, sequence, has_files)
-        if report := self.reports.get(relay):
-            if has_files and report.confirmation_count:
-                self._sets.set_count(relay, report.confirmation_count)
-            if report.generation is not None:
-                self.generations.discard_older(relay, report.generation)
+        if has_files and (report := self.reports.get(relay)) and report.confirmation_count:
+            self._sets.set_count(relay, report.confirmation_count)
 
     def _is_placed(self, manifest: Manifest, shares: Shares) -> bool:
         return all(

@@ -40,6 +40,8 @@ class _Survey:
     shares: Shares = field(default_factory=dict)
     corrupt_indexes: set[int] = field(default_factory=set)
     next_query_times: dict[str, float] = field(default_factory=dict)
+    generations: dict[str, int] = field(default_factory=dict)
+    """Of the first query to each relay. Its reply follows the commit, whereas a report may precede it."""
 
 
 class Surveyor:
@@ -63,6 +65,8 @@ class Surveyor:
             return
         has_restarted = previous is None or previous.incarnation != report.incarnation
         for survey in self._surveys.values():
+            if has_restarted:
+                survey.generations.pop(relay, None)
             if has_restarted or (survey.shares.get(relay) and survey.manifest.sequence not in report.intact):
                 survey.shares.pop(relay, None)
                 survey.next_query_times.pop(relay, None)
@@ -89,7 +93,7 @@ class Surveyor:
             if reports.keys() <= survey.shares.keys():
                 del self._surveys[query_id]
                 shares = {relay: survey.shares[relay] for relay in reports}
-                self._holdings.record_survey(survey.manifest, shares)
+                self._record_survey(survey, shares)
                 survey.callback(
                     SurveyResult(survey.manifest, query_id, shares, sorted(survey.corrupt_indexes)), now
                 )
@@ -100,6 +104,14 @@ class Surveyor:
                     survey.next_query_times[relay] = now + interval_s
                     acknowledged = (report.incarnation, report.version)
                     generation = self._holdings.generations.get_newest(relay)
+                    survey.generations.setdefault(relay, generation)
                     self._outbox.send(
                         relay, ShareQuery(query_id, survey.manifest, acknowledged, survey.verify, generation)
                     )
+
+    def _record_survey(self, survey: _Survey, shares: Shares) -> None:
+        self._holdings.record_survey(survey.manifest, shares)
+        if not list_missing_indexes(survey.manifest, shares):
+            for relay, report in self._holdings.reports.items():
+                committed = min(survey.generations.get(relay, 0), report.generation or 0)
+                self._holdings.generations.discard_older(relay, committed)

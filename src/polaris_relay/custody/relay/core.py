@@ -126,7 +126,7 @@ class RelayCore:
         self._reservation.handle_view(view)
         was_ledger_live, self._is_ledger_live = self._is_ledger_live, self._ledger in view.live_peers
         if self._is_ledger_live and not was_ledger_live:
-            self._reporter.send_report(now)
+            self._reporter.handle_ledger_connected(now)
 
     def handle_tick(self, now: float) -> None:
         self._sender.handle_tick(now)
@@ -175,7 +175,7 @@ class RelayCore:
             case ShareQuery() as query:
                 self._reporter.handle_query(query, now)
             case ReleaseFiles() as release:
-                self._reporter.handle_release(release)
+                self._reporter.handle_release(release, now)
             case ManifestRequest() as manifest_request:
                 self._reporter.handle_manifest_request(manifest_request)
 

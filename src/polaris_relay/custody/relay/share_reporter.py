@@ -3,12 +3,15 @@
 Invariants:
 - A sequence that left `intact` does not enter it again before the ledger has seen a report without it. The
   ledger therefore never keeps a receipt across the loss of a file.
-- No confirmation of an object starts between its release and the end of the deletion.
+- No confirmation of an object starts between its release and the end of the deletion, and no report in
+  that interval lists the released sequence as intact.
+- A release is ignored after another survey's query for the object, or after a reconnection of the ledger.
 """
 
 import itertools
+import math
 from functools import partial
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from cachetools import FIFOCache
 
@@ -26,7 +29,7 @@ from polaris_relay.model.custody_messages import (
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.network import Outbox
-from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 
 REPORT_INTERVAL_S = 0.5
 CONFIRMATION_TIMEOUT_S = 20.0
@@ -51,6 +54,11 @@ class StoreState(Protocol):
     def capacity_bytes(self) -> int: ...
 
 
+class _Query(NamedTuple):
+    query_id: int
+    sequence: SequenceNumber
+
+
 class ShareReporter:
     def __init__(
         self,
@@ -72,17 +80,18 @@ class ShareReporter:
         self._unacknowledged_losses = EMPTY_SEQUENCES
         self._loss_version = 0
         self._next_report_time = 0.0
-        self._running_queries: FIFOCache[int, float] = FIFOCache(MAX_TRACKED_QUERIES)
-        self._latest_query_ids: FIFOCache[ObjectKey, int] = FIFOCache(MAX_TRACKED_QUERIES)
-        self._running_deletions: set[ObjectKey] = set()
+        self._retry_times: FIFOCache[int, float] = FIFOCache(MAX_TRACKED_QUERIES)
+        """By query ID, the time from which a repeated query starts another confirmation."""
+        self._latest_queries: FIFOCache[ObjectKey, _Query] = FIFOCache(MAX_TRACKED_QUERIES)
+        self._running_deletions: dict[ObjectKey, SequenceNumber] = {}
 
-    def send_report(self, now: float) -> None:
-        self._next_report_time = now + REPORT_INTERVAL_S
-        self._outbox.send(self._ledger, self._create_report())
+    def handle_ledger_connected(self, now: float) -> None:
+        self._latest_queries.clear()
+        self._send_report(now)
 
     def handle_tick(self, now: float) -> None:
         if self._record_losses() or now >= self._next_report_time:
-            self.send_report(now)
+            self._send_report(now)
 
     def handle_query(self, query: ShareQuery, now: float) -> None:
         self._record_losses()
@@ -91,33 +100,48 @@ class ShareReporter:
             self._unacknowledged_losses = EMPTY_SEQUENCES
         is_deleting = query.manifest.object_key in self._running_deletions
         if incarnation != self._incarnation or query.manifest.sequence in self._unacknowledged_losses:
-            self.send_report(now)
-        elif not is_deleting and now >= self._running_queries.get(query.query_id, now):
-            self._running_queries[query.query_id] = now + CONFIRMATION_TIMEOUT_S
-            self._latest_query_ids[query.manifest.object_key] = query.query_id
+            self._send_report(now)
+        elif not is_deleting and now >= self._retry_times.get(query.query_id, now):
+            self._record_query(query, now)
             callback = partial(self._send_share, query.query_id)
             self._instructions.append(
                 ConfirmShare(intern_manifest(query.manifest), query.verify, query.generation, callback)
             )
 
-    def handle_release(self, release: ReleaseFiles) -> None:
-        files = [f for f in release.files if self._latest_query_ids.get(f.object_key) == release.query_id]
+    def handle_release(self, release: ReleaseFiles, now: float) -> None:
+        files = [file for file in release.files if self._is_latest_query(file.object_key, release.query_id)]
         keys = {file.object_key for file in files}
         for key in keys:
-            del self._latest_query_ids[key]
+            self._running_deletions[key] = self._latest_queries.pop(key).sequence
         if files:
-            self._running_deletions |= keys
+            self._send_report(now)
             self._instructions.append(DeleteFiles(files, partial(self._finish_deletion, keys)))
 
     def handle_manifest_request(self, request: ManifestRequest) -> None:
         for sequence in itertools.islice(request.sequences, MAX_MANIFESTS_PER_REQUEST):
             self._instructions.append(LoadManifest(sequence, self._send_manifest))
 
+    def _is_latest_query(self, key: ObjectKey, query_id: int) -> bool:
+        return key in self._latest_queries and self._latest_queries[key].query_id == query_id
+
+    def _record_query(self, query: ShareQuery, now: float) -> None:
+        key = query.manifest.object_key
+        if query.query_id not in self._retry_times:
+            self._latest_queries[key] = _Query(query.query_id, query.manifest.sequence)
+        elif not self._is_latest_query(key, query.query_id):
+            self._latest_queries.pop(key, None)
+        self._retry_times[query.query_id] = now + CONFIRMATION_TIMEOUT_S
+
     def _finish_deletion(self, keys: set[ObjectKey], now: float) -> None:
-        self._running_deletions -= keys
+        for key in keys:
+            del self._running_deletions[key]
+
+    def _send_report(self, now: float) -> None:
+        self._next_report_time = now + REPORT_INTERVAL_S
+        self._outbox.send(self._ledger, self._create_report())
 
     def _send_share(self, query_id: int, held: list[int], corrupt: list[int], now: float) -> None:
-        self._running_queries.pop(query_id, None)
+        self._retry_times[query_id] = -math.inf
         self._outbox.send(self._ledger, ShareReply(query_id, held, corrupt, self._create_report()))
 
     def _send_manifest(self, manifest: Manifest | None, now: float) -> None:
@@ -127,6 +151,8 @@ class ShareReporter:
     def _record_losses(self) -> bool:
         """Return whether a sequence has left `intact` since the last call."""
         previous, self._reported_intact = self._reported_intact, self._store.intact
+        if self._running_deletions:
+            self._reported_intact -= SequenceSet.from_numbers(self._running_deletions.values())
         if previous is self._reported_intact or not (losses := previous - self._reported_intact):
             return False
         self._unacknowledged_losses |= losses
