@@ -84,6 +84,7 @@ async def test_results_are_identical_for_any_worker_count_and_order(pairs):
 
 async def test_worker_is_replaced_only_while_other_workers_run_every_job(tmp_path, pairs, monkeypatch):
     monkeypatch.setattr("polaris_relay.pipeline.pool._USAGE_INTERVAL_S", 0.2)
+    monkeypatch.setattr("polaris_relay.pipeline.pool._MIN_UNUSED_S", 0.2)
     log_path = tmp_path / "calls"
     async with start_pool(2, {"logging": {"log_path": str(log_path)}}) as pool, asyncio.timeout(300):
 
@@ -251,3 +252,20 @@ async def test_site_pipeline_differs_by_site_and_is_absent_by_default(tmp_path, 
 def test_invalid_timeout_names_its_key():
     with pytest.raises(ConfigError, match=r"pipelines\.sep-1\.timeout_s"):
         WorkerPool(1, {"sep-1": {"timeout_s": "long"}})
+
+
+async def test_single_jobs_between_images_do_not_replace_the_workers_of_each_image(
+    tmp_path, pairs, monkeypatch
+):
+    monkeypatch.setattr("polaris_relay.pipeline.pool._USAGE_INTERVAL_S", 0.2)
+    log_path = tmp_path / "calls"
+    async with start_pool(2, {"logging": {"log_path": str(log_path)}}) as pool:
+        process_ids = set()
+        while len(process_ids) < 2:
+            await asyncio.gather(*(run_pair(pool, pair, "logging") for pair in pairs[:2]))
+            process_ids = {call[0] for call in read_calls(log_path)[-2:]}
+        for _ in range(4):
+            await asyncio.sleep(0.3)
+            await run_pair(pool, pairs[0], "logging")
+        await asyncio.sleep(0.2)
+        assert all(map(is_running, process_ids))

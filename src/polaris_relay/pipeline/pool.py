@@ -11,6 +11,7 @@ import asyncio
 import heapq
 import itertools
 import logging
+import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -39,6 +40,8 @@ _MAX_PREFAULT_BYTES = 256 * 1024**2
 _USAGE_INTERVAL_S = 5.0
 _MAX_UNUSED_INTERVALS = 3
 """Intervals in which the pool ran no job do not count, so a pause of the camera replaces no worker."""
+_MIN_UNUSED_S = 45.0
+"""Above the camera's cadence, so that cutouts between two images replace no worker that both need."""
 
 Order = tuple[int, float]
 
@@ -60,6 +63,7 @@ class WorkerPool:
         self._interval_index = 0
         self._last_used_intervals: dict[WorkerProcess, int] = {}
         """For each worker that has run a job since its start, the `_interval_index` of its last one."""
+        self._last_used_times: dict[WorkerProcess, float] = {}
         self._queue: list[tuple[Order, int, Job, asyncio.Future[Reply]]] = []
         self._arrival_counter = itertools.count()
         self._tasks = TaskSet(is_essential=True)
@@ -168,6 +172,7 @@ class WorkerPool:
             if not future.cancelled():
                 future.set_result(reply)
             self._last_used_intervals[worker] = self._interval_index
+            self._last_used_times[worker] = time.monotonic()
         is_used = worker in self._last_used_intervals
         self._idle_workers.insert(len(self._idle_workers) if is_used else 0, worker)
 
@@ -177,13 +182,18 @@ class WorkerPool:
             await asyncio.sleep(_USAGE_INTERVAL_S)
             if self._interval_index not in self._last_used_intervals.values():
                 continue
-            for worker, index in list(self._last_used_intervals.items()):
-                if self._interval_index - index >= _MAX_UNUSED_INTERVALS and worker in self._idle_workers:
+            for worker in list(self._last_used_intervals):
+                if worker in self._idle_workers and self._is_unused(worker):
                     del self._last_used_intervals[worker]
                     self._idle_workers.remove(worker)
                     worker.disconnect()
                     self._tasks.start_task(self._start_worker(worker))
             self._interval_index += 1
+
+    def _is_unused(self, worker: WorkerProcess) -> bool:
+        interval_count = self._interval_index - self._last_used_intervals[worker]
+        unused_s = time.monotonic() - self._last_used_times[worker]
+        return interval_count >= _MAX_UNUSED_INTERVALS and unused_s >= _MIN_UNUSED_S
 
     async def _run_with_retries(self, worker: WorkerProcess, job: Job) -> Reply:
         file = job.task.science
