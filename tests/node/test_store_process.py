@@ -75,7 +75,7 @@ async def test_second_store_opens_only_after_the_first_relay_is_killed(tmp_path)
 
 @pytest.mark.skipif(sys.platform != "linux", reason="requires /proc")
 async def test_store_process_runs_without_thread_caches(tmp_path, started_processes, monkeypatch):
-    monkeypatch.delenv("GLIBC_TUNABLES", raising=False)
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.top_pad=131072")
     async with run_store_process("relay", tmp_path, None):
         assert (
             b"glibc.malloc.tcache_count=0" in Path(f"/proc/{started_processes[0].pid}/environ").read_bytes()

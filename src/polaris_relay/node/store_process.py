@@ -21,7 +21,7 @@ from polaris_relay.node.logs import configure_logging, exit_after_crash
 from polaris_relay.storage.file_store import FileStore
 from polaris_relay.storage.process.server import serve_store
 
-_STORE_ENVIRONMENT = {"GLIBC_TUNABLES": "glibc.malloc.tcache_count=0"}
+_STORE_TUNABLES = "glibc.malloc.tcache_count=0"
 """The free blocks that glibc caches for each of 36 threads accumulate slowly, and pin their pages."""
 
 
@@ -31,9 +31,11 @@ async def run_store_process(
 ) -> AsyncIterator[FileStore]:
     control, server_end = socket.socketpair()
     log_level = logging.getLevelName(logging.getLogger("polaris_relay").getEffectiveLevel())
+    tunables = ":".join(filter(None, [_STORE_TUNABLES, os.environ.get("GLIBC_TUNABLES")]))
+    environment = os.environ | {"GLIBC_TUNABLES": tunables}
     with server_end:
         command = [sys.executable, "-P", "-m", __name__, node_name, log_level]
-        process = subprocess.Popen(command, stdin=server_end.fileno(), env=_STORE_ENVIRONMENT | os.environ)
+        process = subprocess.Popen(command, stdin=server_end.fileno(), env=environment)
     try:
         store = await FileStore.open(control, directory, capacity_bytes)
         try:
