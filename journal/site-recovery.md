@@ -81,9 +81,31 @@ on shared cores the workers are ready only after 3.2 to 4.1 s, and then compete 
 about 2.3 s: start-up and one image. These costs remain:
 
 - The fork server takes over 1 s to import astropy and numba and to load the compiled loops.
-- Later chunks overtake the first ones of a new session by up to 2 s. The likely cause is that the session starts with one data
-  stream, whose socket buffer holds several images by the time the others open. We did not try a limit per stream.
 - Until base reconnects to `main`, it processes images whose batches `main` had committed just before the failure.
+
+Later chunks also overtook the first ones of a new session by up to 2 s. [transport-pools.md](transport-pools.md) has that fix.
+
+## The image in flight at the kill
+
+In two nights, the image that was crossing base at the kill was processed 5 s after its successors. Its files were complete at
+base after 15.5 s, but at `main` only after 20.4 s. A push is not durable, so the files that base had stored and not yet
+forwarded must be requested. A local trace of every store call confirmed that they arrive last, and without a push. They need
+three store queries in sequence: `main`'s survey, base's look-up and `main`'s custody query. In the night, one survey at base took
+2.3 s during the recovery, against 0.05 s otherwise.
+
+| Cause | Change | Measurement | Before | After |
+| --- | --- | --- | --- | --- |
+| Queries ran in order of arrival, behind those of a dozen later images. | Queries of fresh images are ordered by readout (d8179c0). | One store on 3 cores, writing 8 shares; 15 images with three rounds of three look-ups each. Time of the oldest, s | 0.82, 0.89, 0.74 | 0.37, 0.40, 0.36 |
+| | | The newest, s | 1.07, 1.15, 0.91 | 1.09, 1.20, 1.01 |
+| Retries rotated through the neighbors, so every second one went to the archive. One base relay connected about when the first request left. | Each retry for a fresh image also goes to the first choice (04714a3). | In the simulator, requests that reach base | Every second one | All |
+
+We did not make pushes durable, which would add a record and a deletion for every file. Resuming a push from the sender's
+custody query would miss the files that base had already acknowledged.
+
+In the next night (91f13d1) that image committed after 14.6 s instead of 21.0, and before its successors. The night does not
+separate these changes from the transport's. About 1.5 to 2 s of the gain is not the product's: the hosts now had bytecode for
+every module, and logged "node starting" after 0.8 s instead of 2 to 3. Base published the batch, after which the files for
+`main` are bulk, so the night says nothing about the retries.
 
 ## A backlog delayed fresh images at a slow relay
 
@@ -135,4 +157,5 @@ one run each:
 | 150 ms, 1% loss | Caught up in about 20 s | About 16 s |
 | 300 ms, 3% loss | Stayed 12 images behind | Caught up in about 12 s |
 
-From `base` to `main` the pause stays, because alerts do wait for those files.
+From `base` to `main` alerts do wait for those files, so bulk pauses while they are transmitted
+([transport-recovery.md](transport-recovery.md)).
