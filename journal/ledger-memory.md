@@ -93,8 +93,36 @@ Of the 10.7 MiB, 6 are arenas, in which live objects grew by 1.1. The rest is fr
 0.4 at most. We guessed that cached alerts, and then that cached filters, kept the arenas of the closed connections. Both
 guesses were wrong. No variant gained more than 1.5 MiB, so none was committed.
 
+### What holds the memory
+
+The same driver at 95e2620, with a batch every 0.3 s:
+
+| Scenario | First, MiB | Growth, MiB | Arenas |
+| --- | --- | --- | --- |
+| No restart and no surge | 108 | 3.0 | 47 to 47 |
+| Restart only | 108 | 3.4 | 47 to 48 |
+| Surge only | 107 | 8.6 | 47 to 51 |
+| Both, two runs | 106, 107 | 12.6, 9.2 | 46 to 53, 46 to 52 |
+| Both, with caches of 16 MiB instead of 64 | 80 | 12.4 | 37 to 46 |
+
+About 3 MiB needs no surge: the first window includes the batches before the caches fill and before the first crowded batch.
+Most of the rest is fragmentation of pymalloc's arenas, whose count stays at its maximum. In the run that gained 7 arenas,
+3.0 MiB were unused pools, 2.7 were free blocks in partly used pools, and 1.5 were live objects such as cached filters.
+
+No single cache pins the arenas. A census found open subscriptions or compiled filters in 20 of the 26 newest arenas, and
+cached alerts or payload keys in most of the others. Reconnecting every subscriber released none. So the growth follows the
+peak number of connections, at about 20 kB each, and it did not continue after the surge. pymalloc cannot release part of an
+arena. We left it, because the remaining option is to replace the worker, which disconnects its subscribers.
+
 ## Fan-out
 
 `python benchmarks/fanout.py standard --subscribers 2000 --workers 4 --load-processes 4 --interval-s 1.1`, alternating on
 8 cores of a busy host, gave medians of 0.237, 0.252 and 0.250 s at 12ba23a, and 0.222, 0.261 and 0.300 s at a1b02be. The
 spread is too large to exclude a cost of a few percent.
+
+On 8 reserved cores at a host load of 8 to 12, the same command shows no cost:
+
+| Commit | Median of each run, s | Slowest image, s | Gateway CPU for each image, s |
+| --- | --- | --- | --- |
+| 12ba23a | 0.196, 0.203, 0.189 | 0.298 | 0.73, 0.74, 0.79 |
+| 95e2620 | 0.201, 0.189, 0.168 | 0.265 | 0.74, 0.77, 0.68 |

@@ -71,8 +71,51 @@ Old (12ba23a) and new code alternated on 5 cores and a RAM disk, at a host load 
 | The same with 96 files, 8 runs (4f536fd) | 943 (732 to 1,092) | 850 (790 to 1,011) |
 | Again, in random order | 675 (374 to 833) | 549 (376 to 799) |
 
-The whole path shows no cost. A store alone was 9 to 19% slower in all three series, although the ranges overlap. In the
-last series, a 30 s trim gave 598 MB/s and thread caches 620, so the cause is not isolated. It needs a quiet machine.
+These runs suggested that a store alone was 9 to 19% slower, and that the whole path had no cost. In the last series, a 30 s
+trim gave 598 MB/s and thread caches 620. The repetition below contradicts both conclusions.
+
+### On reserved cores
+
+New is 95e2620 unless stated. Each series has three runs of each version, on a RAM disk. Cells give the median and range.
+Other work on the virtual machine's remaining cores still affects the times, so compare only within a series.
+
+**The store has no measurable regression.** `file_store.py --file-kb 32000 --chunk-kb 1024`, alternating on 8 cores, nine
+bursts of each version at a host load of 8 to 11:
+
+| Files | Old, MB/s | New, MB/s | CPU seconds, old and new |
+| --- | --- | --- | --- |
+| 24 | 883 (732 to 997) | 856 (671 to 1,369) | 3.04, 3.02 |
+| 96 | 907 (784 to 1,111) | 1,004 (845 to 1,292) | 12.5, 11.5 |
+
+**The whole path takes 0.1 to 0.3 s longer for a short burst.** With 47 files, one relay's share of a real image, the
+difference is within the noise. The command was `data_path.py --file-kb 32000 --profile full --relays 1 --mtu 9000`. For 12
+files, a scratch copy also counted page faults, and the versions' clusters ran together and took turns to send an image.
+Each run's first image is excluded, because every version faults in its pages then, except with 47 files.
+
+| Series | Version | Images | Last file at base, s | Last file at main, s | Base's page faults, thousands |
+| --- | --- | --- | --- | --- | --- |
+| 47 files, pause of 10 s, 16 cores, load 17 to 28 | Old | 6 | 4.42 (4.04 to 5.06) | 7.44 (6.58 to 8.24) | |
+| | New (ee6495f) | 6 | 4.61 (3.42 to 5.70) | 7.29 (6.08 to 8.62) | |
+| 24 files, pause of 12 s, 8 cores, load 7 to 53 | Old | 6 | 4.17 (3.02 to 4.70) | 4.77 (3.59 to 5.73) | |
+| | New | 6 | 4.22 (4.05 to 4.54) | 5.53 (4.85 to 6.48) | |
+| 12 files every 16 s, 12 cores, load 4 to 15 | Old | 12 | 1.69 (1.31 to 1.94) | 2.56 (1.93 to 2.97) | 16 |
+| | New | 12 | 1.98 (1.76 to 2.14) | 2.82 (2.58 to 3.04) | 65 |
+| 12 files every 32 s, 16 cores, load 3 to 6 | Old | 9 | 1.57 (1.38 to 2.39) | 2.66 (2.09 to 3.49) | 42 |
+| | New | 9 | 1.95 (1.67 to 2.59) | 2.77 (2.34 to 3.69) | 66 |
+| | New, no trimming, shared memory kept for 45 s | 9 | 1.64 (1.46 to 1.91) | 2.47 (2.17 to 2.78) | 1 |
+| 12 files every 15 s, 16 cores, load 14 to 51 | New | 9 | 2.29 (1.65 to 2.79) | 3.23 (2.63 to 4.13) | 68 |
+| | New, trim deferred by up to 8 s while the process is busy | 9 | 2.06 (1.69 to 2.58) | 3.46 (2.68 to 3.95) | 62 |
+| | New, shared memory kept for 45 s | 9 | 2.32 (1.65 to 2.78) | 3.22 (2.53 to 4.06) | 55 |
+
+- The 24-file series is the worst, 16% at main. Only the old version had a run before the host's load rose, but the new one
+  was also slower in the other two pairs.
+- The cost is page faults, and about 90% of them are on the relay's event loop. A fault costs about 2.3 µs in the heap and
+  3.7 µs in shared memory. Releasing no memory saves 0.3 s an image, but would bring the growth back.
+- With images over 30 s apart, as the camera's are, the old version also trimmed its heap before each image.
+- We guessed that trims during a burst, or the release of shared memory, caused most of the cost. Avoiding them removed 9%
+  and 20% of base's faults and no measurable time at main, so we committed neither.
+- Not tried: transparent huge pages for the heap, which would make faults cheaper and trimming coarser.
+- One more series was discarded. It truncated stored files to save space, and the scrubber quarantined them.
 
 ## Wrong guesses
 

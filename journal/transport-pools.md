@@ -36,6 +36,11 @@ The summit ledger had one stream on each channel, which led us to the camera's p
 not repeated. Pools stay warm: 3 GB images after 31 idle seconds, on 10 Gb/s with two relays, took 4.3 and 3.2 s, against
 4.4 and 3.4 s.
 
+[Later runs](memory-growth.md#on-reserved-cores) sent twelve 32 MB files every 32 s. With the release of memory disabled,
+95e2620 stored the last file at main after a median of 2.47 s (2.17 to 2.78), against 2.66 s (2.09 to 3.49) for an unchanged
+12ba23a. With it enabled, the last file took 2.77 s (2.34 to 3.69), and the first 1.07 s against 1.22. These runs show no
+cost of the pools at main, but do not isolate them.
+
 ## The order of a new session's chunks
 
 A short channel used to start with one data stream, and [later chunks overtook](site-recovery.md) the ones queued on it.
