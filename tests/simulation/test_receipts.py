@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from polaris_relay.custody.ledger.verification import Scrubber
-from polaris_relay.custody.relay.instructions import DeleteFiles
+from polaris_relay.custody.relay.instructions import ConfirmShare, DeleteFiles
 from polaris_relay.model.custody_messages import (
     RelayReport,
     ReleaseFiles,
@@ -315,3 +315,78 @@ def test_relay_crash_during_the_commit_of_a_generation_withdraws_no_receipt():
     queries = network.add_filter(ShareQuery, source=ARCHIVE)
     site.restore_snapshots({site.relay: committed_disk})
     assert site.has_receipt() and not queries.withheld
+
+
+def delay_confirmations(monkeypatch, site, delays_s):
+    """Delay each of the relay's next ConfirmShare instructions by the next element of `delays_s`."""
+    run_instruction, remaining_s = site.relay.create_callback(site.relay._run_instruction), iter(delays_s)
+
+    def schedule_instruction(instruction):
+        delay_s = next(remaining_s, 0) if isinstance(instruction, ConfirmShare) else 0
+        site.cluster.scheduler.call_later(delay_s, run_instruction, instruction)
+
+    monkeypatch.setattr(site.relay, "_run_instruction", schedule_instruction)
+
+
+def test_queued_confirmation_does_not_hide_a_quarantine_from_a_restarted_ledger(monkeypatch):
+    site = create_site_with_image(ARCHIVE)
+    site.set_isolated(True)
+    site.relay.corrupt_file(site.manifest.entries[0].file)
+    delay_confirmations(monkeypatch, site, [0.3, 0.6])
+    site.start_verification()
+    site.start_verification()
+    site.advance_clock(0.2)
+    site.ledger.crash_process()
+    site.advance_clock(SETTLING_TIME_S)
+    site.ledger.start_process()
+    site.advance_clock(SETTLING_TIME_S)
+    check_withdrawal_and_repair(site)
+
+
+def test_queued_confirmation_does_not_hide_an_eviction_from_a_rolled_back_ledger(monkeypatch):
+    site = create_site_with_image(SUMMIT)
+    network, snapshot = site.cluster.network, site.ledger.copy_disk()
+    replies = network.add_filter(ShareReply, source=site.relay.name)
+    delay_confirmations(monkeypatch, site, [0, 1.0])
+    site.fill_disk()
+    site.cluster.wait_until(lambda: replies.withheld, "the reply to the eviction's query")
+    site.advance_clock(1.3)  # The ledger repeats the query after QUERY_INTERVAL_S.
+    network.release_filter(replies)
+    site.cluster.wait_until(lambda: not site.has_files(), "the deletion")
+    site.ledger.crash_process()
+    site.set_isolated(True)
+    site.advance_clock(SETTLING_TIME_S)
+    site.relay.set_disk_full(False)
+    site.restore_snapshots({site.ledger: snapshot})
+    check_withdrawal_and_repair(site)
+
+
+def test_reply_delayed_past_a_quarantine_does_not_restore_the_receipt():
+    site = create_site_with_image(ARCHIVE)
+    site.set_isolated(True)
+    replies = site.cluster.network.add_filter(ShareReply, source=site.relay.name)
+    site.start_verification()
+    site.cluster.wait_until(lambda: replies.withheld, "the reply that lists every file")
+    replies.types = ()
+    site.relay.corrupt_file(site.manifest.entries[0].file)
+    site.start_verification()
+    site.advance_clock(0.5)
+    assert site.is_share_confirmed() and not site.has_receipt()
+    site.cluster.network.release_filter(replies)
+    assert site.measure_false_receipt_s() == 0
+    check_withdrawal_and_repair(site)
+
+
+def test_queued_confirmation_does_not_hide_a_quarantine_after_both_nodes_restart(monkeypatch):
+    site = create_site_with_image(ARCHIVE)
+    site.set_isolated(True)
+    site.relay.corrupt_file(site.manifest.entries[0].file)
+    delay_confirmations(monkeypatch, site, [0.3, 0.6])
+    site.start_verification()
+    site.start_verification()
+    site.advance_clock(0.2)
+    site.ledger.crash_process()
+    site.advance_clock(SETTLING_TIME_S)
+    site.restore_snapshots(site.take_snapshots())
+    assert site.state.holdings.has_all_relays and not site.has_files()
+    assert not site.has_receipt()

@@ -208,3 +208,14 @@ async def test_largest_generation_survives_a_restart(open_store):
         await store.confirm_share(manifest, False, generation)
         assert store.generation == 7
     assert (await open_store()).generation == 7
+
+
+async def test_confirmation_requested_before_a_quarantine_does_not_restore_the_sequence(open_store):
+    store = await open_store()
+    samples, manifest = await store_image(store)
+    await store.confirm_share(manifest, True, was_intact=True)
+    assert manifest.sequence in store.intact
+    flip_bit(await store.get_path(samples[1].key), 70_000)
+    assert await store.confirm_share(manifest, True, was_intact=True) == Share([0, 2], [1])
+    assert await store.confirm_share(manifest, True, was_intact=True) == Share([0, 2], [])
+    assert not store.intact and not (await open_store()).intact

@@ -156,9 +156,11 @@ class RelayDriver:
                     instruction.callback(await self._look_up_custody(instruction), time.monotonic())
                 case VerifyFile(file):
                     instruction.callback(await self._store.verify_file(file), time.monotonic())
-                case ConfirmShare(manifest, verify, generation):
+                case ConfirmShare(manifest, verify, generation, was_intact):
                     order = self._core.get_query_order(manifest.object_key, time.monotonic())
-                    share = await self._store.confirm_share(manifest, verify, generation, order=order)
+                    share = await self._store.confirm_share(
+                        manifest, verify, generation, was_intact, order=order
+                    )
                     instruction.callback(share.held, share.corrupt, time.monotonic())
                 case LoadManifest(sequence):
                     instruction.callback(await self._store.get_manifest(sequence), time.monotonic())

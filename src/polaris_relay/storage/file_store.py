@@ -192,15 +192,22 @@ class FileStore:
         return await self._run_in_pool(PoolName.VERIFICATION, StoreOperations.verify_file, file)
 
     async def confirm_share(
-        self, manifest: Manifest, verify: bool, generation: int = 0, *, order: float = 0.0
+        self,
+        manifest: Manifest,
+        verify: bool,
+        generation: int = 0,
+        was_intact: bool = False,
+        *,
+        order: float = 0.0,
     ) -> Share:
         """Store `manifest` durably, list its complete, durable files, and add its sequence to `intact`.
 
         A call that discovers a loss leaves the sequence out, so the ledger asks again if the reply is lost.
+        With `was_intact`, so does a call that finds the sequence revoked since the caller read `intact`.
         """
         pool = PoolName.VERIFICATION if verify else PoolName.QUERY
         return await self._run_in_pool(
-            pool, StoreOperations.confirm_share, manifest, verify, generation, order=order
+            pool, StoreOperations.confirm_share, manifest, verify, generation, was_intact, order=order
         )
 
     async def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:

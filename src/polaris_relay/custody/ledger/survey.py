@@ -42,6 +42,8 @@ class _Survey:
     next_query_times: dict[str, float] = field(default_factory=dict)
     generations: dict[str, int] = field(default_factory=dict)
     """Of the first query to each relay. Its reply follows the commit, whereas a report may precede it."""
+    loss_versions: dict[str, int] = field(default_factory=dict)
+    """Of each relay's last report without the sequence. An earlier reply may list a file that is lost."""
 
 
 class Surveyor:
@@ -67,7 +69,10 @@ class Surveyor:
         for survey in self._surveys.values():
             if has_restarted:
                 survey.generations.pop(relay, None)
-            if has_restarted or (survey.shares.get(relay) and survey.manifest.sequence not in report.intact):
+                survey.loss_versions.pop(relay, None)
+            if is_revoked := survey.manifest.sequence not in report.intact:
+                survey.loss_versions[relay] = report.version
+            if has_restarted or (is_revoked and survey.shares.get(relay)):
                 survey.shares.pop(relay, None)
                 survey.next_query_times.pop(relay, None)
 
@@ -79,8 +84,8 @@ class Surveyor:
         if (survey := self._surveys.get(reply.query_id)) is None:
             return
         survey.corrupt_indexes.update(reply.corrupt)
-        sequence = survey.manifest.sequence
-        is_confirmed = sequence in reply.report.intact and sequence in self._holdings.reports[relay].intact
+        is_current = reply.report.version > survey.loss_versions.get(relay, 0)
+        is_confirmed = is_current and survey.manifest.sequence in reply.report.intact
         if is_confirmed or not reply.held:
             survey.shares[relay] = reply.held
         elif reply.corrupt:

@@ -44,6 +44,8 @@ class ConfirmShare:
     manifest: Manifest
     verify: bool
     generation: int
+    was_intact: bool
+    """Whether the sequence was in `intact` when the query arrived."""
     callback: Callable[[list[int], list[int], float], None]
 
 

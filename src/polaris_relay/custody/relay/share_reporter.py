@@ -104,8 +104,10 @@ class ShareReporter:
         elif not is_deleting and now >= self._retry_times.get(query.query_id, now):
             self._record_query(query, now)
             callback = partial(self._send_share, query.query_id)
+            manifest = intern_manifest(query.manifest)
+            was_intact = manifest.sequence in self._reported_intact
             self._instructions.append(
-                ConfirmShare(intern_manifest(query.manifest), query.verify, query.generation, callback)
+                ConfirmShare(manifest, query.verify, query.generation, was_intact, callback)
             )
 
     def handle_release(self, release: ReleaseFiles, now: float) -> None:
@@ -151,6 +153,9 @@ class ShareReporter:
     def _record_losses(self) -> bool:
         """Return whether a sequence has left `intact` since the last call."""
         previous, self._reported_intact = self._reported_intact, self._store.intact
+        # A confirmation queued before the sequence was first intact can add it again after a loss.
+        if self._unacknowledged_losses:
+            self._reported_intact -= self._unacknowledged_losses
         if self._running_deletions:
             self._reported_intact -= SequenceSet.from_numbers(self._running_deletions.values())
         if previous is self._reported_intact or not (losses := previous - self._reported_intact):

@@ -132,10 +132,11 @@ class FileIndex:
             self._revoke_row(row)
 
     def confirm_sequence(
-        self, key: ObjectKey, sequence: SequenceNumber, is_intact: bool, generation: int
+        self, key: ObjectKey, sequence: SequenceNumber, is_intact: bool, generation: int, was_intact: bool
     ) -> set[tuple[str, bytes]]:
         """Record a stored manifest, and return the names and digests that are indexed at that instant."""
         with self._lock_row(key) as row:
+            is_revoked = was_intact and sequence not in self.summary.intact
             if sequence not in row.sequences:
                 row.sequences = row.sequences.with_number(sequence)
                 self._dirty_rows[key] = row
@@ -147,7 +148,7 @@ class FileIndex:
                 has_new_entries=False,
                 generation=max(self.summary.generation, generation),
             )
-            if not is_intact:
+            if is_revoked or not is_intact:
                 self._revoke_row(row)
             return {(entry.name, entry.digest) for entry in row.entries.values()}
 

@@ -28,7 +28,9 @@ def get_manifest(store: ChunkStore, sequence: SequenceNumber) -> Manifest | None
     return manifest
 
 
-def confirm_share(store: ChunkStore, manifest: Manifest, verify: bool, generation: int) -> Share:
+def confirm_share(
+    store: ChunkStore, manifest: Manifest, verify: bool, generation: int, was_intact: bool
+) -> Share:
     sequence = manifest.sequence
     is_stored = sequence in store.index.summary.manifests and (
         has_identical_manifest(store.layout, manifest) or get_manifest(store, sequence) is not None
@@ -52,7 +54,7 @@ def confirm_share(store: ChunkStore, manifest: Manifest, verify: bool, generatio
                 if was_present:
                     corrupt.append(index)
     # A file lost since its check has not revoked this sequence, so it must not be reported.
-    indexed = store.index.confirm_sequence(manifest.object_key, sequence, is_intact, generation)
+    indexed = store.index.confirm_sequence(manifest.object_key, sequence, is_intact, generation, was_intact)
     store.index.commit()
     return Share([index for index in held if (files[index].name, files[index].digest) in indexed], corrupt)
 

@@ -107,8 +107,10 @@ class StoreOperations:
     def verify_file(self, file: FileKey) -> bool:
         return self._store.verify_file(file)
 
-    def confirm_share(self, manifest: Manifest, verify: bool, generation: int) -> shares.Share:
-        return shares.confirm_share(self._store, manifest, verify, generation)
+    def confirm_share(
+        self, manifest: Manifest, verify: bool, generation: int, was_intact: bool
+    ) -> shares.Share:
+        return shares.confirm_share(self._store, manifest, verify, generation, was_intact)
 
     def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
         return shares.get_manifest(self._store, sequence)

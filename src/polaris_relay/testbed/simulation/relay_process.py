@@ -132,8 +132,8 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
                 )
             case VerifyFile():
                 instruction.callback(store.verify_file(instruction.file), now)
-            case ConfirmShare(manifest, verify, generation):
-                instruction.callback(*store.confirm_share(manifest, verify, generation), now)
+            case ConfirmShare(manifest, verify, generation, was_intact):
+                instruction.callback(*store.confirm_share(manifest, verify, generation, was_intact), now)
             case LoadManifest():
                 instruction.callback(self.disk.manifests.get(instruction.sequence), now)
             case DeleteFiles():

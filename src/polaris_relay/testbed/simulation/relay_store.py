@@ -104,13 +104,15 @@ class MemoryFileStore:
             self.delete_file(file)
         return self.get_custody(file).is_complete
 
-    def confirm_share(self, manifest: Manifest, verify: bool, generation: int) -> tuple[list[int], list[int]]:
+    def confirm_share(
+        self, manifest: Manifest, verify: bool, generation: int, was_intact: bool
+    ) -> tuple[list[int], list[int]]:
         """Return the indexes of the held entries and of the entries that this call has quarantined."""
         self._disk.manifests[manifest.sequence] = manifest
         self._disk.confirmation_count += self._disk.has_new_files
         self._disk.has_new_files = False
         self._disk.generation = max(self._disk.generation, generation)
-        if manifest.sequence not in self.intact:
+        if not was_intact and manifest.sequence not in self.intact:
             self.manifests = self.manifests.with_number(manifest.sequence)
             self._disk.intact = self.intact.with_number(manifest.sequence)
         held: list[int] = []
