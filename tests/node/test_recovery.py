@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import shutil
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -230,6 +231,29 @@ async def test_corruption_of_the_only_copy_fails_one_detector_and_is_never_repor
     assert not (await observatory.get_summary("summit", "image")).saved
 
     await observatory.ingest_image("image")
+    await observatory.wait_for_copies("image")
+
+
+async def test_camera_repairs_a_corrupt_file_of_a_relay_that_has_lost_its_catalog(start_observatory):
+    observatory = await start_observatory()
+    cluster = observatory.cluster
+    await observatory.set_links(["summit-base"], "down")
+    await observatory.ingest_image("image")
+    relays = cluster.config.list_nodes("summit", NodeRole.RELAY)
+    for relay in relays:
+        await cluster.kill_nodes(relay)
+    corrupt_file(observatory.list_copies("summit", "image")[0])
+    for relay in relays:
+        for path in Path(cluster.config.nodes[relay].data_directory).glob("catalog.sqlite*"):
+            path.unlink()
+        await cluster.start_nodes(relay)
+
+    async def is_missing():
+        return (await observatory.get_summary("summit", "image")).copies["summit"] is CopyState.MISSING
+
+    await wait_until(is_missing)
+    await observatory.ingest_image("image")
+    await observatory.set_links(["summit-base"], "up")
     await observatory.wait_for_copies("image")
 
 

@@ -36,6 +36,7 @@ from polaris_relay.storage.files.disk_space import DiskSpace
 from polaris_relay.storage.files.file_index import FileIndex
 from polaris_relay.storage.files.layout import StoreLayout, format_partial_name, list_directory
 from polaris_relay.storage.files.locks import FileLocks
+from polaris_relay.storage.files.manifest_files import read_manifest
 from polaris_relay.storage.files.partial_file import ChunkWrite, PartialFile
 from polaris_relay.storage.files.partial_store import PartialStore
 from polaris_relay.storage.files.transit_cache import TransitCache
@@ -170,8 +171,17 @@ class ChunkStore:
             self.partials.delete_partial(file)
             self.transit.delete_partial(file)
 
+    def is_in_confirmed_manifest(self, file: FileKey) -> bool:
+        sequences = self.index.get_sequences(file.object_key)
+        manifests = (read_manifest(self.layout, sequence) for sequence in sequences)
+        return any(entry.file == file for manifest in manifests if manifest for entry in manifest.entries)
+
     def is_upload_needed(self, file: FileKey) -> bool:
-        """Return False if `file` is held. Raises ConflictError if its name holds only other bytes."""
+        """Return False if `file` is held.
+
+        Raises ConflictError if its name holds only other bytes, unless a confirmed manifest lists `file`.
+        After a catalog loss, a corrupt copy is adopted as other bytes and must not prevent its own repair.
+        """
         with self.locks.get_lock(file):
             return self._is_upload_needed(file)
 
@@ -190,7 +200,7 @@ class ChunkStore:
     def _is_upload_needed(self, file: FileKey) -> bool:
         if self.complete.find_path(file):
             return False
-        if stored := self.complete.find_primary_content(file):
+        if (stored := self.complete.find_primary_content(file)) and not self.is_in_confirmed_manifest(file):
             raise ConflictError(
                 f"{file} is already stored with other bytes: "
                 f"stored_digest={stored.digest.hex()} digest={file.digest.hex()}"

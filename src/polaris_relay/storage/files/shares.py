@@ -67,14 +67,9 @@ def _check_file(store: ChunkStore, file: FileKey, verify: bool) -> bool:
         return False
     if path != store.layout.get_file_path(file):
         content = store.complete.find_primary_content(file)
-        if content is None or not _is_in_confirmed_manifest(store, content):
+        if content is None or not store.is_in_confirmed_manifest(content):
             store.complete.claim_primary_path(file)
     return True
-
-
-def _is_in_confirmed_manifest(store: ChunkStore, file: FileKey) -> bool:
-    manifests = (get_manifest(store, sequence) for sequence in store.index.get_sequences(file.object_key))
-    return any(entry.file == file for manifest in manifests if manifest for entry in manifest.entries)
 
 
 def delete_files(store: ChunkStore, files: Sequence[FileKey]) -> None:
