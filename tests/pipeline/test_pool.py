@@ -181,6 +181,16 @@ async def test_pool_recovers_from_the_death_of_an_idle_worker_or_the_fork_server
             assert await run_pair(pool, pairs[0], "logging") == expected
 
 
+async def test_pool_replaces_a_killed_fork_server_that_has_no_exit_status_yet(tmp_path, pairs, monkeypatch):
+    log_path = tmp_path / "calls"
+    async with start_pool(1, {"logging": {"log_path": str(log_path)}}) as pool:
+        expected = await run_pair(pool, pairs[0], "logging")
+        monkeypatch.setattr("subprocess.Popen.poll", lambda process: None)
+        for process_id in read_calls(log_path)[-1][:2]:
+            os.kill(int(process_id), signal.SIGKILL)
+        assert await run_pair(pool, pairs[0], "logging") == expected
+
+
 _RELAY_SCRIPT = """
 import asyncio, sys, msgspec
 from polaris_relay.model.manifest import DetectorTask

@@ -42,7 +42,7 @@ class ForkServer:
     async def fork_worker(self, worker_index: int) -> socket.socket:
         """Kill the worker `worker_index`, if any, and return a connection to its replacement."""
         async with self._lock:
-            if self._running is None or self._running[0].poll() is not None:
+            if self._running is None or _is_closed_by_peer(self._running[1]):
                 await self.stop()
                 self._running = await self._start_process()
             connection, worker_end = socket.socketpair()
@@ -81,6 +81,14 @@ class ForkServer:
         except subprocess.TimeoutExpired:
             process.kill()
             await asyncio.to_thread(process.wait)
+
+
+def _is_closed_by_peer(control: socket.socket) -> bool:
+    """A killed fork server closes `control` before its exit status is available."""
+    try:
+        return not control.recv(1, socket.MSG_PEEK)
+    except OSError as error:
+        return not isinstance(error, BlockingIOError)
 
 
 async def _read_frame(reader: asyncio.StreamReader) -> bytes:
