@@ -1,6 +1,6 @@
 # A whole night on separate machines
 
-Default settings, driven by `benchmarks/whole_night.py` and judged by `whole_night_report.py`. Four complete nights used
+Default settings, driven by `benchmarks/whole_night.py` and judged by `whole_night_report.py`. Six complete nights used
 the same images and fault schedule. The plot is the last one.
 
 ![Alert latency and backlog through the night](../docs/night.png)
@@ -14,12 +14,79 @@ used the standard mix and the client library's stream.
 There were 30 [virtual machines](real-size.md): four relays at each site, eight gateways, five subscriber hosts and the
 camera. MTU 9000, ext4, 150 ms and 1% loss on the ocean. The primary ran at what the machines carry, a few Gb/s, and not
 at the scaled 30 Gb/s. The "backup" was the same link capped at 300 Mb/s, so no route changed. The gateways had no link
-to each other. A real-size run shared the hosts for the first eight minutes.
+to each other. In the first night, a real-size run shared the hosts for eight minutes.
 
 The faults were six flaps of 1 to 10 s, 344 s at the backup rate (2.9 hours unscaled), a 70 s ocean outage, eight kills
 of a node or a site (SIGKILL, each during the crowded images) and a paused ledger.
 
-## Four nights
+## The last two nights
+
+[Benchmarks](../docs/benchmarks.md#a-whole-night) has their figures. **ee6495f passed all eleven checks.** 91f13d1 passed ten,
+and failed "p99 latency flat". The limits, the images and the schedule were those of the earlier nights. One condition
+changed: Python could now write bytecode on the hosts, as an installation has, which shortened each restart.
+
+| Earlier failure | Where it is explained |
+| --- | --- |
+| Memory of relays | [memory-growth.md](memory-growth.md) |
+| Memory of ledgers | [ledger-memory.md](ledger-memory.md) |
+| Descriptors | [transport-pools.md](transport-pools.md) |
+| The slow channel, and a backlog that lasted into the last hundred images | [transport-recovery.md](transport-recovery.md) |
+| The image in flight when base was killed | [site-recovery.md](site-recovery.md) |
+
+### The failed check at 91f13d1
+
+The last hundred images committed as early as the first, but crowded ones took up to 4.6 s to reach the last subscriber. From
+minute 6, the host of `main-gateway-1` took its processor time: means of 8 to 33% over each hundred images, peaks of 50%, and none
+in the first hundred. The tails after crowded images appeared at the same time. We attribute the failure to that, although
+deliveries are not recorded by gateway. In the next night no gateway lost more than 4% on average.
+
+Nothing that concerns gateways changed between the two nights. The second ran because review had changed receipts and the worker
+pool, so its pass comes from better machines and not from a fix. The weakness stands: **a subscriber stays with a gateway that is
+slow but current.** Leaving it would need a client to tell a slow gateway from its own slow link, and we did not try that.
+
+### Restarts hide growth
+
+Only three nodes run through the whole night, all summit relays, which grew by 3 to 4 MiB at ee6495f. For the others, this table
+compares the first hundred images with the 115 s before the node's first kill. Backlogs and faults fall into those windows.
+
+| Nodes | Minutes until the kill | Growth, MiB | Descriptors |
+| --- | --- | --- | --- |
+| `archive-ledger` | 9 | 4 | 0 |
+| `archive-relay` | 9 | 3 to 8 | 0 to 37 |
+| `base-gateway` | 8 to 16 | 35 to 50 | 0 to 208 |
+| `base-ledger` | 16 | 7 | 0 |
+| `base-relay` | 6 to 16 | 30 to 50 | 0 to 2 |
+| `main-gateway` | 14 | -1 to 16 | 0 to 1 |
+| `main-ledger` | 14 | 6 | 1 |
+| `main-relay` | 11 to 14 | 21 to 27 | -48 to 9 |
+| `summit-ledger` | 17 | 5 | 2 |
+| `summit-relay` | 15 | 0 | 0 |
+
+So a relay with workers does exceed the limit of about 35 MiB during a fault and just after a backlog. Soon after the 300-image
+backlog had drained, those that had not restarted stood at 17 to 39 MiB. Base's stood at 25 to 39 MiB after two more
+backlogs. Python arenas are the [known remainder](memory-growth.md#what-remains). Without the site restarts, some of them might
+have missed the limit.
+
+### The ten slowest images at ee6495f
+
+They are images 821 to 830 (12.5 to 20.3 s), read out from 0.3 s before base was killed until its restart. No image away from
+that fault took more than 8 s. For the slowest, which is crowded:
+
+| Seconds | Spent on |
+| --- | --- |
+| 9.2 | No path from the summit |
+| 3.4 | Base's processes start, connect and receive the files |
+| 2.3 | Its workers start, subtract and commit |
+| 5.4 | The waiting batches, two of them crowded, reach 5,000 subscribers through the four gateways of `main` |
+
+At bbfb776 the oldest image committed after 21.0 s, and now after 15.7 s. The last row is not fixed. Subscribers return to base's
+gateways only after 20 to 60 s and between batches, so those cannot help. A quicker return would add thousands of TLS
+handshakes to the same seconds.
+
+After the kill of one base relay, one image took 25 s to be saved, and the next minute's up to 10 s. In the two traces that we read,
+the files and alerts were on time, and base's receipt was late. At 91f13d1 the worst was 2.5 s. We did not find the cause.
+
+## The first four nights
 
 In each, every subscriber got all 1,000 batches once, identical and within 60 s, and 4,000 copies verified.
 
@@ -31,7 +98,7 @@ In each, every subscriber got all 1,000 batches once, identical and within 60 s,
 | Change in a relay's descriptors | 40 to 100 | -66 to 33 | -5 to 30 | -52 to 38 |
 
 The report's limits for "flat" (10%, or 16 MiB, or 8 descriptors) were set before the second night. Latency passes in
-the last two. Memory and descriptors **fail** in all. At bbfb776, 12 of 20 relays and ledgers exceeded the memory limit and
+the third and fourth. Memory and descriptors **fail** in all. At bbfb776, 12 of 20 relays and ledgers exceeded the memory limit and
 three the descriptor limit. About 40% of the growth at main and the archive came in the second hundred images, and the
 rest followed backlogs, which were still draining during the last hundred. Summit relays gained about 1 MiB per hundred
 images. [memory-growth.md](memory-growth.md) has the causes and the options tried.
@@ -39,12 +106,12 @@ images. [memory-growth.md](memory-growth.md) has the causes and the options trie
 cac9483 showed that every subscriber had the same standby gateway, and that all of them polled every gateway during an
 outage. Both were fixed before bbfb776, where the slow ingest after the summit ledger's restart was gone too.
 
-The ten slowest images of the last two nights (15.8 to 24.7 s) still follow the kill of base, which leaves no path for
+The ten slowest images of the third and fourth nights (15.8 to 24.7 s) still follow the kill of base, which leaves no path for
 10 s. Their files are now complete 4 to 10 s after the restart, against 10 to 15 at cac9483, and the last subscriber
 follows the first within 0.4 to 5.6 s, against 6.5 to 15 ([site-recovery.md](site-recovery.md)). The one image that was in
-flight at the kill is processed about 5 s after its successors. We did not find why.
+flight at the kill is processed about 5 s after its successors.
 
-### Unexplained: a slow channel at 9148bb7
+### A slow channel at 9148bb7
 
 From the first image until base was restarted at minute 16, 8 to 11 files of every image reached `base-relay-2` too
 late. That is nearly one summit relay's share for it, so one channel was probably carrying about 0.5 MB/s. No channel
@@ -54,6 +121,7 @@ and not the path. Candidates are a pacing limit left on a short link, and a low 
 to one slow stream. The code allowed both after a congested start, because a short channel takes no further load
 samples. 8196b86 resets that state. A unit test shows the defect, but nothing shows that it caused this night. No transport code changed between bbfb776 and 9148bb7, and the machines were the
 same. This night's flat latency means little, since its first hundred images were slow.
+[transport-recovery.md](transport-recovery.md) later reproduced both candidates.
 
 ## Results at 2224fda
 
