@@ -266,7 +266,104 @@ verification at two other sites and the start of the deletion.
 A stress run on real processes had 30 small images, 39 evictions, concurrent verifications and a delay of 0.2 s before each
 comparison. Of 469 "held" replies the old comparison failed 20, and the new check none. Seed 301
 (`--image-count 45 --fault-count 55 --cadence-s 4`, 3 cores, with both changes) passed all nine checks with 3,027 copy
-reports, but had no eviction. Seed 203 has not been repeated.
+reports, but had no eviction.
+
+## The audit of 0.3.0
+
+Seeds 203 and 303 use `--standin-interval 1 --image-count 24 --fault-count 110 --cadence-s 15`, and the others the
+defaults. Seed 203 ran on 10 cores. The others shared 16 to 26 cores with each other, the simulator and tests, at load
+averages of up to about 50.
+
+| Commit | Seed | Images | Faults | Copy reports | Images with a path; slowest | Node exits | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 95e2620 | 203 | 24 | 110 | 2,912 | Not computed | 2 | Pass |
+| ee6495f | 301 | 500 | 220 | 9,029 | 197; 10.6 s | 10 | Pass |
+| ee6495f | 302 | 500 | 220 | 6,247 | 169; 9.6 s | 7 | **P1 and Recovery fail**: one ingest got a false conflict |
+| ee6495f | 303 | 24 | 110 | 4,253 | 12; 18.1 s | 0 | Pass |
+| 77f116e | 304 | 500 | 220 | 9,665 | 267; 4.8 s | 7 | Pass |
+| 34b1c5c | 302 | 500 | 220 | 6,772 | 206; 5.5 s | 7 | Pass |
+
+Every run had `evicted_after_request_count=0`, although seeds 301 and 302 logged 40 evictions at ee6495f. Each of the 31
+exits of seeds 301 to 304 was a `DatabaseLostError` on a ledger or gateway whose database the audit had damaged.
+`polaris simulate --seed 9900000 --schedules 2000` had no violation at ee6495f or 77f116e.
+
+### Seed 302: a corrupt file prevented its own repair
+
+The audit flipped a bit in a file of `image-0029` on `summit-relay-0` and deleted that relay's catalog, while the camera
+waited for "saved". Without an indexed digest, the relay adopted the corrupt bytes as another version of the name. The ledger
+asked the camera for the missing file, and the relay refused the upload with `ConflictError`, which the client does not retry.
+
+The image was saved a second later, and the other seven checks passed. Had the summit held the only copy, the camera could
+not have repaired it. By its code, the directory watcher would have submitted the file under a second image ID.
+
+Since 34b1c5c a relay accepts an upload that a confirmed manifest lists, and still overwrites nothing. The race needs both
+faults within a second of the ingest, so the passing repeat is weak evidence. The regression test on real processes in
+`tests/node/test_recovery.py` fails at 12ba23a and ee6495f. The false conflict remains possible if both faults precede the
+manifest, or if another loss revokes the confirmation between the survey and the upload. Neither case was reproduced.
+
+### Two more ways to keep a false receipt
+
+A review of b017faa found no defect that it introduces, and two older ones. Four scripts in
+`tests/simulation/test_receipts.py` reproduce them at 12ba23a and ee6495f. No random run reached them. The false receipt
+lasted until the object's next survey, which can be a whole pass of the scrubber.
+
+| Order | Fix (77f116e) |
+| --- | --- |
+| A confirmation is queued before a quarantine or a deletion, and adds the sequence to `intact` again. A ledger that is down meanwhile never sees the loss. | A confirmation that was requested while the sequence was intact cannot add it again. Reports omit a lost sequence until the ledger acknowledges the loss. |
+| A reply that lists every file is delayed past a quarantine and the next confirmation. | A survey ignores a reply older than the relay's last report without the sequence. |
+
+Omitting the sequence from reports was tried alone first, and failed when the relay restarted too. One order remains, by
+reading: a confirmation is queued before the object's first receipt and runs after a loss, and the relay restarts before
+the ledger has received a report.
+
+### Is the "held" check as strict as that of 12ba23a?
+
+Only a reply that fails the old comparison reaches the new code, and the run counts each one that is then accepted. With a
+count of 0, the runs above passed the old comparison too.
+
+The fixture of `tests/testbed/test_audit_held_check.py` also ran all 85,842 valid scripts of up to five steps (evict, delete
+either file, rename, store, corrupt). A reply was labelled true if every file was intact at one instant between the request and
+the reply. The old check was modelled as "every file is intact at the comparison".
+
+| Reply | Both accept | Both reject | Only the new check accepts | Only the old check accepts |
+| --- | --- | --- | --- | --- |
+| True | 10,145 | 36,238 | 4,354 | 0 |
+| False | 2,313 | 32,792 | **0** | 0 |
+
+Both accept a false reply if the file arrives before the comparison. The fixture waits 20 ms before an eviction, so it does
+not exercise the 10 ms tolerance of a ctime.
+
+### Rolling upgrades from 12ba23a
+
+Fourteen nodes on packet-level links were upgraded one at a time, 5 s apart, under a camera and subscribers of both versions.
+
+| To | Order | Images | Slowest batch |
+| --- | --- | --- | --- |
+| ee6495f | Ledgers first | 107 of 0.5 MB, one a second | 2.9 s |
+| ee6495f | Relays first | 107 of 0.5 MB, one a second | 2.0 s |
+| ee6495f | Random | 13 of 60 MB, one in 8 s | 3.2 s |
+| 52b2f4e | Random | 101 of 0.5 MB, one a second | 2.8 s |
+
+Both subscribers got each batch once and on time, every site ended with the camera's bytes, and `verify` passed. No node
+exited by itself. In the last run `main` had three surplus files of one image, which were gone 3 s later.
+
+### Promises of 0.3.0 and their tests
+
+| Promise | Test |
+| --- | --- |
+| No receipt survives a ledger rollback or an eviction | `simulation/test_receipts.py`, `node/test_recovery.py` |
+| One slow stream does not limit a short link | `transport/test_short_channel.py` |
+| Streams and client connections are released | `transport/test_stream_pools.py`, `client/test_connections.py` |
+| Memory is released | `node/test_allocator.py`, `storage/test_forwarding_cache.py`, `storage/test_shared_memory.py` |
+| Bulk resumes sooner; the oldest image goes first | `transport/test_scheduler.py`, `transport/test_congestion.py`, `storage/test_write_order.py` |
+| Only the workers of a peak are replaced | `pipeline/test_pool.py` |
+| Channel metrics | `deployment/test_monitoring.py` |
+| Re-execution with `PYTHONMALLOC=malloc` | `gateway/test_failures.py`. No test checks it for a ledger, or that a preset value is kept. |
+| Data and clients of 0.2.0 keep working | Only the upgrades above. `node/test_stored_formats.py` has the data of 0.1.0. |
+
+At ee6495f, 1,607 tests passed under load and one failed. A killed fork server had closed its socket before its exit status
+was available, so a job got a `RetryableError` instead of a new server. Since 52b2f4e the relay checks the socket, and all
+1,616 tests pass. Both runs skipped the 41 tests that need `POLARIS_SAMPLES`.
 
 ## What this does not show
 
