@@ -358,8 +358,8 @@ exited by itself. In the last run `main` had three surplus files of one image, w
 | Bulk resumes sooner; the oldest image goes first | `transport/test_scheduler.py`, `transport/test_congestion.py`, `storage/test_write_order.py` |
 | Only the workers of a peak are replaced | `pipeline/test_pool.py` |
 | Channel metrics | `deployment/test_monitoring.py` |
-| Re-execution with `PYTHONMALLOC=malloc` | `gateway/test_failures.py`. No test checks it for a ledger, or that a preset value is kept. |
-| Data and clients of 0.2.0 keep working | Only the upgrades above. `node/test_stored_formats.py` has the data of 0.1.0. |
+| Re-execution with `PYTHONMALLOC=malloc` | `node/test_allocator.py`, `gateway/test_failures.py` |
+| Data and clients of 0.2.0 keep working | `node/test_stored_formats.py`, and the upgrades above |
 
 At ee6495f, 1,607 tests passed under load and one failed. A killed fork server had closed its socket before its exit status
 was available, so a job got a `RetryableError` instead of a new server. Since 52b2f4e the relay checks the socket, and all

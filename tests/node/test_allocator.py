@@ -1,3 +1,4 @@
+import os
 import platform
 import subprocess
 import sys
@@ -37,6 +38,13 @@ weakref.finalize(cycle, is_collected.set)
 del cycle
 is_collected.wait()
 """
+REEXECUTION_PROGRAM = """
+import os
+from polaris_relay.node.allocator import reexecute_with_malloc
+
+print(os.getpid(), os.environ["PYTHONMALLOC"], flush=True)
+reexecute_with_malloc()
+"""
 
 
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="requires glibc")
@@ -46,3 +54,13 @@ def test_buffers_freed_around_a_live_one_return_to_the_kernel():
 
 def test_cycles_are_collected_on_a_timer_and_not_for_each_message():
     subprocess.run([sys.executable, "-c", COLLECTION_PROGRAM], check=True, timeout=30)
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="requires glibc")
+@pytest.mark.parametrize("expected_allocators", [["", "malloc"], ["pymalloc"]])
+def test_process_is_reexecuted_once_under_its_pid_unless_an_allocator_is_set(expected_allocators):
+    command = [sys.executable, "-c", REEXECUTION_PROGRAM]
+    environment = os.environ | {"PYTHONMALLOC": expected_allocators[0]}
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as process:
+        output, _ = process.communicate(timeout=30)
+    assert output.splitlines() == [f"{process.pid} {name}" for name in expected_allocators]

@@ -1,6 +1,6 @@
-"""Today's code opens everything that release 724a9bb stored.
+"""Today's code opens everything that releases 0.1.0 (724a9bb) and 0.2.0 (12ba23a) stored.
 
-The archive has the data directories of a local cluster of that release, which was killed after a reference,
+Each archive has the data directories of a local cluster of its release, which was killed after a reference,
 three images and a restart of the summit. That release's stores then added a partial file and a register. It
 also has the camera's frames and journal, and the cursor of a subscriber after two images. Never write it
 again with later code.
@@ -27,10 +27,15 @@ from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
 
 
+@pytest.fixture(params=["724a9bb", "12ba23a"])
+def release(request):
+    return request.param
+
+
 @pytest.fixture
-def expected(tmp_path):
+def expected(release, tmp_path):
     """Extracts the archive into `tmp_path`, and returns the values that were recorded with it."""
-    with tarfile.open(Path(__file__).with_name("data-724a9bb.tar.xz")) as archive:
+    with tarfile.open(Path(__file__).with_name(f"data-{release}.tar.xz")) as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)  # From Python 3.11.4.
         archive.extractall(tmp_path)
     return json.loads((tmp_path / "expected.json").read_text())
@@ -52,11 +57,12 @@ async def test_relays_hold_every_file_and_block_without_a_repair(expected, tmp_p
 
 
 @pytest.mark.parametrize("node_name", ["base-ledger", "main-gateway-0"])
-def test_batches_keep_their_digests(expected, tmp_path, node_name):
+def test_batches_keep_their_digests(release, expected, tmp_path, node_name):
     with contextlib.closing(FileBatchStore(tmp_path / "data" / node_name)) as store:
         batches = {batch.manifest.object_id: batch for batch in map(store.get_batch, store.sequences)}
         assert {image_id: batch.digest for image_id, batch in batches.items()} == expected["batch_digests"]
-        assert store.get_summary("image-0").availability_time == batches["image-0"].publication_time
+        delay_s = store.get_summary("image-0").availability_time - batches["image-0"].publication_time
+        assert delay_s == 0 if release == "724a9bb" else delay_s > 0  # 0.1.0 stored no commit_time.
 
 
 def test_catalog_registers_and_ingest_journal_keep_their_records(expected, tmp_path):
