@@ -165,6 +165,11 @@ class FileUploader:
                 except RetryableError as error:
                     logger.info("upload failed: %s", error, extra={"image_id": file.object_key.object_id})
                     self._relay_errors[relay_name] = queue.error = error
+                except ConflictError as error:
+                    if upload.stored != file:
+                        raise
+                    # The ledger lists this digest, so the relay accepts it after its next confirmation.
+                    self._relay_errors[relay_name] = RetryableError(str(error))
         return False
 
     async def _send_file(self, relay_name: str, file: FileKey, ticket: str) -> None:
