@@ -131,7 +131,7 @@ class Subscription:
             return None
         key = PayloadKey(sequence, self._format, self._filter, feed.is_late(batch))
         await feed.get_payload(key)
-        return key
+        return key._replace(is_late=feed.is_late(batch))  # The deadline can pass during the encoding.
 
     async def _write_packets(self, key: PayloadKey, codec: Codec) -> PayloadKey:
         """Return `key` with the late flag as of the last packet."""
