@@ -242,7 +242,8 @@ class AsyncIngestClient(AsyncClient):
         clocks = await self._compare_clocks()
         if not resubmit:
             token = await asyncio.to_thread(self.journal.record_token, image_id, clocks.summit.incarnation)
-        return msgspec.structs.replace(declaration, token=token, clocks=clocks)
+        known_ids = await asyncio.to_thread(self.journal.list_references)
+        return msgspec.structs.replace(declaration, token=token, clocks=clocks, known_reference_ids=known_ids)
 
     async def _compare_clocks(self) -> ClockComparison:
         """Ask a second time after a slow reply, because the error is up to the time that a request takes."""
@@ -267,6 +268,11 @@ class AsyncIngestClient(AsyncClient):
             raise RetryableError(str(error)) from error
         if milestone not in status.milestones:
             raise _MilestonePendingError(f"not {milestone} yet: {status.waiting_reason}")
+        reference_ids = {manifest.reference_id for manifest in status.manifests if manifest.reference_id}
+        if object_key.kind is ObjectKind.REFERENCE and Milestone.DISTRIBUTED in status.milestones:
+            reference_ids.add(object_key.object_id)
+        for reference_id in reference_ids:
+            await asyncio.to_thread(self.journal.record_reference, reference_id)
         return status
 
 

@@ -10,6 +10,7 @@ from polaris_relay.model.config import NodeRole
 from polaris_relay.model.identifiers import FileKey, ObjectKey, validate_file_name
 from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure, Label, Manifest
 
+MAX_KNOWN_REFERENCES = 16
 TICKET_HEADER = "Polaris-Ticket"
 DIGEST_HEADER = "Polaris-Digest"
 
@@ -52,6 +53,8 @@ class Declaration(msgspec.Struct, frozen=True):
     """The summit incarnation that the client journaled before it first submitted this image."""
     clocks: ClockComparison | None = None
     """Gives the age of the image, whatever the summit's wall clock shows and however late this arrives."""
+    known_reference_ids: Annotated[list[str], msgspec.Meta(max_length=MAX_KNOWN_REFERENCES)] = []
+    """References that the client has seen distributed. A summit that lacks one has been rolled back."""
 
 
 class Upload(msgspec.Struct):

@@ -29,6 +29,11 @@ def choose_reference(state: SiteState, declaration: Declaration) -> Manifest | N
     return manifest
 
 
+def is_reference_distributed(state: SiteState, reference_id: str) -> bool:
+    sequences = state.catalog.list_sequences(ObjectKey(ObjectKind.REFERENCE, reference_id))
+    return any(sequence in state.distributed for sequence in sequences)
+
+
 def get_active_pipeline(state: SiteState) -> str:
     """Return the activated version. Without a record of one, as after a lost disk, the newest image's."""
     if stored := state.catalog.list_state(_ACTIVE_PIPELINE_KEY):

@@ -14,7 +14,11 @@ import msgspec
 from cachetools import FIFOCache
 
 from polaris_relay.custody.ingest.pairing import Assignment, assign_files
-from polaris_relay.custody.ingest.pinning import choose_reference, get_active_pipeline
+from polaris_relay.custody.ingest.pinning import (
+    choose_reference,
+    get_active_pipeline,
+    is_reference_distributed,
+)
 from polaris_relay.custody.ingest.tickets import Ticket, encode_ticket
 from polaris_relay.custody.ledger.acquisition import Acquirer
 from polaris_relay.custody.ledger.site_state import SiteState
@@ -160,6 +164,10 @@ class Sealer:
         is_behind = bool(state.find_unknown_manifests())
         if not self.is_ready(now) or (is_behind and not (is_first_submission and is_catch_up_long)):
             raise RetryableError("the summit ledger is catching up with the other sites")
+        # Without a peer, only the client can reveal a rollback to before the newest reference.
+        for reference_id in () if state.inventories.reachable_sites else declaration.known_reference_ids:
+            if not is_reference_distributed(state, reference_id):
+                raise RetryableError(f"the summit must recover reference {reference_id!r} from another site")
         if len(self.submissions) >= MAX_OPEN_SUBMISSIONS:
             raise RetryableError(f"too many unsealed objects: limit={MAX_OPEN_SUBMISSIONS}")
         reference = choose_reference(state, declaration)
