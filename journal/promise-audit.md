@@ -270,7 +270,7 @@ reports, but had no eviction.
 
 ## The audit of 0.3.0
 
-Seeds 203 and 303 use `--standin-interval 1 --image-count 24 --fault-count 110 --cadence-s 15`, and the others the
+Seeds 203, 303 and 403 use `--standin-interval 1 --image-count 24 --fault-count 110 --cadence-s 15`, and the others the
 defaults. Seed 203 ran on 10 cores. The others shared 16 to 26 cores with each other, the simulator and tests, at load
 averages of up to about 50.
 
@@ -282,8 +282,11 @@ averages of up to about 50.
 | ee6495f | 303 | 24 | 110 | 4,253 | 12; 18.1 s | 0 | Pass |
 | 77f116e | 304 | 500 | 220 | 9,665 | 267; 4.8 s | 7 | Pass |
 | 34b1c5c | 302 | 500 | 220 | 6,772 | 206; 5.5 s | 7 | Pass |
+| 52b2f4e | 401 | 500 | 220 | 5,661 | 133; 8.0 s | 7 | **References fails**: 63 images used a replaced reference |
+| 52b2f4e | 402 | 500 | 220 | 6,700 | 189; 7.0 s | 12 | Pass |
+| 52b2f4e | 403 | 24 | 110 | 3,391 | 15; 6.4 s | 3 | **Late flags fails**: 8 deliveries of one image |
 
-Every run had `evicted_after_request_count=0`, although seeds 301 and 302 logged 40 evictions at ee6495f. Each of the 31
+Seeds 203 to 304 had `evicted_after_request_count=0`, although seeds 301 and 302 logged 40 evictions at ee6495f. Each of the 31
 exits of seeds 301 to 304 was a `DatabaseLostError` on a ledger or gateway whose database the audit had damaged.
 `polaris simulate --seed 9900000 --schedules 2000` had no violation at ee6495f or 77f116e.
 
@@ -298,8 +301,31 @@ not have repaired it. By its code, the directory watcher would have submitted th
 
 Since 34b1c5c a relay accepts an upload that a confirmed manifest lists, and still overwrites nothing. The race needs both
 faults within a second of the ingest, so the passing repeat is weak evidence. The regression test on real processes in
-`tests/node/test_recovery.py` fails at 12ba23a and ee6495f. The false conflict remains possible if both faults precede the
-manifest, or if another loss revokes the confirmation between the survey and the upload. Neither case was reproduced.
+`tests/node/test_recovery.py` fails at 12ba23a and ee6495f. That fix was incomplete: a camera that was already waiting for
+"saved" could upload while the relay had no confirmed manifest, and got the conflict in 6 of 12 trials. The client now retries
+a relay's conflict if the ledger lists the same digest, and none of 10 trials failed.
+
+### Seed 401: an isolated summit pinned a replaced reference
+
+A reference was confirmed at 143 s, and the summit was cut off from 146 to 208 s. At 152 s all its disks were rolled back to
+before that reference. A restarted ledger waits for peers only briefly, so it pinned the old reference until the link healed.
+The code was the same in 0.2.0. An isolated site cannot tell such a rollback from a restart.
+
+| Option | Assessment |
+| --- | --- |
+| Take no image after any restart until a peer answers | A power cut during a link outage would stop the survey. |
+| Pin after the link heals | No alert would be later, but the manifest could not be sealed, and "held" depends on it. Not built. |
+| **The camera's journal lists recent references (e9a0342)** | An isolated summit that lacks one refuses new images, as it does with an empty disk. |
+
+The check applies only without a peer, so a reference that every site has lost cannot block ingest for good. It does not cover
+a reference that another client added and that no image has used yet. The test in `tests/node/test_recovery.py` fails at ee6495f.
+
+### Seed 403: a batch arrived unflagged after its deadline
+
+With `deadline_s = 20`, one batch committed at 18.6 s and arrived unflagged at 21.3 to 22.8 s. Nine other test clusters were
+running, at a load average of 85. The flag describes the start of a delivery, and gateways do not log their writes, so the
+delay may have been the subscribers'. One gap was real: the flag was computed before the payload was encoded. It is now computed
+again afterwards. We cannot say whether that would have prevented this failure.
 
 ### Two more ways to keep a false receipt
 
@@ -314,7 +340,8 @@ lasted until the object's next survey, which can be a whole pass of the scrubber
 
 Omitting the sequence from reports was tried alone first, and failed when the relay restarted too. One order remains, by
 reading: a confirmation is queued before the object's first receipt and runs after a loss, and the relay restarts before
-the ledger has received a report.
+the ledger has received a report. In one more order, a reply that is delayed past both a quarantine and a reconnection gave a
+false receipt for 1.0 s in the simulator. Neither is fixed.
 
 ### Is the "held" check as strict as that of 12ba23a?
 
