@@ -317,7 +317,10 @@ The code was the same in 0.2.0. An isolated site cannot tell such a rollback fro
 | Pin after the link heals | No alert would be later, but the manifest could not be sealed, and "held" depends on it. Not built. |
 | **The camera's journal lists recent references (e9a0342)** | An isolated summit that lacks one refuses new images, as it does with an empty disk. |
 
-The check applies only without a peer, so a reference that every site has lost cannot block ingest for good. It does not cover
+A review of e9a0342 found two gaps, which `tests/simulation/test_reference_rollback.py` reproduces. A peer counted as reachable
+one step before its inventory was merged, and an archive that lacked the reference ended the refusal. The check now applies
+until a processing site answers. Waiting for both was rejected: a journal entry that no site knows would then stop alerts in
+an ocean outage. The check does not cover
 a reference that another client added and that no image has used yet. The test in `tests/node/test_recovery.py` fails at ee6495f.
 
 ### Seed 403: a batch arrived unflagged after its deadline

@@ -72,7 +72,10 @@ class Sealer:
         """Whether this ledger knows the references. With an empty disk, that takes a peer's inventory."""
         state = self._state
         has_waited = now > state.start_time + 2 * state.config.cluster.link_timeout_s
-        has_references = not (state.distributed - state.manifests.sequences)
+        # A peer is reachable one step before its inventory is merged into `state.distributed`.
+        has_references = not (state.distributed - state.manifests.sequences) and not any(
+            inventory.distributed - state.distributed for inventory in state.list_reachable_inventories()
+        )
         return (
             has_references
             and self._has_synchronized
@@ -164,8 +167,9 @@ class Sealer:
         is_behind = bool(state.find_unknown_manifests())
         if not self.is_ready(now) or (is_behind and not (is_first_submission and is_catch_up_long)):
             raise RetryableError("the summit ledger is catching up with the other sites")
-        # Without a peer, only the client can reveal a rollback to before the newest reference.
-        for reference_id in () if state.inventories.reachable_sites else declaration.known_reference_ids:
+        # Only a processing site or the client can reveal a rollback to before the newest reference.
+        is_informed = any(site in state.config.processing_sites for site in state.inventories.reachable_sites)
+        for reference_id in () if is_informed else declaration.known_reference_ids:
             if not is_reference_distributed(state, reference_id):
                 raise RetryableError(f"the summit must recover reference {reference_id!r} from another site")
         if len(self.submissions) >= MAX_OPEN_SUBMISSIONS:
