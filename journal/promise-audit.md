@@ -285,6 +285,9 @@ averages of up to about 50.
 | 52b2f4e | 401 | 500 | 220 | 5,661 | 133; 8.0 s | 7 | **References fails**: 63 images used a replaced reference |
 | 52b2f4e | 402 | 500 | 220 | 6,700 | 189; 7.0 s | 12 | Pass |
 | 52b2f4e | 403 | 24 | 110 | 3,391 | 15; 6.4 s | 3 | **Late flags fails**: 8 deliveries of one image |
+| e9a0342 | 401 | 500 | 220 | 5,915 | 156; 7.4 s | 7 | Pass; the summit refused images until it had the reference |
+| e9a0342 | 403 | 24 | 110 | 4,034 | 16; 3.9 s | 4 | Pass |
+| e9a0342 | 501 | 500 | 220 | 8,984 | 315; 8.8 s | 9 | Pass |
 
 Seeds 203 to 304 had `evicted_after_request_count=0`, although seeds 301 and 302 logged 40 evictions at ee6495f. Each of the 31
 exits of seeds 301 to 304 was a `DatabaseLostError` on a ledger or gateway whose database the audit had damaged.
@@ -321,7 +324,8 @@ A review of e9a0342 found two gaps, which `tests/simulation/test_reference_rollb
 one step before its inventory was merged, and an archive that lacked the reference ended the refusal. The check now applies
 until a processing site answers. Waiting for both was rejected: a journal entry that no site knows would then stop alerts in
 an ocean outage. The check does not cover
-a reference that another client added and that no image has used yet. The test in `tests/node/test_recovery.py` fails at ee6495f.
+a reference that another client added and that no image has used yet. Nor does it cover a `base` that has lost its catalog too,
+while `main` and the archive are down; a simulator script reproduced that. The test in `tests/node/test_recovery.py` fails at ee6495f.
 
 ### Seed 403: a batch arrived unflagged after its deadline
 
