@@ -289,6 +289,7 @@ averages of up to about 50.
 | e9a0342 | 403 | 24 | 110 | 4,034 | 16; 3.9 s | 4 | Pass |
 | e9a0342 | 501 | 500 | 220 | 8,984 | 315; 8.8 s | 9 | Pass |
 | b103f57 | 601 (half length) | 250 | 109 | 3,633 | Not computed | 5 | Pass |
+| b103f57 | 401 | 500 | 220 | 6,680 | Not computed | 7 | Pass |
 
 Seeds 203 to 304 had `evicted_after_request_count=0`, although seeds 301 and 302 logged 40 evictions at ee6495f. Each of the 31
 exits of seeds 301 to 304 was a `DatabaseLostError` on a ledger or gateway whose database the audit had damaged.
