@@ -328,7 +328,8 @@ def delay_confirmations(monkeypatch, site, delays_s):
     monkeypatch.setattr(site.relay, "_run_instruction", schedule_instruction)
 
 
-def test_queued_confirmation_does_not_hide_a_quarantine_from_a_restarted_ledger(monkeypatch):
+def quarantine_file_while_ledger_is_down(monkeypatch):
+    """Return a site whose relay has run a second, queued confirmation after the quarantine."""
     site = create_site_with_image(ARCHIVE)
     site.set_isolated(True)
     site.relay.corrupt_file(site.manifest.entries[0].file)
@@ -338,6 +339,11 @@ def test_queued_confirmation_does_not_hide_a_quarantine_from_a_restarted_ledger(
     site.advance_clock(0.2)
     site.ledger.crash_process()
     site.advance_clock(SETTLING_TIME_S)
+    return site
+
+
+def test_queued_confirmation_does_not_hide_a_quarantine_from_a_restarted_ledger(monkeypatch):
+    site = quarantine_file_while_ledger_is_down(monkeypatch)
     site.ledger.start_process()
     site.advance_clock(SETTLING_TIME_S)
     check_withdrawal_and_repair(site)
@@ -378,15 +384,7 @@ def test_reply_delayed_past_a_quarantine_does_not_restore_the_receipt():
 
 
 def test_queued_confirmation_does_not_hide_a_quarantine_after_both_nodes_restart(monkeypatch):
-    site = create_site_with_image(ARCHIVE)
-    site.set_isolated(True)
-    site.relay.corrupt_file(site.manifest.entries[0].file)
-    delay_confirmations(monkeypatch, site, [0.3, 0.6])
-    site.start_verification()
-    site.start_verification()
-    site.advance_clock(0.2)
-    site.ledger.crash_process()
-    site.advance_clock(SETTLING_TIME_S)
+    site = quarantine_file_while_ledger_is_down(monkeypatch)
     site.restore_snapshots(site.take_snapshots())
     assert site.state.holdings.has_all_relays and not site.has_files()
     assert not site.has_receipt()
