@@ -20,9 +20,9 @@ from itertools import islice
 from pathlib import Path
 
 from polaris_relay.client.local_files import compute_file_key
-from polaris_relay.custody.ledger.durable_sets import DurableSets
-from polaris_relay.custody.ledger.holdings import SiteHoldings
 from polaris_relay.custody.placement import Placement
+from polaris_relay.ledger.durable_sets import DurableSets
+from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.model.batch import Batch, CommittedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind

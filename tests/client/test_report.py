@@ -3,6 +3,7 @@ import pytest
 from polaris_relay.cli.time_range import parse_time_range
 from polaris_relay.client.listing import Listing, merge_summaries
 from polaris_relay.client.report import create_report
+from polaris_relay.ledger.outage_log import OutageLog
 from polaris_relay.model.api import BatchSummary, CopyState, ObjectSummary
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -11,7 +12,6 @@ from polaris_relay.model.network import LinkEstimate, NetworkView
 from polaris_relay.model.outages import LinkOutage
 from polaris_relay.model.publication_messages import AcceptReply
 from polaris_relay.model.times import format_time, parse_time
-from polaris_relay.node.outage_log import OutageLog
 from polaris_relay.storage.catalog import SqliteCatalog
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN, Scope
 from tests.publication.recording import RecordingCluster

@@ -17,7 +17,7 @@ import pytest
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.journal import IngestJournal
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
-from polaris_relay.custody.ledger.durable_sets import DurableSets
+from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.node.store_process import run_store_process
 from polaris_relay.storage.batch_store import FileBatchStore

@@ -1,6 +1,6 @@
 """A relay that restarts between storing and forwarding a fresh file no longer pushes it."""
 
-from polaris_relay.custody.ledger.acquisition import FRESH_RETRY_S
+from polaris_relay.ledger.acquisition import FRESH_RETRY_S
 from polaris_relay.model.custody_messages import FileRequest, ProcessResults, ShareReply
 from polaris_relay.testbed.simulation.cluster import MAIN, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster

@@ -5,8 +5,8 @@ from functools import partial
 
 import pytest
 
-from polaris_relay.custody.ledger.verification import Scrubber
 from polaris_relay.custody.relay.instructions import ConfirmShare, DeleteFiles
+from polaris_relay.ledger.verification import Scrubber
 from polaris_relay.model.custody_messages import (
     RelayReport,
     ReleaseFiles,

@@ -106,6 +106,9 @@ class ClusterConfig(_Table, frozen=True):
     def list_nodes(self, site: str, role: NodeRole) -> list[str]:
         return [name for name, node in self.nodes.items() if node.site == site and node.role is role]
 
+    def list_ledgers(self, site: str) -> list[str]:
+        return self.list_nodes(site, NodeRole.LEDGER)
+
     def get_ledger(self, site: str) -> str:
         return self.list_nodes(site, NodeRole.LEDGER)[0]
 

@@ -5,6 +5,7 @@ import contextlib
 from pathlib import Path
 
 from polaris_relay.gateway.revocations import RevocationSet
+from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.api import LinkStatus, SiteStatus
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.custody_messages import RelayTelemetry
@@ -12,7 +13,6 @@ from polaris_relay.model.network import Envelope, NetworkView, Outgoing
 from polaris_relay.node.http_server import create_application, serve_application
 from polaris_relay.node.ledger_api import LedgerApi
 from polaris_relay.node.ledger_driver import LedgerDriver, LedgerStores, open_ledger_stores
-from polaris_relay.node.ledger_status import get_site_status
 from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.transport.mesh import Mesh
 

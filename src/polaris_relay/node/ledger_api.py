@@ -6,9 +6,11 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
-from polaris_relay.custody.ingest.pinning import activate_pipeline
-from polaris_relay.custody.ingest.sealing import Sealer
-from polaris_relay.custody.ledger.verification import Verification
+from polaris_relay.ledger import status as ledger_status
+from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.ingest.pinning import activate_pipeline
+from polaris_relay.ledger.ingest.sealing import Sealer
+from polaris_relay.ledger.verification import Verification
 from polaris_relay.model.api import (
     Declaration,
     Milestone,
@@ -22,7 +24,6 @@ from polaris_relay.model.api import (
 from polaris_relay.model.credentials import CredentialRole
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import ObjectKind
-from polaris_relay.node import ledger_status
 from polaris_relay.node.http_server import (
     OBJECT_KIND_PATTERN,
     get_object_key,
@@ -30,7 +31,6 @@ from polaris_relay.node.http_server import (
     read_json_body,
     require_role,
 )
-from polaris_relay.node.ledger_core import LedgerCore
 from polaris_relay.node.ledger_driver import LedgerDriver
 from polaris_relay.runtime.http import create_json_response
 

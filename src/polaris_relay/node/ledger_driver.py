@@ -12,10 +12,10 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import InvariantError, PolarisError, RetryableError
 from polaris_relay.model.network import Outbox, Outgoing
-from polaris_relay.node.ledger_core import LedgerCore
 from polaris_relay.node.metrics import record_commit_latency
 from polaris_relay.node.watchdog import monitor_progress
 from polaris_relay.storage.batch_store import FileBatchStore

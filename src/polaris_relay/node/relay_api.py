@@ -4,7 +4,7 @@ import time
 
 from aiohttp import web
 
-from polaris_relay.custody.ingest.tickets import decode_ticket
+from polaris_relay.ledger.ingest.tickets import decode_ticket
 from polaris_relay.model.api import DIGEST_HEADER, TICKET_HEADER
 from polaris_relay.model.credentials import CredentialRole
 from polaris_relay.model.errors import NotFoundError, RetryableError, StorageFullError

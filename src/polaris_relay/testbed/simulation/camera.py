@@ -2,13 +2,13 @@
 
 import dataclasses
 
-from polaris_relay.custody.ingest.tickets import decode_ticket
+from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.ingest.tickets import decode_ticket
+from polaris_relay.ledger.status import has_reached
 from polaris_relay.model.api import Declaration, DeclaredFile, Milestone
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, FileEntry
-from polaris_relay.node.ledger_core import LedgerCore
-from polaris_relay.node.ledger_status import has_reached
 from polaris_relay.testbed.simulation.ledger_process import LedgerProcess
 from polaris_relay.testbed.simulation.process import WALL_CLOCK_ORIGIN
 from polaris_relay.testbed.simulation.relay_process import RelayProcess

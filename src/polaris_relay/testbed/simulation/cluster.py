@@ -6,10 +6,10 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from polaris_relay.deployment.topology import STANDARD_LINKS, STANDARD_SITES, plan_nodes
+from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.model.config import ClusterConfig, LinkConfig, NodeConfig, NodeRole, Settings
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.network import Envelope
-from polaris_relay.node.ledger_core import LedgerCore
 from polaris_relay.testbed.simulation.camera import SimulatedCamera, Submission
 from polaris_relay.testbed.simulation.checker import PromiseViolationError, SafetyChecker
 from polaris_relay.testbed.simulation.ledger_process import BatchHolderProcess, GatewayProcess, LedgerProcess

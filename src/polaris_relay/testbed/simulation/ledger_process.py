@@ -4,11 +4,11 @@ import contextlib
 import random
 from functools import partial
 
+from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.model.config import NodeRole
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.network import Outgoing
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.node.ledger_core import LedgerCore
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.testbed.simulation.commit_core import CommitCore
 from polaris_relay.testbed.simulation.ledger_stores import (

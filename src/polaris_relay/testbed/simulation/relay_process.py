@@ -5,7 +5,6 @@ from collections.abc import Mapping
 from functools import partial
 from typing import assert_never
 
-from polaris_relay.custody.ingest.tickets import Ticket
 from polaris_relay.custody.relay.core import RelayCore
 from polaris_relay.custody.relay.instructions import (
     ConfirmShare,
@@ -16,6 +15,7 @@ from polaris_relay.custody.relay.instructions import (
     RunTask,
     VerifyFile,
 )
+from polaris_relay.ledger.ingest.tickets import Ticket
 from polaris_relay.model.batch import DETECTION_BYTES, DetectorResult, DetectorStatus
 from polaris_relay.model.custody_messages import Chunk, CustodySignal, Urgency
 from polaris_relay.model.identifiers import FileKey

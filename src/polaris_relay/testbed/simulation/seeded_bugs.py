@@ -10,8 +10,8 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from polaris_relay.custody.ingest.sealing import Sealer, Submission
-from polaris_relay.custody.ledger import eviction
+from polaris_relay.ledger import eviction
+from polaris_relay.ledger.ingest.sealing import Sealer, Submission
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.custody_messages import Chunk, FileCustody
 from polaris_relay.model.manifest import Manifest

@@ -7,8 +7,8 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 
-from polaris_relay.custody.ledger.site_state import SiteState
-from polaris_relay.custody.ledger.survey import SurveyResult
+from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.ledger.survey import SurveyResult
 from polaris_relay.model.api import VerifyProblem, VerifyReport
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet

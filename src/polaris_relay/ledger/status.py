@@ -3,8 +3,9 @@
 import itertools
 from collections.abc import Callable
 
-from polaris_relay.custody.ingest.pinning import get_active_pipeline
-from polaris_relay.custody.ledger.site_state import SiteState
+from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.ingest.pinning import get_active_pipeline
+from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.api import (
     CopyState,
     Milestone,
@@ -19,7 +20,6 @@ from polaris_relay.model.errors import NotFoundError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
-from polaris_relay.node.ledger_core import LedgerCore
 from polaris_relay.storage.catalog import CatalogRow
 from polaris_relay.transport.routing import list_neighbors
 

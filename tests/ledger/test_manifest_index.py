@@ -2,8 +2,8 @@ import contextlib
 
 from msgspec.structs import replace
 
-from polaris_relay.custody.ledger.durable_sets import DurableSets
-from polaris_relay.custody.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.durable_sets import DurableSets
+from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.manifest import FileEntry
 from polaris_relay.storage.catalog import SqliteCatalog
 from tests.storage.samples import SampleFile, create_manifest

@@ -11,7 +11,7 @@ import logging
 import math
 from typing import NamedTuple
 
-from polaris_relay.custody.ledger.site_state import SiteState
+from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import NodeRole
 from polaris_relay.model.custody_messages import ProcessRequest, ProcessResults

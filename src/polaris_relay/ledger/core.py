@@ -11,15 +11,18 @@ from functools import partial
 
 from cachetools import FIFOCache
 
-from polaris_relay.custody.ingest.sealing import Sealer
-from polaris_relay.custody.ledger.acquisition import Acquirer
-from polaris_relay.custody.ledger.eviction import Evictor
-from polaris_relay.custody.ledger.manifest_sync import ManifestSync
-from polaris_relay.custody.ledger.rebalancing import Rebalancer
-from polaris_relay.custody.ledger.site_state import SiteState
-from polaris_relay.custody.ledger.survey import SurveyResult
-from polaris_relay.custody.ledger.verification import Scrubber, Verification, Verifier
 from polaris_relay.custody.relay.urgency import MAX_TRACKED_OBJECTS
+from polaris_relay.ledger.acquisition import Acquirer
+from polaris_relay.ledger.backup_tasks import BackupScheduler
+from polaris_relay.ledger.eviction import Evictor
+from polaris_relay.ledger.ingest.sealing import Sealer
+from polaris_relay.ledger.manifest_sync import ManifestSync
+from polaris_relay.ledger.outage_log import OutageLog
+from polaris_relay.ledger.rebalancing import Rebalancer
+from polaris_relay.ledger.restoration import BatchRestorer
+from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.ledger.survey import SurveyResult
+from polaris_relay.ledger.verification import Scrubber, Verification, Verifier
 from polaris_relay.model.api import VerifyProblem, VerifyReport
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.config import ClusterConfig, SiteRole
@@ -41,10 +44,7 @@ from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Manifest, Stamp
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.node.outage_log import OutageLog
-from polaris_relay.publication.backup_tasks import BackupScheduler
 from polaris_relay.publication.publisher import Publisher
-from polaris_relay.publication.restoration import BatchRestorer
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.catalog import Catalog
 from polaris_relay.storage.register_store import RegisterStore

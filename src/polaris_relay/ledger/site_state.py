@@ -5,13 +5,13 @@ from collections.abc import Callable, Container, Iterable
 from functools import reduce
 from operator import and_, or_
 
-from polaris_relay.custody.ledger.durable_sets import DurableSets
-from polaris_relay.custody.ledger.holdings import SiteHoldings
-from polaris_relay.custody.ledger.inventories import InventoryExchange
-from polaris_relay.custody.ledger.manifest_index import ManifestIndex
-from polaris_relay.custody.ledger.survey import Surveyor
-from polaris_relay.custody.ledger.timeline import Timeline
 from polaris_relay.custody.placement import Placement
+from polaris_relay.ledger.durable_sets import DurableSets
+from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.inventories import InventoryExchange
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.survey import Surveyor
+from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.custody_messages import Inventory

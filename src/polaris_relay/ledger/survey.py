@@ -8,7 +8,7 @@ import random
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from polaris_relay.custody.ledger.holdings import Shares, SiteHoldings, list_missing_indexes
+from polaris_relay.ledger.holdings import Shares, SiteHoldings, list_missing_indexes
 from polaris_relay.model.custody_messages import RelayReport, ShareQuery, ShareReply
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval

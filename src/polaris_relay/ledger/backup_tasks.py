@@ -9,7 +9,7 @@ import dataclasses
 import logging
 import math
 
-from polaris_relay.custody.ledger.site_state import SiteState
+from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.config import NodeRole, SiteRole
 from polaris_relay.model.custody_messages import FileRequest, Urgency
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval

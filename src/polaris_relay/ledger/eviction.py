@@ -11,8 +11,8 @@ from dataclasses import dataclass, field
 from functools import reduce
 from operator import and_, or_
 
-from polaris_relay.custody.ledger.site_state import EVICTION_SPACE_MULTIPLE, SiteState
-from polaris_relay.custody.ledger.survey import SurveyResult
+from polaris_relay.ledger.site_state import EVICTION_SPACE_MULTIPLE, SiteState
+from polaris_relay.ledger.survey import SurveyResult
 from polaris_relay.model.config import SiteRole
 from polaris_relay.model.custody_messages import ReleaseFiles, VerificationReply, VerificationRequest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet

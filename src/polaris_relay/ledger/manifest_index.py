@@ -3,7 +3,7 @@
 from cachetools import LRUCache
 
 from polaris_relay.custody.interning import intern_manifest
-from polaris_relay.custody.ledger.durable_sets import DurableSets
+from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet

@@ -1,6 +1,6 @@
 """Chooses the neighboring site from which a ledger requests the files of an object."""
 
-from polaris_relay.custody.ledger.site_state import SiteState
+from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.config import SiteRole
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.transport.routing import find_tree_path, list_neighbors

@@ -13,9 +13,9 @@ import logging
 from functools import reduce
 from operator import or_
 
-from polaris_relay.custody.ledger.durable_sets import DurableSets
-from polaris_relay.custody.ledger.generations import Generations
 from polaris_relay.custody.placement import Placement
+from polaris_relay.ledger.durable_sets import DurableSets
+from polaris_relay.ledger.generations import Generations
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.custody_messages import RelayReport
 from polaris_relay.model.manifest import Manifest

@@ -13,15 +13,15 @@ import logging
 import msgspec
 from cachetools import FIFOCache
 
-from polaris_relay.custody.ingest.pairing import Assignment, assign_files
-from polaris_relay.custody.ingest.pinning import (
+from polaris_relay.ledger.acquisition import Acquirer
+from polaris_relay.ledger.ingest.pairing import Assignment, assign_files
+from polaris_relay.ledger.ingest.pinning import (
     choose_reference,
     get_active_pipeline,
     is_reference_distributed,
 )
-from polaris_relay.custody.ingest.tickets import Ticket, encode_ticket
-from polaris_relay.custody.ledger.acquisition import Acquirer
-from polaris_relay.custody.ledger.site_state import SiteState
+from polaris_relay.ledger.ingest.tickets import Ticket, encode_ticket
+from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.api import Declaration, Upload, UploadPlan
 from polaris_relay.model.errors import ConflictError, InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind

@@ -6,9 +6,9 @@ Invariant: a relay releases a file only after the file's owners have read their 
 import itertools
 from functools import partial
 
-from polaris_relay.custody.ledger.holdings import Shares
-from polaris_relay.custody.ledger.site_state import SiteState
-from polaris_relay.custody.ledger.survey import SurveyResult
+from polaris_relay.ledger.holdings import Shares
+from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.ledger.survey import SurveyResult
 from polaris_relay.model.custody_messages import FileRequest, ReleaseFiles, Urgency
 from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.sequence import SequenceNumber

@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from polaris_relay.custody.ledger.inventories import InventoryExchange
+from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.model.custody_messages import Inventory
 from polaris_relay.model.network import Outbox
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet

@@ -5,7 +5,7 @@ The relay stores the largest one with its confirmations, and reports it. A gener
 accept therefore shows that one of the two catalogs has lost commits (journal/promise-audit.md).
 """
 
-from polaris_relay.custody.ledger.durable_sets import DurableSets
+from polaris_relay.ledger.durable_sets import DurableSets
 
 _NONCE_BYTES = 4
 _NONCE_BITS = 8 * _NONCE_BYTES

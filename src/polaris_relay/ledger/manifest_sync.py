@@ -3,7 +3,7 @@
 import itertools
 from collections.abc import Callable
 
-from polaris_relay.custody.ledger.site_state import SiteState
+from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.custody_messages import MAX_MANIFESTS_PER_REQUEST, ManifestDelivery, ManifestRequest
 from polaris_relay.model.manifest import Manifest, Stamp
 from polaris_relay.model.network import Priority

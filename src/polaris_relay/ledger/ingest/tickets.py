@@ -9,7 +9,7 @@ import binascii
 
 import msgspec
 
-from polaris_relay.custody.ingest.pairing import Assignment
+from polaris_relay.ledger.ingest.pairing import Assignment
 from polaris_relay.model.custody_messages import Forwarding
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import FileKey, ObjectKey

@@ -1,6 +1,6 @@
 """Chooses the reference and pipeline version of a new image, among those that both processing sites have."""
 
-from polaris_relay.custody.ledger.site_state import SiteState
+from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.api import Declaration
 from polaris_relay.model.errors import ConflictError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind

@@ -9,9 +9,9 @@ from dataclasses import dataclass, field
 from functools import partial, reduce
 from operator import and_, or_
 
-from polaris_relay.custody.ledger.site_state import BULK_SPACE_MULTIPLE, REFILL_SPACE_MULTIPLE, SiteState
-from polaris_relay.custody.ledger.source_selection import SourceSelector
-from polaris_relay.custody.ledger.survey import SurveyResult
+from polaris_relay.ledger.site_state import BULK_SPACE_MULTIPLE, REFILL_SPACE_MULTIPLE, SiteState
+from polaris_relay.ledger.source_selection import SourceSelector
+from polaris_relay.ledger.survey import SurveyResult
 from polaris_relay.model.config import NodeRole, SiteRole
 from polaris_relay.model.custody_messages import FileRequest, FilesLost, Urgency
 from polaris_relay.model.identifiers import FileKey

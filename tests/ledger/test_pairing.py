@@ -1,6 +1,6 @@
 import pytest
 
-from polaris_relay.custody.ingest.pairing import assign_files
+from polaris_relay.ledger.ingest.pairing import assign_files
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, Manifest

@@ -1,1 +1,0 @@
-"""A ledger's state machines: receipts, reconciliation, repair, rebalancing and eviction."""

@@ -1,0 +1,1 @@
+"""The state machine of a ledger: ingest, receipts, reconciliation, eviction and verification."""
