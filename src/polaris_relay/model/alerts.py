@@ -11,10 +11,10 @@ from typing import Any
 import fastavro
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from polaris_relay.model.avro import encode_long, encode_optional_bytes, encode_string
-from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult
+from polaris_relay.model.batch import DETECTION_FIELDS, Batch, Column, DetectorResult
 from polaris_relay.model.errors import InvalidInputError
 
 SCHEMA_NAMESPACE = "polaris.v1"
@@ -92,6 +92,19 @@ def parse_alert_id(alert_id: str) -> tuple[str, str, int]:
 
 def get_detections(result: DetectorResult) -> NDArray[np.void]:
     return np.frombuffer(result.detections, DETECTION_FIELDS)
+
+
+def pack_column(name: str, values: ArrayLike) -> Column:
+    """Return `values` as the column of the float field `name`. NaN is null."""
+    return Column(name, "<f4", np.asarray(values, "<f4").tobytes())
+
+
+def get_column(result: DetectorResult, name: str) -> NDArray[Any]:
+    """Return the values of the column `name`. They are all NaN if `result` has no such column."""
+    for column in result.columns:
+        if column.name == name:
+            return np.frombuffer(column.data, column.dtype)
+    return np.full(result.alert_count, np.nan, "<f4")
 
 
 def _find_unlocated(detections: NDArray[np.void]) -> list[int]:

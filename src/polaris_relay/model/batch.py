@@ -1,4 +1,8 @@
-"""Alert batches and their delivery envelope. This module does not import numpy; see model.alerts."""
+"""Alert batches and their delivery envelope. This module does not import numpy; see model.alerts.
+
+Invariant: a node of release 0.3.0 can decode every batch. It skips trailing fields of a DetectorResult and
+unknown fields of a Batch, and it rejects another DetectorStatus or `format_version`.
+"""
 
 import enum
 from typing import Literal
@@ -35,6 +39,32 @@ class DetectorStatus(enum.StrEnum):
     """The file was declared and had not arrived when the image was sealed."""
 
 
+class TimeSource(enum.StrEnum):
+    HEADER = "header"
+    READOUT = "readout"
+    """The header has no usable time, so the midpoint derives from the readout time of the ingest."""
+
+
+class Problem(msgspec.Struct, frozen=True, array_like=True):
+    """A fault in a part of a detector's result. The remaining alerts and values are valid."""
+
+    status: DetectorStatus
+    """OK if no alert is lost, for example when positions are null. Otherwise, the status of `extension`."""
+    reason: str
+    extension: str | None = None
+    """The name of the image extension, or None if the problem concerns the whole file."""
+
+
+class Column(msgspec.Struct, frozen=True, array_like=True):
+    """One value for each detection of a result, in the same order. `model.alerts.pack_column` creates it."""
+
+    name: str
+    """The name of the alert field."""
+    dtype: str
+    """The numpy type of `data`, such as "<f4". NaN is null."""
+    data: bytes
+
+
 class DetectorResult(msgspec.Struct, frozen=True, array_like=True):
     detector: str
     status: DetectorStatus
@@ -45,10 +75,27 @@ class DetectorResult(msgspec.Struct, frozen=True, array_like=True):
     """Packed DETECTION_FIELDS records. The position of a record is the index in its alert ID."""
     extension_counts: tuple[int, ...] = ()
     """Detections in each image extension, in order. Empty when the file has one image."""
+    extension_names: tuple[str, ...] = ()
+    """The `extension` field of the alerts, for each of `extension_counts`. If empty, that field is null."""
+    columns: tuple[Column, ...] = ()
+    """Alert fields beyond DETECTION_FIELDS. A field that has no column is null."""
+    problems: tuple[Problem, ...] = ()
+    time_source: TimeSource | None = None
+    """The origin of `midpoint_mjd_tai`. None without a pipeline run, and in batches of release 0.3.0."""
 
     @property
     def alert_count(self) -> int:
         return len(self.detections) // DETECTION_BYTES
+
+    @property
+    def size_bytes(self) -> int:
+        return len(self.detections) + sum(len(column.data) for column in self.columns)
+
+    def list_problems(self) -> list[Problem]:
+        """Return the result's own status unless it is OK, followed by `problems`."""
+        if self.status is DetectorStatus.OK:
+            return list(self.problems)
+        return [Problem(self.status, self.reason or self.status), *self.problems]
 
 
 class Batch(msgspec.Struct, frozen=True, kw_only=True):
@@ -60,6 +107,8 @@ class Batch(msgspec.Struct, frozen=True, kw_only=True):
     """Sorted by detector."""
     empty_reason: str | None = None
     """Why nothing was subtracted: a calibration frame, or no matching reference."""
+    parent_image_id: str | None = None
+    """`Manifest.parent_image_id`: the image whose batch lacks the alerts of this supplementary image."""
 
     @property
     def alert_count(self) -> int:
