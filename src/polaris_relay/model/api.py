@@ -5,6 +5,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from polaris_relay.model.batch import Problem
+from polaris_relay.model.batch_outcome import BatchOutcome
 from polaris_relay.model.camera_clock import UnixTime
 from polaris_relay.model.config import NodeRole
 from polaris_relay.model.identifiers import FileKey, ObjectKey, validate_file_name
@@ -98,6 +100,10 @@ class BatchSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     """When the batch was proposed, by the processing site's clock."""
     commit_time: float | None = None
     """When a quorum had accepted it, by the camera's clock. It is not part of the committed value."""
+    outcome: BatchOutcome | None = None
+    """In listings only. None for a batch that release 0.3.0 indexed."""
+    failover_reason: str | None = None
+    """In listings only. Why the standby site proposed the batch."""
 
     @property
     def availability_time(self) -> float:
@@ -146,6 +152,8 @@ class ObjectStatus(msgspec.Struct):
     events: list[StageEvent]
     """At this site. Kept in memory, for recent objects."""
     waiting_reason: str | None
+    detector_problems: dict[str, list[Problem]] = {}
+    """By detector, for those of the committed batch that have any."""
 
 
 class LinkStatus(msgspec.Struct):
@@ -170,6 +178,10 @@ class NodeStatus(msgspec.Struct):
     """Objects of which this relay holds a file that the site relies on. 0 when it is fully drained."""
     counters: dict[str, int] = {}
     """Cumulative since the node started, such as stored_bytes, duplicate_bytes and quarantined_files."""
+    pipeline_errors: dict[str, str] = {}
+    """Why this relay's workers cannot run a pipeline, by pipeline ID."""
+    storage_error: str | None = None
+    """Why this node's disk is failing now."""
 
 
 class SiteStatus(msgspec.Struct):
@@ -195,6 +207,16 @@ class SiteStatus(msgspec.Struct):
     pipeline_ids: list[str]
     active_pipeline_id: str | None
     """Reported by the summit only."""
+    lost_files: dict[str, list[str]] = {}
+    """Names of the files of which no site has an intact copy, by image/ID or reference/ID."""
+    overdue_count: int = 0
+    """Images past their deadline for which this ledger knows of no batch."""
+    lacking_image_counts: dict[str, int] = {}
+    """By site, the images known here that its last inventory lacks. Sites never heard from are omitted."""
+    has_live_gateway: bool = True
+    """False at a processing site that hears from no gateway of any site."""
+    recent_batches: dict[str, BatchSummary] = {}
+    """The newest batches by image ID, newest first."""
 
 
 class VerifyRequest(msgspec.Struct):

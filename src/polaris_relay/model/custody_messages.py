@@ -147,6 +147,7 @@ class RelayTelemetry(Message, frozen=True):
 
     links: list[LinkStatus]
     counters: dict[str, int]
+    pipeline_errors: dict[str, str] = msgspec.field(default_factory=dict)
 
 
 class UploadFailed(Message, frozen=True):

@@ -17,6 +17,7 @@ from typing import Protocol
 
 from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.batch_listing import create_listed_header, remove_listing_fields
 from polaris_relay.model.durable import drop_cached_pages, quarantine_file, write_atomically
 from polaris_relay.model.errors import CorruptDataError, RetryableError
 from polaris_relay.model.publication_messages import BatchHeader
@@ -67,7 +68,7 @@ class BatchStore(Protocol):
         """Return the header of the image's batch with its commit time, even if the batch is quarantined."""
 
     def find_header(self, image_id: str) -> BatchHeader | None:
-        return header.with_commit_time(None) if (header := self.find_listed_header(image_id)) else None
+        return remove_listing_fields(header) if (header := self.find_listed_header(image_id)) else None
 
     def find_sequence(self, image_id: str) -> SequenceNumber | None:
         return header.sequence if (header := self.find_header(image_id)) else None
@@ -118,7 +119,7 @@ class FileBatchStore(BatchStore):
     def put_batch(self, batch: CommittedBatch, commit_time: float | None = None) -> None:
         sequence = batch.manifest.sequence
         if sequence not in self.sequences:
-            self._unwritten[sequence] = BatchHeader.from_batch(batch).with_commit_time(commit_time), batch
+            self._unwritten[sequence] = create_listed_header(batch, commit_time), batch
             self.sequences = self.sequences.with_number(sequence)
 
     def get_batch(self, sequence: SequenceNumber) -> CommittedBatch | None:
@@ -129,9 +130,9 @@ class FileBatchStore(BatchStore):
 
     def get_header(self, sequence: SequenceNumber) -> BatchHeader | None:
         if sequence in self._unwritten:
-            return self._unwritten[sequence][0].with_commit_time(None)
+            return remove_listing_fields(self._unwritten[sequence][0])
         headers = self._select_headers("epoch = ? AND counter = ?", sequence.epoch, sequence.counter)
-        return headers[0].with_commit_time(None) if headers else None
+        return remove_listing_fields(headers[0]) if headers else None
 
     def find_listed_header(self, image_id: str) -> BatchHeader | None:
         unwritten = [header for header, _ in self._unwritten.values() if header.image_id == image_id]
@@ -182,7 +183,7 @@ class FileBatchStore(BatchStore):
             sequences = []
             for path in group_directory.glob("*.batch"):
                 try:
-                    header = BatchHeader.from_batch(_read_batch_file(path))
+                    header = create_listed_header(_read_batch_file(path), None)
                 except (OSError, CorruptDataError) as error:
                     self._quarantine_file(path, error)
                 else:

@@ -7,6 +7,7 @@ from functools import partial
 from typing import Any
 
 from polaris_relay.model import custody_messages, publication_messages
+from polaris_relay.model.batch_listing import remove_listing_fields
 from polaris_relay.model.network import Message
 from polaris_relay.model.wire import MESSAGE_TYPES
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
@@ -184,7 +185,7 @@ class FaultInjector:
         if not holder.disk.batches:
             return None
         sequence = self._rng.choice(list(holder.disk.batches))
-        header = holder.disk.headers[sequence].with_commit_time(None)
+        header = remove_listing_fields(holder.disk.headers[sequence])
         other_holders = self._cluster.checker.find_batch_holders(header) - {holder.name}
         if len(other_holders) < REQUIRED_SITE_COUNT and not self._may_damage(holder.site):
             return None

@@ -5,6 +5,7 @@ import math
 from collections.abc import Callable
 
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.batch_listing import create_listed_header, remove_listing_fields
 from polaris_relay.model.errors import StorageFullError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Manifest
@@ -134,7 +135,7 @@ class MemoryBatchStore(BatchStore):
 
     def put_batch(self, batch: CommittedBatch, commit_time: float | None = None) -> None:
         self._on_put(batch)
-        header = BatchHeader.from_batch(batch).with_commit_time(commit_time)
+        header = create_listed_header(batch, commit_time)
         self._headers[header.sequence], self._unwritten[header.sequence] = header, batch
         self.sequences = self.sequences.with_number(header.sequence)
 
@@ -150,7 +151,7 @@ class MemoryBatchStore(BatchStore):
         return self.get_batch(sequence) is not None
 
     def get_header(self, sequence: SequenceNumber) -> BatchHeader | None:
-        return self._headers[sequence].with_commit_time(None) if sequence in self._headers else None
+        return remove_listing_fields(self._headers[sequence]) if sequence in self._headers else None
 
     def find_listed_header(self, image_id: str) -> BatchHeader | None:
         return next((header for header in self._headers.values() if header.image_id == image_id), None)

@@ -1,0 +1,84 @@
+"""What became of each detector of a batch, in full and as the counts that listings carry."""
+
+from collections.abc import Iterable
+
+import msgspec
+
+from polaris_relay.model.batch import Batch, CommittedBatch, DetectorStatus, Problem
+from polaris_relay.model.manifest import Manifest
+
+_STATUS_LABELS = {
+    DetectorStatus.FAILED: "failed",
+    DetectorStatus.NO_REFERENCE: "skipped",
+    DetectorStatus.MISSING: "missing",
+    DetectorStatus.TRUNCATED: "truncated",
+    DetectorStatus.OK: "with warnings",
+}
+_SUBTRACTED_STATUSES = (DetectorStatus.OK, DetectorStatus.TRUNCATED)
+
+
+class ProblemCount(msgspec.Struct, frozen=True):
+    """The detectors that have a problem of one `status`, with the first of them as an example."""
+
+    status: DetectorStatus
+    """OK stands for a warning: the detector lost no alert, but a value is null or substituted."""
+    count: int
+    detector: str
+    reason: str
+
+    def __str__(self) -> str:
+        return f"{self.count:,} {_STATUS_LABELS[self.status]} ({self.detector}: {self.reason})"
+
+
+class BatchOutcome(msgspec.Struct, frozen=True):
+    detector_count: int
+    """Detectors that should have been subtracted. A calibration frame has none."""
+    subtracted_count: int
+    problems: tuple[ProblemCount, ...] = ()
+
+    @property
+    def is_failure(self) -> bool:
+        return self.detector_count > 0 and self.subtracted_count == 0
+
+    @property
+    def losses(self) -> tuple[ProblemCount, ...]:
+        """The `problems` that cost alerts."""
+        return tuple(problem for problem in self.problems if problem.status is not DetectorStatus.OK)
+
+
+def list_detector_problems(manifest: Manifest, batch: Batch) -> dict[str, list[Problem]]:
+    """Return the problems of every detector, including those skipped because the image has no reference."""
+    problems = {result.detector: result.list_problems() for result in batch.results}
+    if not manifest.exposure.is_calibration:
+        skipped = Problem(DetectorStatus.NO_REFERENCE, batch.empty_reason or "no reference")
+        for entry in manifest.entries:
+            if entry.detector is not None:
+                problems.setdefault(entry.detector, [skipped])
+    return problems
+
+
+def summarize_outcome(committed: CommittedBatch) -> BatchOutcome:
+    batch = committed.decode_batch()
+    problems_by_detector = list_detector_problems(committed.manifest, batch)
+    counts = (
+        ProblemCount(status, 1, detector, reason)
+        for detector, problems in problems_by_detector.items()
+        for status, reason in {problem.status: problem.reason for problem in reversed(problems)}.items()
+    )
+    subtracted_count = sum(result.status in _SUBTRACTED_STATUSES for result in batch.results)
+    return BatchOutcome(len(problems_by_detector), subtracted_count, add_problem_counts(counts))
+
+
+def add_problem_counts(counts: Iterable[ProblemCount]) -> tuple[ProblemCount, ...]:
+    """Return one total for each status, most severe first. The first of `counts` supplies the example."""
+    totals: dict[DetectorStatus, ProblemCount] = {}
+    for count in counts:
+        previous = totals.get(count.status)
+        totals[count.status] = (
+            msgspec.structs.replace(previous, count=previous.count + count.count) if previous else count
+        )
+    return tuple(totals[status] for status in _STATUS_LABELS if status in totals)
+
+
+def format_problem_counts(counts: Iterable[ProblemCount]) -> str:
+    return "; ".join(map(str, counts))
