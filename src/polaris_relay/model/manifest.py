@@ -1,12 +1,13 @@
 """Manifests: the immutable description of an image or reference, sealed by the summit ledger."""
 
+import enum
 from typing import Annotated, Literal
 
 import msgspec
 
 from polaris_relay.model.camera_clock import UnixTime
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 
 MAX_FILES_PER_OBJECT = 20_000
 _RETRY_S_PER_FILE = 0.001
@@ -33,7 +34,7 @@ class FileEntry(msgspec.Struct, frozen=True, array_like=True):
     reference: FileKey | None = None
 
 
-class DetectorTask(msgspec.Struct, frozen=True, array_like=True, cache_hash=True):
+class DetectorTask(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, omit_defaults=True):
     """Every input of one pipeline run. Equal tasks may share one result."""
 
     science: FileKey
@@ -41,18 +42,36 @@ class DetectorTask(msgspec.Struct, frozen=True, array_like=True, cache_hash=True
     detector: str
     pipeline_id: str
     exposure: Exposure
+    supplement_key: ObjectKey | None = None
+    """Set if the result belongs to a supplementary image, so that no earlier failure is reused."""
+
+    @property
+    def image_key(self) -> ObjectKey:
+        """The image whose batch waits for the result."""
+        return self.supplement_key or self.science.object_key
 
 
-def create_task(entry: FileEntry, pipeline_id: str | None, exposure: Exposure) -> DetectorTask | None:
+def create_task(
+    entry: FileEntry, pipeline_id: str | None, exposure: Exposure, supplement_key: ObjectKey | None = None
+) -> DetectorTask | None:
     """Return the pipeline run for `entry`, or None if it has nothing to subtract."""
     if entry.detector is None or entry.reference is None or pipeline_id is None:
         return None
-    return DetectorTask(entry.file, entry.reference, entry.detector, pipeline_id, exposure)
+    return DetectorTask(entry.file, entry.reference, entry.detector, pipeline_id, exposure, supplement_key)
 
 
 def scale_retry_interval(min_interval_s: float, file_count: int) -> float:
     """Lengthen the interval of a request with `file_count`, so that repeats cost a fixed share of a core."""
     return max(min_interval_s, file_count * _RETRY_S_PER_FILE)
+
+
+class ReferenceSelection(enum.StrEnum):
+    """How an image's reference is chosen."""
+
+    NAMED = "named"
+    """The client gave `reference_id`."""
+    NEWEST = "newest"
+    """The newest reference of the image's field and band."""
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):
@@ -69,7 +88,20 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     """None for a reference, a calibration frame, and an image that no reference matches."""
     pipeline_id: str | None = None
     is_supplement: bool = False
-    """True for stragglers of a partial image. They are archived and yield no batch."""
+    """True for stragglers of a partial image. They are archived and yield no batch.
+
+    A reference has no stragglers. Such a manifest of a reference has no entries, and retires it.
+    """
+    reference_selection: ReferenceSelection | None = None
+    """If set, `reference_id` and the pairing are a prediction, which the proposer checks and may replace."""
+    preceding_images: SequenceSet = EMPTY_SEQUENCES
+    """For a reference, the images that had no batch yet when it was sealed. They keep their reference."""
+    parent_image_id: str | None = None
+    """Set for a supplementary image, whose batch holds alerts that the batch of this image lacks."""
+    parent_entries: Annotated[tuple[FileEntry, ...], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)] = ()
+    """The parent's files that a supplementary image processes. It has no `entries`, and stores no file."""
+    retried_extensions: dict[str, tuple[str, ...]] = {}
+    """By detector, the only extensions that a supplementary image publishes. The others have their alerts."""
 
     @property
     def object_id(self) -> str:
@@ -80,11 +112,21 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
         return self.object_key.kind is ObjectKind.IMAGE and not self.is_supplement
 
     @property
+    def is_retirement(self) -> bool:
+        return self.object_key.kind is ObjectKind.REFERENCE and self.is_supplement
+
+    @property
+    def batch_entries(self) -> tuple[FileEntry, ...]:
+        """The files that the batch of this manifest is computed from."""
+        return self.parent_entries or self.entries
+
+    @property
     def total_bytes(self) -> int:
         return sum(entry.file.size for entry in self.entries)
 
     def list_tasks(self) -> list[DetectorTask]:
-        tasks = (create_task(entry, self.pipeline_id, self.exposure) for entry in self.entries)
+        key = self.object_key if self.parent_image_id else None
+        tasks = (create_task(entry, self.pipeline_id, self.exposure, key) for entry in self.batch_entries)
         return [task for task in tasks if task is not None]
 
 
