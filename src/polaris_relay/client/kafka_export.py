@@ -5,6 +5,8 @@ Invariants:
   isolation.level=read_committed sees each alert exactly once, wherever the exporter crashes.
 - The cursor is read only after `init_transactions`, which fences every earlier exporter of the topic and
   resolves its open transaction.
+- An error ends the export only if a new producer would meet it again, or would fence another exporter.
+  After any other error, the export starts again from the committed cursor.
 """
 
 import contextlib
@@ -28,7 +30,36 @@ _REQUEST_TIMEOUT_S = 10.0
 _COMMIT_TIMEOUT_S = 60.0
 _RETRY_DELAY_S = 1.0
 _CURSOR_TOPIC_CONFIG = {"cleanup.policy": "compact", "segment.ms": "86400000"}
-_TRANSIENT_ERROR_CODES = (KafkaError._TRANSPORT, KafkaError._TIMED_OUT, KafkaError._ALL_BROKERS_DOWN)
+_PERMANENT_ERROR_CODES = {
+    KafkaError._FENCED,
+    KafkaError._INVALID_ARG,
+    KafkaError._UNSUPPORTED_FEATURE,
+    KafkaError.CLUSTER_AUTHORIZATION_FAILED,
+    KafkaError.GROUP_AUTHORIZATION_FAILED,
+    KafkaError.INVALID_CONFIG,
+    KafkaError.INVALID_RECORD,
+    KafkaError.INVALID_REPLICATION_FACTOR,
+    KafkaError.INVALID_REQUIRED_ACKS,
+    KafkaError.INVALID_TIMESTAMP,
+    KafkaError.INVALID_TRANSACTION_TIMEOUT,
+    KafkaError.MSG_SIZE_TOO_LARGE,
+    KafkaError.POLICY_VIOLATION,
+    KafkaError.PRODUCER_FENCED,
+    KafkaError.RECORD_LIST_TOO_LARGE,
+    KafkaError.SASL_AUTHENTICATION_FAILED,
+    KafkaError.TOPIC_AUTHORIZATION_FAILED,
+    KafkaError.TOPIC_EXCEPTION,
+    KafkaError.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
+    KafkaError.UNSUPPORTED_COMPRESSION_TYPE,
+    KafkaError.UNSUPPORTED_FOR_MESSAGE_FORMAT,
+    KafkaError.UNSUPPORTED_SASL_MECHANISM,
+    KafkaError.UNSUPPORTED_VERSION,
+}
+
+
+def _is_handshake_error(error: KafkaError) -> bool:
+    """librdkafka gives a TLS handshake with a plaintext listener the code of any broken connection."""
+    return error.code() in (KafkaError._AUTHENTICATION, KafkaError._SSL) or "SSL handshake" in error.str()
 
 
 class KafkaExporter:
@@ -41,14 +72,14 @@ class KafkaExporter:
         self._exporter_id = f"polaris-export-{topic}"
         self._properties: dict[str, Any] = {"log_level": 2, **properties}
         self._value_prefix = b"" if schema_id is None else b"\x00" + schema_id.to_bytes(4, "big")
+        self._has_connected = False
 
     def export_batches(
         self, open_subscriber: Callable[[str | None], Subscriber], on_commit: Callable[[AlertBatch], None]
     ) -> None:
         """Export the batches of `open_subscriber(cursor)` until that stream ends.
 
-        After a transient Kafka error it starts again from the committed cursor. Any other Kafka error,
-        such as being fenced by another exporter, raises PolarisError.
+        Raises PolarisError for a permanent Kafka error, such as a missing permission.
         """
         while True:
             try:
@@ -60,19 +91,31 @@ class KafkaExporter:
                 return
             except KafkaException as exception:
                 error: KafkaError = exception.args[0]
-                if not (
-                    error.retriable() or error.txn_requires_abort() or error.code() in _TRANSIENT_ERROR_CODES
-                ):
-                    raise PolarisError(f"Kafka: {error.str()}") from exception
+                # Once the settings have worked, a failed handshake means that the broker is shutting down.
+                is_misconfigured = _is_handshake_error(error) and not self._has_connected
+                if error.code() in _PERMANENT_ERROR_CODES or is_misconfigured:
+                    raise PolarisError(f"Kafka: {error.str()} ({error.name()})") from exception
                 logger.warning("Kafka: %s; resuming from the committed cursor", error.str())
                 time.sleep(_RETRY_DELAY_S)
 
-    def _open_producer(self) -> Producer:
-        admin = AdminClient(self._properties)
-        existing_topics = admin.list_topics(timeout=_REQUEST_TIMEOUT_S).topics
+    def _create_topics(self) -> None:
+        connection_errors: list[KafkaError] = []
+        properties: dict[str, Any] = self._properties | {"error_cb": connection_errors.append}
+        admin = AdminClient(properties)
+        try:
+            existing_topics = admin.list_topics(timeout=_REQUEST_TIMEOUT_S).topics
+        except KafkaException as exception:
+            # The request reports only that no broker answered. The callback has the cause.
+            admin.poll(0)
+            causes = [error for error in connection_errors if error.code() != KafkaError._ALL_BROKERS_DOWN]
+            raise KafkaException(causes[-1] if causes else exception.args[0]) from exception
+        self._has_connected = True
         for topic in (NewTopic(self._topic), NewTopic(self._cursor_topic, 1, config=_CURSOR_TOPIC_CONFIG)):
             if topic.topic not in existing_topics:
                 admin.create_topics([topic], request_timeout=_REQUEST_TIMEOUT_S)[topic.topic].result()
+
+    def _open_producer(self) -> Producer:
+        self._create_topics()
         defaults = {"transactional.id": self._exporter_id, "compression.type": "lz4"}
         producer = Producer(defaults | {"queue.buffering.max.messages": 0} | self._properties)
         producer.init_transactions(_REQUEST_TIMEOUT_S)
@@ -116,6 +159,21 @@ class KafkaExporter:
         }
         producer.begin_transaction()
         for alert_id, record in batch.split_records():
-            producer.produce(self._topic, self._value_prefix + record, alert_id.encode(), headers=headers)
-        producer.produce(self._cursor_topic, batch.cursor.encode(), b"cursor", partition=0)
+            _produce_message(producer, self._topic, self._value_prefix + record, alert_id, headers=headers)
+        _produce_message(producer, self._cursor_topic, batch.cursor.encode(), "cursor", partition=0)
         producer.commit_transaction(_COMMIT_TIMEOUT_S)
+
+
+def _produce_message(producer: Producer, topic: str, value: bytes, key: str, **options: Any) -> None:
+    """Add a message to the open transaction. If that has already failed, raise the error that failed it."""
+    while True:
+        try:
+            producer.produce(topic, value, key.encode(), **options)
+            return
+        except BufferError:
+            producer.poll(_RETRY_DELAY_S)
+        except KafkaException as exception:
+            if exception.args[0].code() in (KafkaError._STATE, KafkaError._FATAL):
+                # In a failed transaction, every transactional call raises the cause and changes nothing.
+                producer.begin_transaction()
+            raise
