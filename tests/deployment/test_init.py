@@ -39,6 +39,17 @@ def test_each_bundle_holds_only_its_own_private_keys(tmp_path):
     assert {path.stat().st_mode & 0o777 for path in secret_paths} == {0o600}
 
 
+def test_site_with_three_hosts_gets_a_ledger_on_each(tmp_path):
+    run_polaris("init", "--directory", tmp_path, *HOST_OPTIONS, "--host=main=m2.test,m3.test")
+    config = load_config(tmp_path / "polaris.toml")
+    assert {name: config.nodes[name].host for name in config.list_ledgers("main")} == {
+        "main-ledger": "m0.test",
+        "main-ledger-1": "m1.test",
+        "main-ledger-2": "m2.test",
+    }
+    assert config.list_ledgers("base") == ["base-ledger"]
+
+
 def test_node_counts_and_link_addresses_reach_the_bundles(tmp_path):
     options = [
         "--relays-per-site=4",
@@ -57,6 +68,7 @@ def test_node_counts_and_link_addresses_reach_the_bundles(tmp_path):
     ("options", "expected_message"),
     [
         (HOST_OPTIONS[1:], "add --host summit=ADDRESS"),
+        (["--ledgers-per-site=2"], "--ledgers-per-site: invalid value 2; expected 1 or 3"),
         (["--host=s.test"], "expected --host SITE=HOST"),
         ([*HOST_OPTIONS, "--link-address=m0.test/main-backup=x.test"], "did you mean 'base-main-backup'?"),
     ],

@@ -48,7 +48,7 @@ def test_relative_paths_are_relative_to_the_file(load_text, tmp_path):
         ("60.0", "60,5", "(at line 2, column 16): 'deadline_s = 60,5'"),
         ('"source"', "\u201csource\u201d", r"role = \u201csource\u201d"),
         ('"ledger"', '"Ledger"', "nodes.summit-ledger.role: invalid value 'Ledger'; did you mean 'ledger'?"),
-        ('"ledger"', '"relay"', 'expected exactly one ledger with site = "summit"'),
+        ('"ledger"', '"relay"', 'expected one or three ledgers with site = "summit"'),
         ('"relay"', '"relay"\ndraining = true', 'a relay with site = "summit" that is not draining'),
         ('"standby"', '"archive"', 'expected exactly one site with role = "standby"'),
         ('site = "base"', 'site = "bsae"', "base-ledger.site: unknown site 'bsae'; did you mean 'base'?"),

@@ -45,6 +45,7 @@ def run_cluster(
     ] = None,
     relays_per_site: Annotated[int, typer.Option(min=1, max=16)] = 2,
     gateways_per_site: Annotated[int, typer.Option(min=0, max=8, help="Gateways at base and at main.")] = 1,
+    ledgers_per_site: Annotated[int, typer.Option(help="1 or 3.")] = 1,
 ) -> None:
     """Run an idle cluster in the foreground until SIGINT or SIGTERM."""
     options = ClusterOptions(
@@ -53,6 +54,7 @@ def run_cluster(
         network=network,
         relays_per_site=relays_per_site,
         gateways_per_site=gateways_per_site,
+        ledgers_per_site=ledgers_per_site,
     )
     run_until_signal(_serve_cluster(directory, options))
 

@@ -45,6 +45,9 @@ def initialize_deployment(
     gateways_per_site: Annotated[
         int | None, typer.Option(min=1, max=200, help="At base and main.  [default: 1]")
     ] = None,
+    ledgers_per_site: Annotated[
+        int | None, typer.Option(min=1, help="1 or 3.  [default: 3 at a site with three hosts, otherwise 1]")
+    ] = None,
     data_root: Annotated[Path | None, _DATA_ROOT_OPTION] = None,
 ) -> None:
     """Write polaris.toml, certificates, and a bundle with systemd units for each host.
@@ -59,6 +62,7 @@ def initialize_deployment(
             hosts_by_site=_parse_hosts(hosts) or {site: [LOOPBACK_HOST] for site in STANDARD_SITES},
             relays_per_site=relays_per_site,
             gateways_per_site=gateways_per_site or 1,
+            ledgers_per_site=ledgers_per_site,
             link_addresses=_parse_link_addresses(link_addresses),
             public_hosts=dict(_split_assignments(public_hosts, "--public-host HOST=ADDRESS")),
             data_root=str(Path(data_root or default_data_root).absolute()),
@@ -66,7 +70,9 @@ def initialize_deployment(
         new_config = create_config(layout)
         directory.mkdir(parents=True, exist_ok=True)
         write_config(new_config, config_path)
-    elif any((hosts, link_addresses, public_hosts, relays_per_site, gateways_per_site, data_root)):
+    elif any(
+        (hosts, link_addresses, public_hosts, relays_per_site, gateways_per_site, ledgers_per_site, data_root)
+    ):
         raise ConflictError(f"{config_path} exists; edit it and run `polaris init` with only --directory")
     config = load_config(config_path)
     create_credentials(config)

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from polaris_relay.deployment.topology import STANDARD_LINKS, STANDARD_SITES, PlannedNode, plan_nodes
 from polaris_relay.model.config import ClusterConfig, NodeConfig, NodeRole
-from polaris_relay.model.config_file import validate_config
+from polaris_relay.model.config_file import validate_config, validate_ledger_count
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.toml_tables import suggest_choice
 
@@ -21,6 +21,8 @@ class HostLayout:
     relays_per_site: int | None = None
     """Defaults to one relay on each host."""
     gateways_per_site: int = 1
+    ledgers_per_site: int | None = None
+    """Defaults to three at a site with at least three hosts, and otherwise to one."""
     link_addresses: dict[tuple[str, str], str] = field(default_factory=dict)
     """Address by (host, link name)."""
     public_hosts: dict[str, str] = field(default_factory=dict)
@@ -31,17 +33,17 @@ class HostLayout:
 def create_config(layout: HostLayout) -> ClusterConfig:
     """Return a valid configuration for `layout`.
 
-    A site's relays go to its hosts round-robin from the first. Its gateways go round-robin from the last,
-    so that they avoid the ledger's host and use any hosts that have no relay.
+    A site's ledgers and its relays each go to its hosts round-robin from the first. Its gateways go
+    round-robin from the last, so that they avoid the first ledger's host and use hosts without a relay.
     """
     _validate_layout(layout)
     nodes: dict[str, NodeConfig] = {}
     node_counts: Counter[str] = Counter()
     for site, site_config in STANDARD_SITES.items():
-        hosts = layout.hosts_by_site[site]
-        planned = plan_nodes(
-            {site: site_config}, layout.relays_per_site or len(hosts), layout.gateways_per_site
-        )
+        hosts = list(dict.fromkeys(layout.hosts_by_site[site]))
+        relay_count = layout.relays_per_site or len(layout.hosts_by_site[site])
+        ledger_count = layout.ledgers_per_site or (3 if len(hosts) >= 3 else 1)
+        planned = plan_nodes({site: site_config}, relay_count, layout.gateways_per_site, {site: ledger_count})
         role_counts: Counter[NodeRole] = Counter()
         for node in planned:
             ordered_hosts = hosts[::-1] if node.role is NodeRole.GATEWAY else hosts
@@ -74,6 +76,8 @@ def _create_node(layout: HostLayout, node: PlannedNode, host: str, port_offset: 
 
 
 def _validate_layout(layout: HostLayout) -> None:
+    if layout.ledgers_per_site is not None:
+        validate_ledger_count(layout.ledgers_per_site, "--ledgers-per-site")
     for site in layout.hosts_by_site:
         _validate_choice("--host", "site", site, list(STANDARD_SITES))
     for site in STANDARD_SITES:

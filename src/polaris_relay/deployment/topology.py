@@ -28,20 +28,30 @@ class PlannedNode(NamedTuple):
     role: NodeRole
 
 
-def plan_site_nodes(site: str, relay_count: int, gateway_count: int) -> list[PlannedNode]:
-    """Return SITE-ledger, then SITE-relay-N, then SITE-gateway-N, with N counting from 0."""
-    nodes = [PlannedNode(f"{site}-ledger", site, NodeRole.LEDGER)]
+def plan_site_nodes(
+    site: str, relay_count: int, gateway_count: int, ledger_count: int = 1
+) -> list[PlannedNode]:
+    """Return SITE-ledger, SITE-ledger-N from N=1, then SITE-relay-N and SITE-gateway-N from N=0."""
+    ledger_names = [f"{site}-ledger", *(f"{site}-ledger-{index}" for index in range(1, ledger_count))]
+    nodes = [PlannedNode(name, site, NodeRole.LEDGER) for name in ledger_names]
     for role, count in ((NodeRole.RELAY, relay_count), (NodeRole.GATEWAY, gateway_count)):
         nodes += [PlannedNode(f"{site}-{role}-{index}", site, role) for index in range(count)]
     return nodes
 
 
 def plan_nodes(
-    sites: Mapping[str, SiteConfig], relays_per_site: int = 1, gateways_per_site: int = 1
+    sites: Mapping[str, SiteConfig],
+    relays_per_site: int = 1,
+    gateways_per_site: int = 1,
+    ledger_counts: Mapping[str, int] | None = None,
 ) -> list[PlannedNode]:
-    """Return the nodes of `sites`. Only the two processing sites get gateways."""
+    """Return the nodes of `sites`. Only the two processing sites get gateways.
+
+    A site that `ledger_counts` does not list has one ledger.
+    """
     nodes = []
     for name, site in sites.items():
         is_processing = site.role in (SiteRole.PRIMARY, SiteRole.STANDBY)
-        nodes += plan_site_nodes(name, relays_per_site, gateways_per_site if is_processing else 0)
+        gateway_count = gateways_per_site if is_processing else 0
+        nodes += plan_site_nodes(name, relays_per_site, gateway_count, (ledger_counts or {}).get(name, 1))
     return nodes

@@ -15,6 +15,7 @@ from polaris_relay.model.credentials import CA_NAME, CLIENT_NAMES
 from polaris_relay.model.errors import ConfigError
 from polaris_relay.model.toml_tables import load_toml, suggest_choice
 
+LEDGER_COUNTS = (1, 3)
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 _LABEL = r"[A-Za-z0-9]([A-Za-z0-9-]{0,61}[A-Za-z0-9])?"
 _NAME_PATTERN = re.compile(_LABEL)
@@ -78,6 +79,11 @@ def is_ip_address(host: str) -> bool:
 
 def is_valid_host(host: str) -> bool:
     return bool(_HOST_PATTERN.fullmatch(host)) or is_ip_address(host)
+
+
+def validate_ledger_count(count: int, parameter: str) -> None:
+    if count not in LEDGER_COUNTS:
+        raise ConfigError(f"{parameter}: invalid value {count}; expected 1 or 3")
 
 
 def validate_config(config: ClusterConfig) -> None:
@@ -169,8 +175,8 @@ def _validate_sites(config: ClusterConfig) -> None:
             raise ConfigError(f'sites: expected exactly one site with role = "{role}", found {sites}')
     for site in config.sites:
         ledgers = config.list_nodes(site, NodeRole.LEDGER)
-        if len(ledgers) != 1:
-            raise ConfigError(f'nodes: expected exactly one ledger with site = "{site}", found {ledgers}')
+        if len(ledgers) not in LEDGER_COUNTS:
+            raise ConfigError(f'nodes: expected one or three ledgers with site = "{site}", found {ledgers}')
         if all(config.nodes[relay].draining for relay in config.list_nodes(site, NodeRole.RELAY)):
             raise ConfigError(f'nodes: expected a relay with site = "{site}" that is not draining; add one')
 

@@ -66,7 +66,13 @@ class NetworkView(msgspec.Struct, frozen=True):
     """Nodes that answer on a direct connection: this site's other nodes, and peers across a link."""
     live_links: dict[str, LinkEstimate] = {}
     """Every relay link of the cluster that works in both directions, as far as this node can learn."""
+    stalled_peers: frozenset[str] = frozenset()
+    """The live peers that have missed two heartbeats, but have not timed out."""
+
+    @property
+    def responsive_peers(self) -> frozenset[str]:
+        return self.live_peers - self.stalled_peers
 
     def exclude_stalled_links(self) -> "NetworkView":
         links = {name: link for name, link in self.live_links.items() if not link.is_stalled}
-        return NetworkView(self.live_peers, links)
+        return NetworkView(self.live_peers, links, self.stalled_peers)

@@ -66,9 +66,13 @@ class Register(msgspec.Struct, frozen=True, array_like=True):
 
 
 class VoterHeartbeat(Message, frozen=True):
-    """Periodic. The summit stamps manifests with the incarnations that it last received."""
+    """Periodic and on change: from each ledger to its siblings, and from an active one to every ledger."""
 
     incarnation: bytes
+    is_active: bool = False
+    """The sender is the active replica of its site. A ledger of release 0.3 never says so."""
+    live_siblings: dict[str, bytes] = msgspec.field(default_factory=dict)
+    """The incarnation of each sibling that the sender hears."""
 
 
 class Prepare(Message, frozen=True):

@@ -25,6 +25,7 @@ from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.publication.assembly import EarlyResults, ImageResults, assemble_batch
 from polaris_relay.publication.failover import FailoverPolicy
 from polaris_relay.publication.peers import select_priority
+from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.publication.stamps import StampRegistry
 from polaris_relay.publication.voter import Voter
@@ -80,6 +81,7 @@ class Publisher:
         self._stamps = StampRegistry(self._site, incarnation)
         self._replicator = BatchReplicator(config, node_name, batches, outbox)
         self.camera_clock = self._replicator.camera_clock
+        self.replicas = ReplicaMonitor(config, node_name, incarnation, self._replicator.monitor, outbox)
         self._policy = FailoverPolicy(config, self._replicator.monitor)
         self._early_results = EarlyResults()
         self._images: dict[str, _PendingImage] = {}
@@ -116,6 +118,7 @@ class Publisher:
             if envelope.source in self._result_sources:
                 self._handle_results(envelope.message, now)
             return
+        self.replicas.handle_message(envelope, now)
         self._replicator.handle_message(envelope, now)
         image_id = self._voter.handle_message(envelope, now) if self._voter else None
         self._resolve_images()
@@ -123,6 +126,7 @@ class Publisher:
             self._advance_image(self._images[image_id], now)
 
     def handle_tick(self, now: float) -> None:
+        self.replicas.handle_tick(now)
         if self._voter:
             self._voter.handle_tick(now)
         self._replicator.handle_tick(now)
@@ -167,6 +171,14 @@ class Publisher:
         """Name `incarnation`, which the ledger of `site` has just sent, in later stamps."""
         if site in self._config.processing_sites:
             self._stamps.record_incarnation(site, incarnation)
+
+    def create_incarnation_token(self) -> bytes:
+        """Return the opaque token that an ingest client journals before it first submits an image."""
+        return self.replicas.incarnations[self.replicas.node_name]
+
+    def is_token_issuer(self, incarnation_token: bytes | None) -> bool:
+        """Return whether this very process created `incarnation_token`."""
+        return (incarnation_token or b"").startswith(self.replicas.incarnations[self.replicas.node_name])
 
     def register_token(self, manifest: Manifest, token: bytes | None) -> None:
         """Record the ingest client's `token` for `manifest`, which this summit ledger has just sealed."""

@@ -102,7 +102,6 @@ class Voter:
             case RecoveryRequest():
                 self._stamps.record_incarnation(self._config.nodes[source].site, message.incarnation)
                 self._recovery.handle_request(source, message)
-                self._outbox.send(source, VoterHeartbeat(self._incarnation))
             case RecoveryReply():
                 self._recovery.handle_reply(source, message, now)
         return None
@@ -111,8 +110,6 @@ class Voter:
         self._recovery.handle_tick(now)
         if now >= self._heartbeat_time:
             self._heartbeat_time = now + self._config.cluster.link_timeout_s / HEARTBEATS_PER_TIMEOUT
-            if self._summit_ledger in self._peers:
-                self._outbox.send(self._summit_ledger, VoterHeartbeat(self._incarnation))
             self._resolve_decisions(now)
 
     def _create_notice(self, header: BatchHeader, now: float) -> CommitNotice:

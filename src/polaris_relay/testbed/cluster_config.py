@@ -20,6 +20,7 @@ from polaris_relay.model.config import (
     SiteConfig,
     SiteRole,
 )
+from polaris_relay.model.config_file import validate_ledger_count
 from polaris_relay.model.errors import ConfigError, InvalidInputError
 from polaris_relay.model.toml_tables import load_toml, suggest_choice
 from polaris_relay.runtime.host import get_core_count
@@ -50,6 +51,7 @@ class ClusterOptions:
     relays_per_site: int = 2
     gateways_per_site: int = 1
     """Gateways at each of the two processing sites."""
+    ledgers_per_site: int = 1
     worker_count: int | None = None
     """Worker processes of each relay and gateway. None divides the machine's cores among them."""
     rate_scale: float = 1.0
@@ -67,6 +69,7 @@ class TopologySite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     role: SiteRole | None = None
     """Defaults to the role of the standard site with this name, and otherwise to archive."""
     relay_count: PositiveInt | None = None
+    ledger_count: Literal[1, 3] | None = None
     gateway_count: Annotated[int, msgspec.Meta(ge=0)] | None = None
     capacity_gb: PositiveFloat | None = None
     """Capacity of each relay."""
@@ -105,6 +108,7 @@ def plan_cluster(options: ClusterOptions) -> ClusterPlan:
     if options.profile not in CLUSTER_PROFILES:
         suggestion = suggest_choice(options.profile, CLUSTER_PROFILES)
         raise InvalidInputError(f"unknown profile {options.profile!r}; {suggestion}")
+    validate_ledger_count(options.ledgers_per_site, "--ledgers-per-site")
     profile = CLUSTER_PROFILES[options.profile]
     topology = _load_topology(options.topology)
     config = ClusterConfig(
@@ -186,7 +190,9 @@ def _plan_nodes(topology: Topology, options: ClusterOptions) -> dict[str, NodeCo
         if gateway_count is None:
             is_processing = _get_site_role(site_name, site) in (SiteRole.PRIMARY, SiteRole.STANDBY)
             gateway_count = options.gateways_per_site if is_processing else 0
-        for node in plan_site_nodes(site_name, site.relay_count or options.relays_per_site, gateway_count):
+        relay_count = site.relay_count or options.relays_per_site
+        ledger_count = site.ledger_count or options.ledgers_per_site
+        for node in plan_site_nodes(site_name, relay_count, gateway_count, ledger_count):
             capacity_gb = site.capacity_gb if node.role is NodeRole.RELAY else None
             nodes[node.name] = NodeConfig(
                 site_name, node.role, host="", port=0, http_port=0, data_directory="", capacity_gb=capacity_gb

@@ -62,8 +62,10 @@ class MessageRouter:
     @property
     def view(self) -> NetworkView:
         if self._view is None:
-            peers = frozenset(channel.spec.peer for channel in self._table.channels if channel.monitor.is_up)
-            self._view = NetworkView(peers, self._link_state.compute_live_links())
+            live = [channel for channel in self._table.channels if channel.monitor.is_up]
+            peers = frozenset(channel.spec.peer for channel in live)
+            stalled = peers - {channel.spec.peer for channel in live if not channel.monitor.is_stalled}
+            self._view = NetworkView(peers, self._link_state.compute_live_links(), stalled)
         return self._view
 
     def clear_routes(self) -> None:

@@ -34,6 +34,8 @@ class SimulationOptions:
     scope: Scope
     relays_per_site: int = 1
     gateways_per_site: int = 1
+    ledger_counts: dict[str, int] = dataclasses.field(default_factory=dict)
+    """Ledgers by site: 1 or 3. A site that is not listed has one."""
     has_bypass: bool = False
     """Adds a summit-main link."""
     settings: Settings = dataclasses.field(default_factory=Settings)
@@ -45,7 +47,7 @@ def create_config(options: SimulationOptions) -> ClusterConfig:
     relay_count = options.relays_per_site if options.scope is Scope.SYSTEM else 0
     nodes = {
         node.name: NodeConfig(node.site, node.role, host="", port=1, http_port=1, data_directory="")
-        for node in plan_nodes(STANDARD_SITES, relay_count, options.gateways_per_site)
+        for node in plan_nodes(STANDARD_SITES, relay_count, options.gateways_per_site, options.ledger_counts)
     }
     bypass = {"summit-main": LinkConfig(("summit", "main"), cost=150)} if options.has_bypass else {}
     return ClusterConfig(STANDARD_SITES, nodes, STANDARD_LINKS | bypass, options.settings)

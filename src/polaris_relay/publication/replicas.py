@@ -1,0 +1,125 @@
+"""Which ledger replicas are live, and which one is the active replica of each site.
+
+The active replica does the work that one replica is enough for. This is only an optimization: for a moment a
+site may have no active replica or several, and safety never depends on it.
+
+A replica becomes active when no live sibling is active and it is the first live replica in the configuration.
+It then stays active, so a replica that returns, perhaps with an empty disk, does not take the work back.
+Siblings exchange heartbeats. Only the active replica sends them to other sites, with its live siblings.
+"""
+
+import math
+from typing import NamedTuple
+
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.network import Envelope, Outbox
+from polaris_relay.model.publication_messages import VoterHeartbeat
+from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT, PeerMonitor
+
+_STARTUP_TIMEOUT_RATIO = 0.4
+"""The share of `link_timeout_s` for which a new process waits to hear from an active sibling."""
+
+
+class _Report(NamedTuple):
+    heartbeat: VoterHeartbeat
+    sent_time: float
+
+
+class ReplicaMonitor:
+    def __init__(
+        self, config: ClusterConfig, node_name: str, incarnation: bytes, peers: PeerMonitor, outbox: Outbox
+    ) -> None:
+        self.node_name = node_name
+        self.site = config.nodes[node_name].site
+        self.siblings = [name for name in config.list_ledgers(self.site) if name != node_name]
+        self.is_active = not self.siblings
+        self.incarnations = {node_name: incarnation}
+        """The last known incarnation of each ledger, live or not."""
+        self._config = config
+        self._peers = peers
+        self._outbox = outbox
+        self._ledgers = {site: config.list_ledgers(site) for site in config.sites}
+        self._reports: dict[str, _Report] = {}
+        self._live_ledgers: dict[str, list[str]] = {site: [] for site in config.sites}
+        self._live_ledgers[self.site] = [node_name]
+        self._heartbeat: VoterHeartbeat | None = None
+        self._heartbeat_time = self._tick_time = self._election_time = -math.inf
+
+    def list_live_ledgers(self, site: str) -> list[str]:
+        """Return the live replicas of `site`, the active one first. This process counts as live."""
+        return self._live_ledgers[site]
+
+    def get_active_ledger(self, site: str) -> str:
+        """Return the replica of `site` to address: the active one, or the first if none is live."""
+        return (self._live_ledgers[site] or self._ledgers[site])[0]
+
+    def get_heartbeat(self, ledger: str) -> VoterHeartbeat | None:
+        """Return the last heartbeat of `ledger`, however old it is."""
+        return self._reports[ledger].heartbeat if ledger in self._reports else None
+
+    def handle_message(self, envelope: Envelope, now: float) -> None:
+        source, heartbeat = envelope.source, envelope.message
+        site = self._config.nodes[source].site
+        if not isinstance(heartbeat, VoterHeartbeat) or source not in self._ledgers[site]:
+            return
+        self._peers.record_message(source, now)
+        previous = self._reports.get(source)
+        if previous and envelope.sent_time < previous.sent_time:
+            return
+        self._reports[source] = _Report(heartbeat, envelope.sent_time)
+        self.incarnations[source] = heartbeat.incarnation
+        if site != self.site:
+            self.incarnations |= {
+                name: value for name, value in heartbeat.live_siblings.items() if name in self._ledgers[site]
+            }
+        if previous is None or previous.heartbeat != heartbeat:
+            self.handle_tick(now)
+        if self._heartbeat and (previous is None or previous.heartbeat.incarnation != heartbeat.incarnation):
+            self._outbox.send(source, self._heartbeat)
+
+    def handle_tick(self, now: float) -> None:
+        timeout_s = self._config.cluster.link_timeout_s
+        if self.siblings and now - self._tick_time > timeout_s:
+            # This process is new or was paused, so a sibling may be active.
+            self.is_active, self._election_time = False, now + _STARTUP_TIMEOUT_RATIO * timeout_s
+        self._tick_time = now
+        live_siblings = [name for name in self.siblings if self._is_sibling_live(name, now)]
+        self._elect_active_replica(live_siblings, now)
+        for site in self._ledgers.keys() - {self.site}:
+            self._live_ledgers[site] = self._list_remote_ledgers(site, now)
+        incarnations = {name: self.incarnations[name] for name in live_siblings}
+        heartbeat = VoterHeartbeat(self.incarnations[self.node_name], self.is_active, incarnations)
+        if heartbeat != self._heartbeat or now >= self._heartbeat_time:
+            self._heartbeat, self._heartbeat_time = heartbeat, now + timeout_s / HEARTBEATS_PER_TIMEOUT
+            for site in self._ledgers if self.is_active else [self.site]:
+                for ledger in self._ledgers[site]:
+                    if ledger != self.node_name:
+                        self._outbox.send(ledger, heartbeat)
+
+    def _is_sibling_live(self, name: str, now: float) -> bool:
+        """The view shows a dead or paused process, and the heartbeats show one that cannot write its disk."""
+        is_connected = name in self._peers.view.responsive_peers
+        return is_connected and name in self._reports and self._peers.is_live(name, now)
+
+    def _elect_active_replica(self, live_siblings: list[str], now: float) -> None:
+        live = [name for name in self._ledgers[self.site] if name in (self.node_name, *live_siblings)]
+        active = [
+            name
+            for name in live
+            if (self.is_active if name == self.node_name else self._reports[name].heartbeat.is_active)
+        ]
+        chosen = (active or live)[0]
+        is_informed = now >= self._election_time or live_siblings == self.siblings
+        self.is_active = chosen == self.node_name and (self.is_active or is_informed)
+        self._live_ledgers[self.site] = [chosen, *(name for name in live if name != chosen)]
+
+    def _list_remote_ledgers(self, site: str, now: float) -> list[str]:
+        """Follow the newest heartbeat of an active replica, because its predecessor may have just failed."""
+        live = [name for name in self._ledgers[site] if self._peers.is_live(name, now)]
+        reports = {name: self._reports[name] for name in live if name in self._reports}
+        active = [name for name, report in reports.items() if report.heartbeat.is_active]
+        if not active:
+            return live
+        newest = max(active, key=lambda name: reports[name].sent_time)
+        siblings = reports[newest].heartbeat.live_siblings
+        return [newest, *(name for name in self._ledgers[site] if name in siblings)]
