@@ -43,9 +43,27 @@ from polaris_relay.storage.reserve import SpaceReserve
 _RESERVE_BYTES = 4 * 1024**2
 
 
+def _restore_payload(payload: Buffer) -> Buffer:
+    return payload
+
+
+class _SharedPayload:
+    """Exports the buffer of its payload only while it is pickled.
+
+    A PickleBuffer must not outlive that call. If an exception's traceback puts it in a reference cycle with
+    the memoryview that it exports, CPython's garbage collector clears the memoryview first, and crashes.
+    """
+
+    def __init__(self, payload: Buffer) -> None:
+        self._payload = payload
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return _restore_payload, (pickle.PickleBuffer(self._payload),)
+
+
 def share_payload(payload: Buffer) -> Buffer:
     """Mark `payload` for transfer through shared memory. The result is usable only in a message."""
-    return cast(Buffer, pickle.PickleBuffer(payload))
+    return cast(Buffer, _SharedPayload(payload))
 
 
 class StoreOperations:
