@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.model.custody_messages import Refusal, Urgency
-from polaris_relay.model.errors import ConflictError, CorruptDataError
+from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.identifiers import BLOCK_BYTES
 from polaris_relay.storage.files import digests, maintenance
 from polaris_relay.storage.files.layout import StoreLayout
@@ -93,9 +93,7 @@ async def test_other_bytes_under_an_existing_name_overwrite_nothing(open_store):
     store, first, second = await open_store(), SampleFile(), SampleFile(seed=1)
     await store.write_file(first.key, first.stream_content())
     first_path = await store.get_path(first.key)
-    with pytest.raises(ConflictError):
-        await store.write_file(second.key, second.stream_content())
-    assert (await store.write_chunk(*second.create_chunk())).is_complete
+    await store.write_file(second.key, second.stream_content())
     for counter, sample in enumerate([first, second]):
         assert (await store.confirm_share(create_manifest([sample], counter), True)).held == [0]
     assert len(store.intact) == 2

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from polaris_relay.model.errors import ConflictError, RetryableError
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import BLOCK_BYTES
 from polaris_relay.storage.database import Database
 from polaris_relay.storage.files.digests import is_chunk_valid
@@ -40,9 +40,6 @@ async def test_upload_replaces_a_corrupt_file_that_was_adopted_after_a_catalog_l
     delete_catalog(tmp_path)
     store = await open_store()
     assert (await store.confirm_share(manifest, False)).held == [0, 2]
-    conflicting = SampleFile(samples[1].key.name, seed=1)
-    with pytest.raises(ConflictError):
-        await store.write_file(conflicting.key, conflicting.stream_content())
     await store.write_file(samples[1].key, samples[1].stream_content())
     assert (await store.confirm_share(manifest, True)).held == [0, 1, 2]
     assert path.read_bytes() == samples[1].content

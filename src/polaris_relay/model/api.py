@@ -57,6 +57,15 @@ class Declaration(msgspec.Struct, frozen=True):
     """Gives the age of the image, whatever the summit's wall clock shows and however late this arrives."""
     known_reference_ids: Annotated[list[str], msgspec.Meta(max_length=MAX_KNOWN_REFERENCES)] = []
     """References that the client has seen distributed. A summit that lacks one has been rolled back."""
+    camera_id: Annotated[str, msgspec.Meta(max_length=200)] | None = None
+    """Distinguishes cameras that send otherwise equal declarations, so that their files never mix."""
+
+
+class Abandonment(msgspec.Struct, frozen=True):
+    """The camera gives up declared files of an image, which can then be saved without them."""
+
+    file_names: Annotated[list[str], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)] | None = None
+    """None stands for every file that is missing."""
 
 
 class Upload(msgspec.Struct):
@@ -119,6 +128,10 @@ class ObjectSummary(msgspec.Struct):
     """By site."""
     saved: bool
     batch: BatchSummary | None
+    partial: bool = False
+    """Whether a declared file is missing or abandoned."""
+    missing_file_count: int = 0
+    """Declared files that have not arrived and are not abandoned. Until it is 0, no site holds the image."""
 
 
 Stage = Literal[
@@ -152,6 +165,9 @@ class ObjectStatus(msgspec.Struct):
     events: list[StageEvent]
     """At this site. Kept in memory, for recent objects."""
     waiting_reason: str | None
+    missing_files: list[str] = []
+    """Declared files that have not arrived and are not abandoned."""
+    abandoned_files: list[str] = []
     detector_problems: dict[str, list[Problem]] = {}
     """By detector, for those of the committed batch that have any."""
 
@@ -207,6 +223,8 @@ class SiteStatus(msgspec.Struct):
     pipeline_ids: list[str]
     active_pipeline_id: str | None
     """Reported by the summit only."""
+    partial_count: int = 0
+    """Images with missing files. An upload that is making progress does not count."""
     lost_files: dict[str, list[str]] = {}
     """Names of the files of which no site has an intact copy, by image/ID or reference/ID."""
     overdue_count: int = 0
@@ -228,7 +246,7 @@ class VerifyProblem(msgspec.Struct, frozen=True):
     subject: str
     """One of image/ID, reference/ID, batch/ID and site/NAME."""
     problem: str
-    """missing, corrupt or unreachable."""
+    """partial, missing, corrupt or unreachable."""
     file_names: list[str] = []
 
 

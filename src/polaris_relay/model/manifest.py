@@ -83,7 +83,9 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     exposure: Exposure
     entries: Annotated[tuple[FileEntry, ...], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)]
     missing_files: tuple[str, ...] = ()
-    """Declared files that had not arrived when the seal timeout expired."""
+    """Declared files that had not arrived when this manifest was sealed."""
+    abandoned_files: tuple[str, ...] = ()
+    """Missing files that the camera has given up. The image can be saved without them."""
     reference_id: str | None = None
     """None for a reference, a calibration frame, and an image that no reference matches."""
     pipeline_id: str | None = None

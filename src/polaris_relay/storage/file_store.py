@@ -127,7 +127,7 @@ class FileStore:
     async def write_file(self, file: FileKey, body: AsyncIterator[bytes]) -> None:
         """Store `body` durably as `file`.
 
-        Raises CorruptDataError if its size or digest differs, and ConflictError if the name has other bytes.
+        Raises CorruptDataError if its size or digest differs. Other bytes under its name are kept too.
         """
         upload_id = next(self._upload_ids)
         last_write = None

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, Refusal
 from polaris_relay.model.durable import convert_os_error, open_descriptor
-from polaris_relay.model.errors import ConflictError, CorruptDataError, RetryableError, StorageFullError
+from polaris_relay.model.errors import CorruptDataError, RetryableError, StorageFullError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.ranges import EMPTY_RANGES
 from polaris_relay.storage.files.complete_files import CompleteFiles
@@ -177,17 +177,13 @@ class ChunkStore:
         return any(entry.file == file for manifest in manifests if manifest for entry in manifest.entries)
 
     def is_upload_needed(self, file: FileKey) -> bool:
-        """Return False if `file` is held.
-
-        Raises ConflictError if its name holds only other bytes, unless a confirmed manifest lists `file`.
-        After a catalog loss, a corrupt copy is adopted as other bytes and must not prevent its own repair.
-        """
+        """Return False if `file` is held. Other bytes under its name do not count, and are kept."""
         with self.locks.get_lock(file):
-            return self._is_upload_needed(file)
+            return self.complete.find_path(file) is None
 
     def install_upload(self, file: FileKey, source: Path, block_digests: bytes) -> None:
         with self.locks.get_lock(file):
-            if self._is_upload_needed(file):
+            if self.complete.find_path(file) is None:
                 self.complete.install_file(file, source, block_digests)
                 self.counters.increment("stored_bytes", file.size)
                 if self.partials.get_loaded(file):
@@ -196,16 +192,6 @@ class ChunkStore:
     def close(self) -> None:
         self.transit.evict_idle_files(idle_s=0)
         self.index.close()
-
-    def _is_upload_needed(self, file: FileKey) -> bool:
-        if self.complete.find_path(file):
-            return False
-        if (stored := self.complete.find_primary_content(file)) and not self.is_in_confirmed_manifest(file):
-            raise ConflictError(
-                f"{file} is already stored with other bytes: "
-                f"stored_digest={stored.digest.hex()} digest={file.digest.hex()}"
-            )
-        return True
 
     def _write_durably(self, file: FileKey, writes: list[ChunkWrite]) -> FileCustody:
         total_bytes = sum(chunk.size for chunk, _ in writes)
