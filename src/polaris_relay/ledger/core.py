@@ -14,6 +14,7 @@ from cachetools import FIFOCache
 from polaris_relay.custody.relay.urgency import MAX_TRACKED_OBJECTS
 from polaris_relay.ledger.acquisition import Acquirer
 from polaris_relay.ledger.backup_tasks import BackupScheduler
+from polaris_relay.ledger.delivery_monitor import DeliveryMonitor
 from polaris_relay.ledger.eviction import Evictor
 from polaris_relay.ledger.ingest.sealing import Sealer
 from polaris_relay.ledger.manifest_sync import ManifestSync
@@ -80,6 +81,7 @@ class LedgerCore:
             config, site, incarnation, catalog, outbox, rng, camera_clock, get_wall_time, now
         )
         self.outages = OutageLog(config, site, catalog, get_wall_time())
+        self.deliveries = DeliveryMonitor(self.state, self.outages)
         self.acquirer = Acquirer(self.state)
         self.verifier = Verifier(self.state, self._check_batch)
         self.sealer = Sealer(self.state, self.acquirer) if self.state.role is SiteRole.SOURCE else None
@@ -100,6 +102,7 @@ class LedgerCore:
     def handle_message(self, envelope: Envelope, now: float) -> None:
         state = self.state
         source_site = state.config.nodes[envelope.source].site
+        self.deliveries.record_message(envelope.source, now)
         match envelope.message:
             case RelayReport() as report:
                 state.surveyor.handle_report(envelope.source, report)
@@ -144,6 +147,7 @@ class LedgerCore:
         if self.state.role is SiteRole.STANDBY:
             self._backups.handle_tick(now)
         self.outages.record_view(self.state.view, self.state.get_wall_time())
+        self.deliveries.handle_tick(now)
         self.publisher.handle_tick(now)
 
     def finish_step(self, now: float) -> None:
@@ -232,6 +236,7 @@ class LedgerCore:
             age_s = header.summary.commit_time - header.readout_time
         if age_s is not None:
             self.commit_latencies.append(age_s)
+            self.deliveries.record_batch(header)
 
     def _admit_manifest(self, manifest: Manifest, now: float) -> None:
         self.state.timeline.record_stage(manifest.object_key, "manifest", now)

@@ -37,15 +37,20 @@ class OutageLog:
         for name in self._link_names:
             if name in view.live_links:
                 self._unseen_links.discard(name)
-                if (key := self._open_keys.pop(name, None)) is not None:
-                    self._store_outage(key, msgspec.structs.replace(self._outages[key], end_time=wall_time))
-            elif name not in self._open_keys:
-                if name not in self._unseen_links:
-                    self._open_outage(name, wall_time)
-                elif wall_time > self._start_time + _STARTUP_GRACE_S:
-                    self._open_outage(name, self._start_time)
+                self.close_outage(name, wall_time)
+            elif name not in self._unseen_links:
+                self.open_outage(name, wall_time)
+            elif wall_time > self._start_time + _STARTUP_GRACE_S:
+                self.open_outage(name, self._start_time)
 
-    def _open_outage(self, link_name: str, start_time: float) -> None:
+    def close_outage(self, link_name: str, end_time: float) -> None:
+        if (key := self._open_keys.pop(link_name, None)) is not None:
+            self._store_outage(key, msgspec.structs.replace(self._outages[key], end_time=end_time))
+
+    def open_outage(self, link_name: str, start_time: float) -> None:
+        """An outage of `link_name` that is already open continues."""
+        if link_name in self._open_keys:
+            return
         key = self._open_keys[link_name] = f"{_STATE_PREFIX}{start_time:016.3f}/{link_name}"
         self._store_outage(key, LinkOutage(link_name, start_time, None))
         if len(self._outages) > _MAX_OUTAGE_COUNT:

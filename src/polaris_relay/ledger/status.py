@@ -15,6 +15,8 @@ from polaris_relay.model.api import (
     SiteStatus,
     VerifyRequest,
 )
+from polaris_relay.model.batch import Problem
+from polaris_relay.model.batch_outcome import list_detector_problems
 from polaris_relay.model.config import NodeRole, SiteRole
 from polaris_relay.model.errors import NotFoundError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -24,6 +26,8 @@ from polaris_relay.storage.catalog import CatalogRow
 from polaris_relay.transport.routing import list_neighbors
 
 _MAX_SUMMED_OBJECTS = 5000
+_RECENT_BATCH_COUNT = 10
+"""A detector problem degrades the cluster's health until this many batches have followed it."""
 
 
 def list_milestones(state: SiteState, sequences: list[SequenceNumber]) -> list[Milestone]:
@@ -64,6 +68,7 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
         manifests=manifests,
         events=state.timeline.list_events(key, exposure, now),
         waiting_reason=reason,
+        detector_problems=_list_detector_problems(core, key),
     )
 
 
@@ -86,7 +91,7 @@ def get_site_status(core: LedgerCore) -> SiteStatus:
     state = core.state
     inventory = state.inventories.get_inventory(state.site)
     backlog = inventory.manifests - inventory.receipts - inventory.unavailable - inventory.evicted
-    newest_headers = core.batches.list_headers(None, None, 1)
+    newest_headers = core.batches.list_headers(None, None, _RECENT_BATCH_COUNT)
     visible_sites = [state.site, *state.inventories.reachable_sites]
     return SiteStatus(
         site=state.site,
@@ -110,6 +115,10 @@ def get_site_status(core: LedgerCore) -> SiteStatus:
         publishing_site=newest_headers[0].summary.processing_site if newest_headers else None,
         pipeline_ids=list(inventory.pipeline_ids),
         active_pipeline_id=get_active_pipeline(state) if state.role is SiteRole.SOURCE else None,
+        overdue_count=len(state.unprocessed - SequenceSet.from_numbers(state.fresh_manifests)),
+        lacking_image_counts=_count_lacking_images(state),
+        has_live_gateway=core.deliveries.has_live_gateway,
+        recent_batches={header.image_id: header.summary for header in newest_headers},
     )
 
 
@@ -124,6 +133,24 @@ def select_for_verification(core: LedgerCore, request: VerifyRequest) -> Sequenc
         return state.manifests.sequences | state.find_unknown_manifests()
     rows = (row for kind in ObjectKind for row in state.catalog.list_objects(kind, request.since, None, None))
     return SequenceSet.from_numbers(row.sequence for row in rows) | state.find_unknown_manifests()
+
+
+def _count_lacking_images(state: SiteState) -> dict[str, int]:
+    images = state.manifests.images - state.sets["superseded"]
+    inventories = {site: state.inventories.get_inventory(site) for site in state.config.sites}
+    return {
+        site: len(images - inventory.receipts - inventory.unavailable - inventory.evicted)
+        for site, inventory in inventories.items()
+        if inventory.manifests or site in (state.site, *state.inventories.reachable_sites)
+    }
+
+
+def _list_detector_problems(core: LedgerCore, key: ObjectKey) -> dict[str, list[Problem]]:
+    sequence = core.batches.find_sequence(key.object_id) if key.kind is ObjectKind.IMAGE else None
+    if sequence is None or (committed := core.batches.get_batch(sequence)) is None:
+        return {}
+    problems_by_detector = list_detector_problems(committed.manifest, committed.decode_batch())
+    return {detector: problems for detector, problems in problems_by_detector.items() if problems}
 
 
 def _estimate_bytes(state: SiteState, sequences: SequenceSet) -> int:
@@ -146,7 +173,7 @@ def _get_node_status(core: LedgerCore, name: str) -> NodeStatus:
     state = core.state
     status = NodeStatus(name, state.config.nodes[name].role, is_up=name in state.view.live_peers)
     if status.role is NodeRole.LEDGER:
-        status.is_up, status.counters = True, dict(core.publisher.counters)
+        status.is_up, status.counters = True, {**core.publisher.counters, **core.deliveries.counters}
     elif status.role is NodeRole.RELAY:
         status.object_count = len(state.holdings.get_share(name))
         if report := state.holdings.reports.get(name):

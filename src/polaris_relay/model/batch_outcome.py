@@ -7,13 +7,13 @@ import msgspec
 from polaris_relay.model.batch import Batch, CommittedBatch, DetectorStatus, Problem
 from polaris_relay.model.manifest import Manifest
 
-_STATUS_LABELS = {
+LOSS_LABELS = {
     DetectorStatus.FAILED: "failed",
     DetectorStatus.NO_REFERENCE: "skipped",
     DetectorStatus.MISSING: "missing",
     DetectorStatus.TRUNCATED: "truncated",
-    DetectorStatus.OK: "with warnings",
 }
+_STATUS_LABELS = LOSS_LABELS | {DetectorStatus.OK: "with warnings"}
 _SUBTRACTED_STATUSES = (DetectorStatus.OK, DetectorStatus.TRUNCATED)
 
 
@@ -43,7 +43,7 @@ class BatchOutcome(msgspec.Struct, frozen=True):
     @property
     def losses(self) -> tuple[ProblemCount, ...]:
         """The `problems` that cost alerts."""
-        return tuple(problem for problem in self.problems if problem.status is not DetectorStatus.OK)
+        return tuple(problem for problem in self.problems if problem.status in LOSS_LABELS)
 
 
 def list_detector_problems(manifest: Manifest, batch: Batch) -> dict[str, list[Problem]]:

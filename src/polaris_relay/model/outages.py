@@ -14,6 +14,11 @@ class LinkOutage(msgspec.Struct, frozen=True):
     """None while the link is down."""
 
 
+def get_delivery_outage_name(site: str) -> str:
+    """Return the `link` of the outages in which processing site `site` heard from no gateway."""
+    return f"{site} to any gateway"
+
+
 def merge_outages(outages: Iterable[LinkOutage]) -> list[LinkOutage]:
     """Join the overlapping outages of each link, such as those seen from its two ends. Oldest first."""
     merged: list[LinkOutage] = []

@@ -29,7 +29,7 @@ class Ledger:
         links: dict[str, list[LinkStatus]] = {}
         for node in status.nodes:
             if node.is_up and (telemetry := self._telemetry.get(node.name)):
-                node.counters = telemetry.counters
+                node.counters, node.pipeline_errors = telemetry.counters, telemetry.pipeline_errors
                 for link in telemetry.links:
                     links.setdefault(link.name, []).append(link)
         status.links = [_merge_links(ends) for ends in links.values()]

@@ -80,9 +80,10 @@ class RelayDriver:
         counters = Counter(self._store.counters)
         counters.update(self.mesh.get_counters())
         free_bytes, capacity_bytes = self._store.free_bytes, self._store.capacity_bytes
-        return NodeStatus(
-            self._node_name, NodeRole.RELAY, True, free_bytes, capacity_bytes, counters=dict(counters)
-        )
+        status = NodeStatus(self._node_name, NodeRole.RELAY, True, free_bytes, capacity_bytes)
+        status.counters = dict(counters)
+        status.pipeline_errors = self._pool.get_errors() if self._pool else {}
+        return status
 
     def handle_file_ingested(self, file: FileKey, forwarding: Forwarding, readout: float) -> None:
         self._core.handle_file_ingested(file, forwarding, readout, time.monotonic())
@@ -134,7 +135,8 @@ class RelayDriver:
 
     async def _send_telemetry(self) -> None:
         while True:
-            telemetry = RelayTelemetry(self.mesh.get_link_statuses(), (await self.collect_status()).counters)
+            status = await self.collect_status()
+            telemetry = RelayTelemetry(self.mesh.get_link_statuses(), status.counters, status.pipeline_errors)
             self.mesh.send(self._ledger, telemetry, Priority.CONTROL)
             await asyncio.sleep(TELEMETRY_INTERVAL_S)
 

@@ -15,18 +15,29 @@ import signal
 import socket
 import sys
 import warnings
+from collections.abc import Callable
 from typing import NoReturn
 
-from polaris_relay.pipeline.jobs import FORK_REQUEST
-from polaris_relay.pipeline.warm_up import load_compiled_code
-from polaris_relay.pipeline.worker import serve_jobs
+from polaris_relay.pipeline.jobs import FORK_REQUEST, FORK_SERVER_READY
 
 WORKER_NICENESS = 10
 """Added to the relay's, so that forwarding and heartbeats go first when every core is busy."""
 _PR_SET_PDEATHSIG = 1
 
 
-def _run_worker(descriptor: int) -> NoReturn:
+ServeJobs = Callable[[socket.socket], None]
+
+
+def _load_worker_code() -> ServeJobs:
+    """Import here and not at module level, so that `main` can report a broken installation."""
+    from polaris_relay.pipeline.warm_up import load_compiled_code
+    from polaris_relay.pipeline.worker import serve_jobs
+
+    load_compiled_code()
+    return serve_jobs
+
+
+def _run_worker(serve_jobs: ServeJobs, descriptor: int) -> NoReturn:
     try:
         if sys.platform == "linux":
             ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
@@ -44,7 +55,7 @@ def _kill_workers(process_ids: list[int]) -> None:
         os.waitpid(process_id, 0)
 
 
-def _serve_fork_requests(control: socket.socket) -> None:
+def _serve_fork_requests(control: socket.socket, serve_jobs: ServeJobs) -> None:
     process_ids: dict[int, int] = {}
     try:
         while True:
@@ -56,7 +67,7 @@ def _serve_fork_requests(control: socket.socket) -> None:
                 _kill_workers([process_ids.pop(worker_index)])
             process_id = os.fork()
             if process_id == 0:
-                _run_worker(descriptors[0])
+                _run_worker(serve_jobs, descriptors[0])
             process_ids[worker_index] = process_id
             os.close(descriptors[0])
     finally:
@@ -68,13 +79,17 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     # astropy warns about each non-standard card of each file.
     warnings.simplefilter("ignore")
-    load_compiled_code()
+    control = socket.socket(fileno=sys.stdin.fileno())
+    try:
+        serve_jobs = _load_worker_code()
+    except Exception as error:
+        control.sendall(f"{type(error).__name__}: {error}".encode(errors="replace"))
+        raise
     # Collections in a worker would otherwise copy every page that holds an imported object.
     gc.freeze()
-    control = socket.socket(fileno=sys.stdin.fileno())
     with contextlib.suppress(ConnectionError):
-        control.sendall(b"\0")
-        _serve_fork_requests(control)
+        control.sendall(FORK_SERVER_READY)
+        _serve_fork_requests(control, serve_jobs)
     os._exit(0)
 
 

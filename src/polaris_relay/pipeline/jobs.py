@@ -1,7 +1,7 @@
 """Messages between a relay and its worker processes: length-prefixed MessagePack on a socket pair.
 
 A worker sends its process ID when it is ready, and then one reply for each job. An integer from the relay is
-a number of bytes to prefault, and has no reply.
+a number of bytes to prefault, and has no reply. A string is the ID of a pipeline to import, and has a reply.
 """
 
 import enum
@@ -16,6 +16,8 @@ from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.pipeline.cutout_format import CutoutPosition, Cutouts
 
 FRAME_LENGTH = struct.Struct("<I")
+FORK_SERVER_READY = b"\0"
+"""From the fork server once it has started. Any other message is the text of the error that stopped it."""
 FORK_REQUEST = struct.Struct("<I")
 """To the fork server: the index of the worker to start or replace, sent with that worker's socket."""
 
@@ -56,7 +58,7 @@ class Reply(msgspec.Struct, frozen=True, array_like=True):
     reason: str = ""
 
 
-def encode_frame(message: Job | Reply | int) -> bytearray:
+def encode_frame(message: Job | Reply | int | str) -> bytearray:
     frame = bytearray()
     msgspec.msgpack.Encoder().encode_into(message, frame, FRAME_LENGTH.size)
     FRAME_LENGTH.pack_into(frame, 0, len(frame) - FRAME_LENGTH.size)

@@ -22,6 +22,7 @@ from polaris_relay.pipeline.cutout_format import MAX_CUTOUTS_PER_CALL, CutoutPos
 from polaris_relay.pipeline.jobs import CorruptInputError, FailureKind, Job, Reply
 from polaris_relay.pipeline.plugin import Parameters
 from polaris_relay.pipeline.processes import ForkServer, WorkerProcess
+from polaris_relay.pipeline.registry import list_pipeline_ids
 from polaris_relay.runtime.tasks import TaskSet
 
 __all__ = ["CorruptInputError", "WorkerPool"]
@@ -33,6 +34,7 @@ _BASE_TIMEOUT_S = 15
 """Three attempts end within the 60 s deadline of the other detectors' alerts."""
 _BYTES_PER_EXTRA_SECOND = 10_000_000
 _MAX_START_BACKOFF_S = 60
+_IMPORT_TIMEOUT_S = 120.0
 _MEMORY_PER_FILE_BYTE = 4.5
 """Two float32 images and smaller arrays, for a file of 16 bits a pixel."""
 _MIN_PREFAULT_BYTES = 16 * 1024**2
@@ -67,6 +69,10 @@ class WorkerPool:
         self._queue: list[tuple[Order, int, Job, asyncio.Future[Reply]]] = []
         self._arrival_counter = itertools.count()
         self._tasks = TaskSet(is_essential=True)
+        self._pipeline_ids = list_pipeline_ids()
+        self._start_error: str | None = None
+        self._errors: dict[str, str] = {}
+        """By pipeline ID, the cause of its latest import or job if that was UNAVAILABLE."""
         self._is_closed = False
         self.is_ready = False
         """True once a worker has started."""
@@ -76,6 +82,25 @@ class WorkerPool:
         for worker in self._workers:
             self._tasks.start_task(self._start_worker(worker))
         self._tasks.start_task(self._replace_unused_workers())
+
+    def get_errors(self) -> dict[str, str]:
+        """Return why this pool cannot run a pipeline, by pipeline ID."""
+        if self._start_error is not None:
+            return dict.fromkeys(self._pipeline_ids, self._start_error)
+        return dict(self._errors)
+
+    async def check_pipelines(self) -> dict[str, str]:
+        """Import each installed pipeline in a short-lived worker, and return the errors by pipeline ID."""
+        worker = WorkerProcess(self._fork_server, len(self._workers))
+        for pipeline_id in self._pipeline_ids:
+            try:
+                reply = await worker.run_job(pipeline_id, _IMPORT_TIMEOUT_S, min_cpu_s=0)
+            except RetryableError as error:
+                return dict.fromkeys(self._pipeline_ids, str(error))
+            finally:
+                worker.disconnect()
+            self._record_error(pipeline_id, reply.reason if reply.failure else None)
+        return self.get_errors()
 
     async def close(self) -> None:
         """End every worker. Callers that are waiting for a job are cancelled."""
@@ -140,11 +165,27 @@ class WorkerPool:
         if self._idle_workers:
             self._tasks.start_task(self._drain_queue(self._idle_workers.pop()))
         reply = await future
+        if job.cutout_positions is None:
+            is_unavailable = reply.failure is FailureKind.UNAVAILABLE
+            self._record_error(job.task.pipeline_id, reply.reason if is_unavailable else None)
         if reply.corrupt_file is not None:
             raise CorruptInputError(reply.corrupt_file)
         if reply.failure is FailureKind.UNAVAILABLE:
             raise RetryableError(reply.reason)
         return reply
+
+    def _record_error(self, pipeline_id: str, error: str | None) -> None:
+        if error is None:
+            self._errors.pop(pipeline_id, None)
+        else:
+            self._errors[pipeline_id] = error
+
+    async def _check_pipelines_until_usable(self) -> None:
+        for failure_count in itertools.count():
+            if not (errors := await self.check_pipelines()):
+                return
+            logger.error("unusable pipelines: %s", errors)
+            await asyncio.sleep(min(2**failure_count, _MAX_START_BACKOFF_S))
 
     async def _start_worker(self, worker: WorkerProcess) -> None:
         for failure_count in itertools.count():
@@ -153,8 +194,11 @@ class WorkerPool:
                 break
             except RetryableError as error:
                 logger.error("%s", error)
+                self._start_error = str(error)
                 await asyncio.sleep(min(2**failure_count, _MAX_START_BACKOFF_S))
-        self.is_ready = True
+        if not self.is_ready:
+            self._tasks.start_task(self._check_pipelines_until_usable())
+        self.is_ready, self._start_error = True, None
         await self._drain_queue(worker)
 
     async def _drain_queue(self, worker: WorkerProcess) -> None:

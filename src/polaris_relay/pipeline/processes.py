@@ -12,7 +12,15 @@ from pathlib import Path
 import msgspec
 
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.pipeline.jobs import FORK_REQUEST, FRAME_LENGTH, FailureKind, Job, Reply, encode_frame
+from polaris_relay.pipeline.jobs import (
+    FORK_REQUEST,
+    FORK_SERVER_READY,
+    FRAME_LENGTH,
+    FailureKind,
+    Job,
+    Reply,
+    encode_frame,
+)
 
 _START_TIMEOUT_S = 180.0
 """The first start after an installation compiles the pixel loops, possibly on a busy machine."""
@@ -20,6 +28,7 @@ _FORK_TIMEOUT_S = 20.0
 _STOP_TIMEOUT_S = 2.0
 _PREFAULT_INTERVAL_S = 60.0
 """Below the idle time after which a worker releases its memory."""
+_MAX_ERROR_BYTES = 600
 _READ_BUFFER_BYTES = 4 * 1024**2
 
 _WORKER_ENVIRONMENT = {
@@ -61,8 +70,10 @@ class ForkServer:
             )
         try:
             async with asyncio.timeout(_START_TIMEOUT_S):
-                if not await asyncio.get_running_loop().sock_recv(control, 1):
-                    raise ConnectionResetError("the fork server exited during its start")
+                message = await asyncio.get_running_loop().sock_recv(control, _MAX_ERROR_BYTES)
+            if message != FORK_SERVER_READY:
+                cause = message.decode(errors="replace") or "the fork server exited during its start"
+                raise RetryableError(f"cannot start the pipeline workers: {cause}")
         except BaseException:
             process.kill()
             process.wait()
@@ -145,7 +156,7 @@ class WorkerProcess:
         self._streams[1].write(encode_frame(size_bytes))
         return True
 
-    async def run_job(self, job: Job, timeout_s: float, min_cpu_s: float) -> Reply:
+    async def run_job(self, job: Job | str, timeout_s: float, min_cpu_s: float) -> Reply:
         """A worker that got less than `min_cpu_s` within `timeout_s` is STARVED, unless it sleeps."""
         reader, writer = await self.connect()
         start_cpu_s, _ = _read_process_usage(self._process_id)

@@ -25,7 +25,7 @@ _IDLE_TIMEOUT_S = 120.0
 """Above the cadence, so that a worker keeps its buffers only while images are arriving."""
 
 logger = logging.getLogger(__name__)
-_request_decoder = msgspec.msgpack.Decoder(Job | int)
+_request_decoder = msgspec.msgpack.Decoder(Job | int | str)
 _get_pipeline = functools.cache(load_pipeline)
 
 
@@ -52,6 +52,14 @@ def run_job(job: Job) -> Reply:
         return _describe_failure(FailureKind.CRASH, f"{type(error).__name__}: {error}")
 
 
+def _import_pipeline(pipeline_id: str) -> Reply:
+    try:
+        _get_pipeline(pipeline_id)
+    except RetryableError as error:
+        return _describe_failure(FailureKind.UNAVAILABLE, str(error))
+    return Reply()
+
+
 def _prefault_heap(size_bytes: int) -> None:
     """Touch each page of an array and free it. The allocator keeps the pages for the next job."""
     with contextlib.suppress(MemoryError):
@@ -72,6 +80,8 @@ def serve_jobs(connection: socket.socket) -> None:
         request = _request_decoder.decode(connection.recv(FRAME_LENGTH.unpack(prefix)[0], socket.MSG_WAITALL))
         if isinstance(request, Job):
             connection.sendall(encode_frame(run_job(request)))
+        elif isinstance(request, str):
+            connection.sendall(encode_frame(_import_pipeline(request)))
         else:
             _prefault_heap(request)
         _release_memory_if_idle(connection)

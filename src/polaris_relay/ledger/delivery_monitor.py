@@ -1,0 +1,51 @@
+"""Records what keeps alerts from subscribers after a commit: lost detectors and dead gateways."""
+
+import logging
+import math
+from collections import Counter
+
+from polaris_relay.ledger.outage_log import OutageLog
+from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.model.batch_outcome import LOSS_LABELS, format_problem_counts
+from polaris_relay.model.config import NodeRole
+from polaris_relay.model.outages import get_delivery_outage_name
+from polaris_relay.model.publication_messages import BatchHeader
+
+logger = logging.getLogger(__name__)
+
+
+class DeliveryMonitor:
+    def __init__(self, state: SiteState, outages: OutageLog) -> None:
+        self._state = state
+        self._outages = outages
+        self._gateway_message_time = -math.inf
+        self.counters = Counter({f"{label}_detectors": 0 for label in LOSS_LABELS.values()})
+        self.has_live_gateway = True
+
+    def record_message(self, source: str, now: float) -> None:
+        """Every gateway sends heartbeats to the ledgers of both processing sites."""
+        if self._state.config.nodes[source].role is NodeRole.GATEWAY:
+            self._gateway_message_time = now
+
+    def record_batch(self, header: BatchHeader) -> None:
+        if header.summary.outcome is None or not (losses := header.summary.outcome.losses):
+            return
+        self.counters.update({f"{LOSS_LABELS[loss.status]}_detectors": loss.count for loss in losses})
+        logger.warning(
+            "the batch lacks the alerts of detectors: %s",
+            format_problem_counts(losses),
+            extra={"image_id": header.image_id},
+        )
+
+    def handle_tick(self, now: float) -> None:
+        """Log an outage from the last message of a gateway, by the camera's clock as commit times are."""
+        state = self._state
+        if state.site not in state.config.processing_sites:
+            return
+        silence_s = now - max(self._gateway_message_time, state.start_time)
+        self.has_live_gateway = silence_s < state.config.cluster.link_timeout_s
+        camera_time = state.timeline.camera_clock.estimate_age(0.0, state.get_wall_time(), now)
+        if not self.has_live_gateway:
+            self._outages.open_outage(get_delivery_outage_name(state.site), camera_time - silence_s)
+        elif self._gateway_message_time >= state.start_time:
+            self._outages.close_outage(get_delivery_outage_name(state.site), camera_time)
