@@ -5,7 +5,7 @@ import pytest
 from scipy import ndimage
 
 from polaris_relay.pipeline.jobs import FailureKind
-from polaris_relay.pipeline.subtraction.stars import find_star_candidates
+from polaris_subtraction.stars import find_star_candidates
 from tests.pipeline.frames import (
     assert_detections_match,
     detect_in_arrays,

@@ -14,7 +14,7 @@ from astropy.wcs import WCS
 from polaris_relay.pipeline.cutout_format import CutoutPosition
 from polaris_relay.pipeline.inputs import open_file_pair
 from polaris_relay.pipeline.jobs import FailureKind
-from polaris_relay.pipeline.registration import register_reference, search
+from polaris_subtraction.registration import register_reference, search
 from tests.pipeline.frames import (
     TANGENT_WCS,
     assert_detections_match,
@@ -236,7 +236,7 @@ def test_rotation_gives_no_alert_on_undersampled_stars_or_at_the_border(tmp_path
 @pytest.mark.parametrize(("angle", "expected_search_count"), [(0, 0), (0.3, 1)])
 def test_three_aligned_stars_need_no_search(tmp_path, monkeypatch, angle, expected_search_count):
     find_registration = Mock(wraps=search.find_registration)
-    monkeypatch.setattr("polaris_relay.pipeline.registration.find_registration", find_registration)
+    monkeypatch.setattr("polaris_subtraction.registration.find_registration", find_registration)
     stars, reference_wcs = np.array([(70, 90, 5e4), (230, 200, 8e4), (110, 240, 2e4)]), create_wcs(angle)
     science = write_frame(tmp_path / "science.fits", [*stars, TRANSIENT], create_wcs())
     reference_stars = project_stars(stars, create_wcs(), reference_wcs)

@@ -7,31 +7,11 @@ from numpy.typing import NDArray
 
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.fits_header import CardValue
+from polaris_relay.pipeline.builtin import cut_stamps
 from polaris_relay.pipeline.cutout_format import CUTOUT_SIDE_PIXELS, CutoutPosition, Cutouts, encode_cutout
 from polaris_relay.pipeline.inputs import FilePair
-from polaris_relay.pipeline.plugin import Pixels
-from polaris_relay.pipeline.registration import register_and_match
-from polaris_relay.pipeline.subtraction.gaussian_filter import GaussianFilter
-from polaris_relay.pipeline.subtraction.stars import get_points
 
 _RADIUS = CUTOUT_SIDE_PIXELS // 2
-_MARGIN = 8
-"""Pixels around a cutout that the seeing-matching kernel reads."""
-_INNER = (slice(_MARGIN, -_MARGIN),) * 2
-
-
-def _extract_stamp(pixels: Pixels, x: int, y: int) -> Pixels:
-    """Return a copy of the cutout around (`x`, `y`) and its margin, with NaN outside `pixels`."""
-    size = CUTOUT_SIDE_PIXELS + 2 * _MARGIN
-    left, top = x - size // 2, y - size // 2
-    stamp = np.full((size, size), np.nan, np.float32)
-    overlap = pixels[max(top, 0) : max(top + size, 0), max(left, 0) : max(left + size, 0)]
-    stamp[max(-top, 0) :, max(-left, 0) :][: overlap.shape[0], : overlap.shape[1]] = overlap
-    return stamp
-
-
-def _subtract_level(stamp: Pixels, level: float) -> Pixels:
-    return np.where(np.isfinite(stamp), stamp - level, 0)
 
 
 def _create_wcs_cards(world: NDArray[np.float64]) -> dict[str, CardValue]:
@@ -55,31 +35,14 @@ def _cut_extension(files: FilePair, extension_index: int, centers: NDArray[np.fl
     if not is_inside.all():
         position = centers[~is_inside][0].tolist()
         raise InvalidInputError(f"cutout position {position} is outside the image: {width=} {height=}")
-    reference, match = register_and_match(science, reference)
-    shift = np.rint(match.offset)
-    # The sharper image is blurred to the seeing of the other.
-    science_filter = GaussianFilter(np.maximum(-match.excess_variance, 0), np.zeros(2))
-    reference_filter = GaussianFilter(
-        np.maximum(match.excess_variance, 0), match.offset - shift, match.flux_scale
-    )
     points = (centers[:, None] + np.array([(0, 0), (1, 0), (0, 1)])).reshape(-1, 2)
     worlds = science.compute_sky_positions(points).reshape(-1, 3, 2)
     cutouts = []
-    factors = match.flux_variation(get_points(centers)) if match.flux_variation else np.ones(len(centers))
-    for (x, y), world, factor in zip(
-        centers.astype(int).tolist(), worlds, factors.astype(np.float32), strict=True
-    ):
-        science_stamp = _extract_stamp(science.pixels, x, y)
-        reference_stamp = _extract_stamp(reference.pixels, x - int(shift[0]), y - int(shift[1]))
-        difference = science_filter.apply_in_place(_subtract_level(science_stamp, match.science_sky.level))
-        difference -= factor * reference_filter.apply_in_place(
-            _subtract_level(reference_stamp, match.reference_sky.level)
-        )
-        difference[~np.isfinite(science_stamp + reference_stamp)] = np.nan
+    all_stamps = cut_stamps(science, reference, centers, CUTOUT_SIDE_PIXELS)
+    for (x, y), world, stamps in zip(centers.astype(int).tolist(), worlds, all_stamps, strict=True):
         # LTV is IRAF's offset from detector pixels to cutout pixels.
         cards = {"LTV1": _RADIUS - x, "LTV2": _RADIUS - y, **_create_wcs_cards(world)}
-        stamps = (science_stamp, reference_stamp, difference)
-        cutouts.append(Cutouts(*(encode_cutout(stamp[_INNER], cards) for stamp in stamps)))
+        cutouts.append(Cutouts(*(encode_cutout(stamp, cards) for stamp in stamps)))
     return cutouts
 
 

@@ -9,6 +9,16 @@ from numpy.typing import ArrayLike, NDArray
 
 from polaris_relay.model.fits_header import Header
 
+__all__ = [
+    "Detections",
+    "Header",
+    "Image",
+    "Parameters",
+    "Pipeline",
+    "Pixels",
+    "accept_any_reference_shape",
+]
+
 Pixels = NDArray[np.float32]
 Parameters = Mapping[str, bool | int | float | str]
 """The pipeline's table in the configuration file."""
@@ -45,7 +55,26 @@ class Detections:
     """Science minus reference, in the units of the science image."""
     flux_error: ArrayLike
     """Standard deviation of `flux`, above 0."""
+    reliability: ArrayLike | None = None
+    """From 0 for an artifact, such as a cosmic ray, to 1 for a point source. None if not classified."""
+    reference_x: ArrayLike | None = None
+    """Zero-based column in the reference that the plug-in received. None unless sources confirm it."""
+    reference_y: ArrayLike | None = None
+    flux_scale: ArrayLike | None = None
+    """Counts of a constant source in the science image over its counts in the reference, above 0.
+
+    None unless it was measured.
+    """
 
 
 Pipeline = Callable[[Image, Image, Parameters], Detections]
 """Called with (science, reference, parameters) for each pair of extensions. Their shapes are equal."""
+
+
+def accept_any_reference_shape(pipeline: Pipeline) -> Pipeline:
+    """Decorate a pipeline that takes the reference as stored, even if the science image has another shape.
+
+    Any other pipeline receives such a reference registered onto the science image's grid.
+    """
+    vars(pipeline)["accepts_any_reference_shape"] = True
+    return pipeline

@@ -7,9 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.pipeline.plugin import Image
-from polaris_relay.pipeline.subtraction.matching import ALIGNMENT_TOLERANCE_PIXELS
-from polaris_relay.pipeline.subtraction.stars import get_positions
-from polaris_relay.pipeline.subtraction.surfaces import Points, Shape, fit_polynomial
+from polaris_subtraction.matching import ALIGNMENT_TOLERANCE_PIXELS
+from polaris_subtraction.stars import get_positions
+from polaris_subtraction.surfaces import Points, Shape, fit_polynomial
 
 Transform = Callable[[Points], Points]
 
@@ -62,17 +62,18 @@ def compute_directions(image: Image, points: Points) -> NDArray[np.float64]:
 def create_wcs_transform(science: Image, reference: Image) -> Transform | None:
     """Return the transform that the two WCS solutions give, or None unless both are usable."""
     shape = science.pixels.shape
-    grid = create_grid(shape)
-    directions = np.array([compute_directions(image, grid) for image in (science, reference)])
+    grid, reference_grid = create_grid(shape), create_grid(reference.pixels.shape)
+    directions = np.array([compute_directions(science, grid), compute_directions(reference, reference_grid)])
     if not np.isfinite(directions).all():
         return None
     # The first principal axis points to the reference's center, and the other two span its tangent plane.
     depth, u, v = np.moveaxis(directions @ np.linalg.svd(directions[1], full_matrices=False).Vh.T, -1, 0)
     science_plane, reference_plane = (u + 1j * v) / np.maximum(depth * np.sign(depth[1, 0]), _MIN_COSINE)
     science_plane[depth[0] * depth[1, 0] < 0] = 1 / _MIN_COSINE  # The far hemisphere has no projection.
-    to_undistorted = fit_affine(reference_plane, grid)
+    to_undistorted = fit_affine(reference_plane, reference_grid)
+    undistorted = to_undistorted(reference_plane)
     distortion = fit_polynomial(
-        undistorted := to_undistorted(reference_plane), grid - undistorted, _DISTORTION_DEGREE, shape
+        undistorted, reference_grid - undistorted, _DISTORTION_DEGREE, reference.pixels.shape
     )
     linear = fit_affine(grid, targets := to_undistorted(science_plane))
     project = add_transforms(linear, fit_polynomial(grid, targets - linear(grid), _DISTORTION_DEGREE, shape))

@@ -13,10 +13,10 @@ from numpy.typing import NDArray
 
 from polaris_relay.pipeline.jit import compile_loop
 from polaris_relay.pipeline.plugin import Pixels
-from polaris_relay.pipeline.subtraction.background import compute_median
-from polaris_relay.pipeline.subtraction.difference import Difference
-from polaris_relay.pipeline.subtraction.matching import Match
-from polaris_relay.pipeline.subtraction.saturation import Column
+from polaris_subtraction.background import compute_median
+from polaris_subtraction.difference import Difference
+from polaris_subtraction.matching import Match
+from polaris_subtraction.saturation import Column
 
 _UNRELIABLE_TOLERANCE = 0.9
 """Applies near saturated or undefined pixels. Below 1, so that a star that vanishes is still reported."""

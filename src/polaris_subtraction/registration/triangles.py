@@ -6,9 +6,9 @@ import cv2
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.registration.transforms import Transform
-from polaris_relay.pipeline.subtraction.stars import get_positions
-from polaris_relay.pipeline.subtraction.surfaces import Points
+from polaris_subtraction.registration.transforms import Transform
+from polaris_subtraction.stars import get_positions
+from polaris_subtraction.surfaces import Points
 
 _BRIGHTEST_COUNTS = (10, 20, 40, 80, 160)
 """Triangles are formed at several depths, so that lists of unequal star density share some."""

@@ -9,9 +9,10 @@ from numpy.typing import NDArray
 
 from polaris_relay.pipeline.jit import compile_loop
 from polaris_relay.pipeline.plugin import Image, Pixels
-from polaris_relay.pipeline.registration.transforms import Transform, measure_scale
-from polaris_relay.pipeline.subtraction.background import SkyLevel
-from polaris_relay.pipeline.subtraction.surfaces import Points
+from polaris_subtraction.background import SkyLevel
+from polaris_subtraction.registration.transforms import Transform, measure_scale
+from polaris_subtraction.stars import get_points, get_positions
+from polaris_subtraction.surfaces import Points, Shape
 
 Weights = tuple[float32, float32, float32, float32]
 
@@ -108,8 +109,8 @@ def _resample_tiles(
     for tile_row, tile_column in np.ndindex(corners.shape[0] - 1, corners.shape[1] - 1):
         _locate_samples(corners[tile_row, tile_column:], corners[tile_row + 1, tile_column:], points, weights)
         top, left = tile_row * _TILE_PIXELS, tile_column * _TILE_PIXELS
-        for row in range(min(_TILE_PIXELS, height - top)):
-            for column in range(min(_TILE_PIXELS, width - left)):
+        for row in range(min(_TILE_PIXELS, output.shape[0] - top)):
+            for column in range(min(_TILE_PIXELS, output.shape[1] - left)):
                 index = row * _TILE_PIXELS + column
                 x, y, value = points[index], points[_TILE_AREA + index], float32(math.nan)
                 if 1 <= x < width - 2 and 1 <= y < height - 2:
@@ -131,20 +132,24 @@ def _list_sample_offsets(scale: float) -> Points:
     return np.asarray(offsets + 1j * offsets[:, None]).ravel()
 
 
-def resample_image(image: Image, sky: SkyLevel, transform: Transform) -> Image:
-    """Return `image` with the value at `transform(point)` in each pixel, and NaN where there is none."""
-    y, x = (np.arange(0, length + _TILE_PIXELS, _TILE_PIXELS) for length in image.pixels.shape)
+def resample_image(image: Image, sky: SkyLevel, transform: Transform, shape: Shape) -> Image:
+    """Return an image of `shape` with the value of `image` at `transform(point)`, or NaN, in each pixel."""
+    y, x = (np.arange(0, length + _TILE_PIXELS, _TILE_PIXELS) for length in shape)
     grid = x + 1j * y[:, None]
     limits = sky.bright_level, float(image.saturation), sky.min_plateau_pixels
 
     def sample_pixels(offset: complex) -> Pixels:
-        corners, output = transform(grid.ravel() + offset).reshape(grid.shape), np.empty_like(image.pixels)
+        corners, output = transform(grid.ravel() + offset).reshape(grid.shape), np.empty(shape, float32)
         _resample_tiles(image.pixels, corners, limits, output)
         return output
 
-    first_offset, *other_offsets = _list_sample_offsets(measure_scale(transform, image.pixels.shape))
+    first_offset, *other_offsets = _list_sample_offsets(measure_scale(transform, shape))
     pixels = sample_pixels(first_offset)
     # A running mean is exact for equal samples, so a saturated pixel keeps its value.
     for count, offset in enumerate(other_offsets, 2):
         pixels += (sample_pixels(offset) - pixels) / count
-    return dataclasses.replace(image, pixels=pixels)
+
+    def compute_sky_positions(positions: NDArray[np.float64]) -> NDArray[np.float64]:
+        return image.compute_sky_positions(get_positions(transform(get_points(positions))))
+
+    return dataclasses.replace(image, pixels=pixels, compute_sky_positions=compute_sky_positions)

@@ -5,9 +5,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.pipeline.plugin import Pixels
-from polaris_relay.pipeline.subtraction.background import compute_median
-from polaris_relay.pipeline.subtraction.stars import FLUX, Stars, get_points
-from polaris_relay.pipeline.subtraction.surfaces import Shape, Surface, fit_surface
+from polaris_subtraction.background import compute_median
+from polaris_subtraction.stars import FLUX, Stars, get_points
+from polaris_subtraction.surfaces import Shape, Surface, fit_surface
 
 _MIN_STAR_COUNT = 12
 """A fit to fewer stars would absorb their real changes."""

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from polaris_relay.pipeline.plugin import Pixels
-from polaris_relay.pipeline.subtraction.saturation import Column
+from polaris_subtraction.saturation import Column
 
 _AFFECTED_SIGMA = 2.0
 """Farther from the border than this many widths of a filtered source, the bias is below 1%."""

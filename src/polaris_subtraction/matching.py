@@ -10,8 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.pipeline.plugin import Image
-from polaris_relay.pipeline.subtraction.background import SkyLevel, compute_median, measure_sky_level
-from polaris_relay.pipeline.subtraction.stars import (
+from polaris_subtraction.background import SkyLevel, compute_median, measure_sky_level
+from polaris_subtraction.stars import (
     FLUX,
     MIN_RESOLVED_VARIANCE,
     POSITION,
@@ -22,8 +22,8 @@ from polaris_relay.pipeline.subtraction.stars import (
     get_positions,
     measure_stars,
 )
-from polaris_relay.pipeline.subtraction.surfaces import Points, Surface
-from polaris_relay.pipeline.subtraction.transparency import fit_flux_variation, has_flux_variation
+from polaris_subtraction.surfaces import Points, Surface
+from polaris_subtraction.transparency import fit_flux_variation, has_flux_variation
 
 Vector = NDArray[np.float64]
 """A value along x and a value along y."""
@@ -65,6 +65,10 @@ class Match:
     """Fraction of a pixel by which the displacement between the files' grids departs from `offset`."""
     resampling_error: float = 0.0
     """Bound on the error of a resampled reference, relative to a star's brightness."""
+    is_measured: bool = False
+    """Whether stars that did not change gave `flux_scale` and `offset`. Otherwise both are assumed."""
+    resampling_transform: Surface | None = None
+    """Maps a science point to the reference's stored pixels, if they were resampled."""
 
 
 def _select_usable(stars: Stars) -> NDArray[np.bool_]:
@@ -146,6 +150,7 @@ def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars)
         excess_variance=change[VARIANCE],
         star_positions=after[:, POSITION],
         flux_scale_error=float(ratio_error / len(after) ** 0.5),
+        is_measured=len(after) >= 2,
         # A rotation displaces the corners twice as far as the median star.
         offset_variation=2 * float(compute_median(np.abs(get_points(after - before - change)))),
     )

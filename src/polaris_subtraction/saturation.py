@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from polaris_relay.pipeline.jit import compile_loop
 from polaris_relay.pipeline.plugin import Image, Pixels
-from polaris_relay.pipeline.subtraction.background import SkyLevel
+from polaris_subtraction.background import SkyLevel
 
 Column = NDArray[np.float64]
 

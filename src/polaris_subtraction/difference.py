@@ -14,11 +14,11 @@ from numpy.typing import NDArray
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.pipeline.jit import compile_loop
 from polaris_relay.pipeline.plugin import Image, Pixels
-from polaris_relay.pipeline.subtraction.background import match_background
-from polaris_relay.pipeline.subtraction.gaussian_filter import GaussianFilter, Region
-from polaris_relay.pipeline.subtraction.matching import Match, Vector
-from polaris_relay.pipeline.subtraction.saturation import BrightPixels
-from polaris_relay.pipeline.subtraction.transparency import apply_flux_variation
+from polaris_subtraction.background import match_background
+from polaris_subtraction.gaussian_filter import GaussianFilter, Region
+from polaris_subtraction.matching import Match, Vector
+from polaris_subtraction.saturation import BrightPixels
+from polaris_subtraction.transparency import apply_flux_variation
 
 _MIN_FILTER_VARIANCE = 1.0
 _MAX_FILTER_VARIANCE = 16.0
@@ -45,9 +45,15 @@ class Difference:
     """Standard deviation of `score` if the noise of all pixels of both images is independent."""
 
 
-def _get_overlap(shape: tuple[int, ...], shift: Vector) -> Region:
-    x, y = int(shift[0]), int(shift[1])
-    return slice(max(y, 0), shape[0] + min(y, 0)), slice(max(x, 0), shape[1] + min(x, 0))
+def _get_overlap(image: Image, other: Image, shift: Vector) -> Region:
+    """Return the region of `image` that `other` covers if its first pixel is at `shift`."""
+    rows, columns = (
+        slice(max(int(start), 0), max(min(length, int(start) + other_length), 0))
+        for start, length, other_length in zip(
+            shift[::-1], image.pixels.shape, other.pixels.shape, strict=True
+        )
+    )
+    return rows, columns
 
 
 @compile_loop
@@ -89,8 +95,8 @@ def _get_filtered_noise(pixel_noise: float, variance: Vector) -> float:
 def subtract_images(science: Image, reference: Image, match: Match) -> Difference:
     """Overwrites both images: the first use of two more arrays would cost more than the whole subtraction."""
     shift = np.rint(match.offset)
-    science_region = _get_overlap(science.pixels.shape, shift)
-    reference_region = _get_overlap(reference.pixels.shape, -shift)
+    science_region = _get_overlap(science, reference, shift)
+    reference_region = _get_overlap(reference, science, -shift)
     lowest_variance = _MIN_FILTER_VARIANCE + np.maximum(-match.excess_variance, 0)
     filter_variance = np.maximum(np.minimum(match.psf_variance, _MAX_FILTER_VARIANCE), lowest_variance)
     template_variance = filter_variance + match.excess_variance

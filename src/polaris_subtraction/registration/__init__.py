@@ -5,11 +5,11 @@ from dataclasses import replace
 import numpy as np
 
 from polaris_relay.pipeline.plugin import Image
-from polaris_relay.pipeline.registration.resampling import resample_image
-from polaris_relay.pipeline.registration.search import find_registration
-from polaris_relay.pipeline.registration.transforms import get_translation, measure_scale
-from polaris_relay.pipeline.subtraction.matching import Match, match_images, match_known_stars
-from polaris_relay.pipeline.subtraction.stars import get_positions
+from polaris_subtraction.matching import Match, match_images, match_known_stars
+from polaris_subtraction.registration.resampling import resample_image
+from polaris_subtraction.registration.search import find_registration
+from polaris_subtraction.registration.transforms import get_translation, measure_scale
+from polaris_subtraction.stars import get_positions
 
 __all__ = ["register_and_match", "register_reference"]
 
@@ -38,19 +38,20 @@ def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
     transform, points, shape = registration.transform, registration.paired_sources, science.pixels.shape
     if (offset := get_translation(transform, shape)) is not None:
         return reference, match_known_stars(science, reference, match, points, offset)
-    reference = resample_image(reference, match.reference_sky, transform)
+    reference = resample_image(reference, match.reference_sky, transform, shape)
     match = match_known_stars(science, reference, match, points, np.zeros(2))
     scale = measure_scale(transform, shape)
     if len(match.star_positions) == 0:
         # Another geometry implies other conditions, so whichever sources there are calibrate the tolerance.
         match = replace(match, flux_scale=scale**2, star_positions=get_positions(points))
     error = _bound_resampling_error(match, scale)
-    return reference, replace(match, offset_variation=_MAX_SUBPIXEL_SHIFT, resampling_error=error)
+    return reference, replace(
+        match, offset_variation=_MAX_SUBPIXEL_SHIFT, resampling_error=error, resampling_transform=transform
+    )
 
 
 def register_reference(science: Image, reference: Image) -> Image:
     """For plug-ins: return `reference` on the pixel grid of `science`, with NaN where it has no pixels."""
     match = match_images(science, reference)
-    return resample_image(
-        reference, match.reference_sky, find_registration(science, reference, match).transform
-    )
+    transform = find_registration(science, reference, match).transform
+    return resample_image(reference, match.reference_sky, transform, science.pixels.shape)

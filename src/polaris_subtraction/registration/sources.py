@@ -8,16 +8,16 @@ from numpy.typing import NDArray
 
 from polaris_relay.pipeline.jit import compile_loop
 from polaris_relay.pipeline.plugin import Image, Pixels
-from polaris_relay.pipeline.subtraction.background import SkyLevel, subtract_background
-from polaris_relay.pipeline.subtraction.gaussian_filter import GaussianFilter
-from polaris_relay.pipeline.subtraction.peaks import find_peaks
-from polaris_relay.pipeline.subtraction.stars import (
+from polaris_subtraction.background import SkyLevel, subtract_background
+from polaris_subtraction.gaussian_filter import GaussianFilter
+from polaris_subtraction.peaks import find_peaks
+from polaris_subtraction.stars import (
     MIN_RESOLVED_VARIANCE,
     VARIANCE,
     get_points,
     measure_stars,
 )
-from polaris_relay.pipeline.subtraction.surfaces import Points
+from polaris_subtraction.surfaces import Points
 
 _THRESHOLD_SIGMA = 6.0
 _MAX_DYNAMIC_RANGE = 1e5

@@ -13,8 +13,9 @@ from numpy.typing import NDArray
 
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.pipeline.plugin import Image
-from polaris_relay.pipeline.registration.sources import find_sources
-from polaris_relay.pipeline.registration.transforms import (
+from polaris_subtraction.matching import Match
+from polaris_subtraction.registration.sources import find_sources
+from polaris_subtraction.registration.transforms import (
     Transform,
     add_transforms,
     compute_directions,
@@ -24,9 +25,8 @@ from polaris_relay.pipeline.registration.transforms import (
     flag_inside,
     get_translation,
 )
-from polaris_relay.pipeline.registration.triangles import find_nearest, find_similarity
-from polaris_relay.pipeline.subtraction.matching import Match
-from polaris_relay.pipeline.subtraction.surfaces import Points, Shape, fit_surface
+from polaris_subtraction.registration.triangles import find_nearest, find_similarity
+from polaris_subtraction.surfaces import Points, Shape, fit_surface
 
 _PAIR_RADII_PIXELS = (3.0, 3.0, 2.0, 1.5)
 """For each round of pairing and fitting."""
@@ -119,7 +119,7 @@ class _StarLists:
             transform = add_transforms(initial, fit_surface(sources, errors, uncertainties, self._shape))
         inverse = fit_affine(transform(grid := create_grid(self._shape)), grid)
         science_count = _count_defined(self._reference, transform(self._sources))
-        covered_share = len(self._targets) * math.pi * _CHANCE_RADIUS_PIXELS**2 / math.prod(self._shape)
+        covered_share = len(self._targets) * math.pi * _CHANCE_RADIUS_PIXELS**2 / self._reference.pixels.size
         trial_count = _TRIANGLES_PER_STAR * len(self._sources) if fitted_count else 1
         return Registration(
             transform,
@@ -145,8 +145,11 @@ class _StarLists:
 
 
 def _measure_separation_degrees(science: Image, reference: Image) -> float:
-    center = create_grid(science.pixels.shape).mean(keepdims=True)
-    chord = np.linalg.norm(compute_directions(science, center) - compute_directions(reference, center))
+    first, second = (
+        compute_directions(image, create_grid(image.pixels.shape).mean(keepdims=True))
+        for image in (science, reference)
+    )
+    chord = np.linalg.norm(first - second)
     return math.degrees(2 * math.asin(min(float(chord) / 2, 1)))
 
 
@@ -155,7 +158,7 @@ def find_registration(science: Image, reference: Image, match: Match) -> Registr
     shape, offset = science.pixels.shape, complex(*match.offset)
     priors: list[Transform] = [lambda points: points - offset]
     wcs_transform = create_wcs_transform(science, reference)
-    if wcs_transform and flag_inside(wcs_transform(create_grid(shape)), shape).any():
+    if wcs_transform and flag_inside(wcs_transform(create_grid(shape)), reference.pixels.shape).any():
         priors.insert(0, wcs_transform)
     solutions = []
     for solution in _StarLists(science, reference, match).generate_solutions(priors):

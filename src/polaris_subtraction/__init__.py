@@ -1,0 +1,11 @@
+"""The image subtraction that Polaris Relay ships as the pipeline "builtin-1". See docs/pipelines.md.
+
+This package is an ordinary plug-in: it imports only the public plug-in interface of `polaris_relay`.
+"""
+
+from polaris_subtraction.detection import detect_changes
+from polaris_subtraction.registration import register_reference
+from polaris_subtraction.stamps import cut_stamps
+from polaris_subtraction.warm_up import compile_loops
+
+__all__ = ["compile_loops", "cut_stamps", "detect_changes", "register_reference"]

@@ -1,0 +1,106 @@
+"""The pipeline "builtin-1": register, match, subtract, filter, and report the peaks of both signs.
+
+Stored manifests pin this ID. A correction of wrong results keeps it; a change to the meaning of a parameter
+or of an alert's fields needs a new one. See journal/registration.md.
+"""
+
+import math
+from dataclasses import replace
+from typing import Annotated
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.model.errors import ConfigError
+from polaris_relay.pipeline.plugin import Detections, Image, Parameters, accept_any_reference_shape
+from polaris_subtraction.background import subtract_background
+from polaris_subtraction.border import fit_border_sources, get_border_noise_factor
+from polaris_subtraction.difference import Difference, subtract_images
+from polaris_subtraction.matching import Match
+from polaris_subtraction.peaks import find_peaks
+from polaris_subtraction.registration import register_and_match
+from polaris_subtraction.registration.transforms import measure_scale
+from polaris_subtraction.residuals import predict_residuals
+from polaris_subtraction.saturation import Column
+from polaris_subtraction.surfaces import Shape
+
+_EXTENDED_AREA_RATIO = 8
+"""A peak is extended if its area at half maximum is this multiple of a point source's."""
+_MIN_NOISE_RATIO = 0.1
+_MAX_NOISE_RATIO = 5.0
+"""Measured over expected noise. Resampled images, whose pixels are correlated, stay below this."""
+_ROUNDING_ERROR = 2e-6
+"""Bound on the relative error of the float32 filters."""
+
+
+class _Settings(msgspec.Struct, forbid_unknown_fields=True):
+    threshold_sigma: Annotated[float, msgspec.Meta(ge=3)] = 5.5
+    """Noise alone gives about 100 alerts in 3 Gpx at 5.5, and 1,600 at 5."""
+    min_relative_change: Annotated[float, msgspec.Meta(ge=0)] = 0.05
+    """Smallest reported change of a source of the reference, as a fraction of its brightness."""
+
+
+def _bound_noise(
+    noise: NDArray[np.float64], difference: Difference, match: Match, threshold: float
+) -> NDArray[np.float64]:
+    """Correct the measured `noise` of images without independent noise, or with a source that fills them."""
+    level = abs(match.science_sky.level) + abs(match.reference_sky.level) * match.flux_scale
+    lowest = max(_MIN_NOISE_RATIO * difference.expected_noise, _ROUNDING_ERROR * level)
+    highest = _MAX_NOISE_RATIO * difference.expected_noise
+    if lowest < noise.min() < highest:
+        return noise
+    peak = float(np.abs(difference.score).max())
+    lowest = max(lowest, _ROUNDING_ERROR * (peak + float(np.abs(difference.template).max())))
+    return np.maximum(np.minimum(noise, max(highest, peak / (2 * threshold))), lowest)
+
+
+def _create_detections(
+    difference: Difference, match: Match, x: Column, y: Column, fluxes: Column, errors: Column
+) -> Detections:
+    variances_x, variances_y = zip(match.psf_variance, difference.filter_variance, strict=True)
+    fitted_x, factors_x = fit_border_sources(difference.score, x, y, *variances_x)
+    fitted_y, factors_y = fit_border_sources(difference.score.T, y, x, *variances_y)
+    factors, (left, top) = factors_x * factors_y, difference.origin
+    return Detections(x=fitted_x + left, y=fitted_y + top, flux=fluxes * factors, flux_error=errors * factors)
+
+
+def _relate_to_reference(detections: Detections, match: Match, shape: Shape) -> Detections:
+    """Add the position in the stored reference and the flux scale of each detection."""
+    points = np.asarray(detections.x) + 1j * np.asarray(detections.y)
+    flux_scales = match.flux_scale * (
+        match.flux_variation(points) if match.flux_variation else np.ones(len(points))
+    )
+    points = points - complex(*match.offset)
+    if transform := match.resampling_transform:
+        # Resampling keeps the value of a pixel, so it divides the counts of a source by the area ratio.
+        points, flux_scales = transform(points), flux_scales / measure_scale(transform, shape) ** 2
+    return replace(detections, reference_x=points.real, reference_y=points.imag, flux_scale=flux_scales)
+
+
+@accept_any_reference_shape
+def detect_changes(science: Image, reference: Image, parameters: Parameters) -> Detections:
+    try:
+        settings = msgspec.convert(parameters, _Settings)
+    except msgspec.ValidationError as error:
+        raise ConfigError(f"invalid parameters of the built-in pipeline: {error}") from error
+    threshold = settings.threshold_sigma
+    reference, match = register_and_match(science, reference)
+    difference = subtract_images(science, reference, match)
+    background = subtract_background(difference.score, difference.is_undefined)
+    cell_noise = _bound_noise(background.noise, difference, match, threshold)
+
+    flux_per_score = 2 * math.pi * difference.source_sigma**2
+    extended_area = _EXTENDED_AREA_RATIO * math.log(2) * flux_per_score
+    peaks = find_peaks(difference.score, cell_noise, threshold, extended_area, background.level_range)
+    x, y, scores, noise = np.ascontiguousarray(peaks.T)
+    height, width = difference.score.shape
+    noise *= get_border_noise_factor(x, width, difference.filter_variance[0])
+    noise *= get_border_noise_factor(y, height, difference.filter_variance[1])
+    residuals = predict_residuals(
+        difference, match, x, y, scores, cell_noise.min(), settings.min_relative_change
+    )
+    is_change = np.abs(scores) > np.hypot(threshold * noise, residuals)
+    columns = np.array([x, y, scores * flux_per_score, noise * flux_per_score])
+    detections = _create_detections(difference, match, *columns[:, is_change])
+    return _relate_to_reference(detections, match, science.pixels.shape) if match.is_measured else detections

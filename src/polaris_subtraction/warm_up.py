@@ -1,0 +1,26 @@
+"""Runs every compiled loop of this package once."""
+
+from pathlib import Path
+
+import numpy as np
+
+from polaris_relay.pipeline.plugin import Header, Image
+from polaris_subtraction.detection import detect_changes
+
+_SIDE_PIXELS = 128
+_STAR_COUNT = 16
+
+
+def compile_loops() -> None:
+    # Irregular positions and a flipped reference with an undefined pixel take every path of the pipeline.
+    indexes = np.arange(_STAR_COUNT)[:, None]
+    rows, columns = (
+        np.exp((np.arange(_SIDE_PIXELS) - 10 - centers % 107) ** 2 / -4)
+        for centers in (7 * indexes, 19 * indexes**2)
+    )
+    stars = 1 + 100 * rows.T @ columns
+    frames = np.array([stars, stars[::-1]], np.float32)
+    frames[1, 0, 0] = np.nan
+    science, reference = (Image(pixels, np.inf, Header({}), Path(), 0) for pixels in frames)
+    with np.errstate(all="ignore"):
+        detect_changes(science, reference, {})
