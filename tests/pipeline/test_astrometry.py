@@ -29,7 +29,6 @@ SIP = {"CTYPE1": "RA---TAN-SIP", "CTYPE2": "DEC--TAN-SIP", "A_ORDER": 2, "B_ORDE
         {"CRVAL1": -10.0, "CRVAL2": 89.999},
         {"PC1_2": 0.3, "PC2_1": -0.3},
         {"CD1_1": 1e-4, "CD1_2": 2e-4, "CD2_1": 2e-4},
-        {"CD1_1": 1e-4},
         {"CUNIT1": "arcsec", "CUNIT2": "arcsec"},
         {"CUNIT1": "degree", "CUNIT2": "DEG"},
         {"EQUINOX": 2000.0},
@@ -60,7 +59,13 @@ def test_ecliptic_positions_are_converted(tmp_path):
 
 @pytest.mark.parametrize(
     "cards",
-    [{}, {"CTYPE1": "LAMBDA", "CTYPE2": "ANGLE"}, TANGENT_WCS | {"CDELT1": 0.0}, {"CTYPE1": "RA---XYZ"}],
+    [
+        {},
+        {"CTYPE1": "LAMBDA", "CTYPE2": "ANGLE"},
+        TANGENT_WCS | {"CDELT1": 0.0},
+        {"CTYPE1": "RA---XYZ"},
+        TANGENT_WCS | {"CD1_1": 1e-4},
+    ],
 )
 def test_alerts_without_a_usable_celestial_wcs_have_no_sky_position(tmp_path, cards):
     detections = detect_in_arrays(tmp_path, *FRAMES, cards)

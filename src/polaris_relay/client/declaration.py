@@ -5,7 +5,7 @@ import re
 import stat
 import time
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -15,6 +15,14 @@ from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.fits_header import Header
 from polaris_relay.model.identifiers import MAX_FILE_BYTES, ObjectKey, validate_identifier
+from polaris_relay.model.keywords import (
+    COMMON_KEYWORDS,
+    HeaderLabel,
+    KeywordMap,
+    find_band,
+    find_field,
+    list_detector_names,
+)
 from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure
 
 logger = logging.getLogger(__name__)
@@ -22,9 +30,6 @@ logger = logging.getLogger(__name__)
 InputPaths = str | Path | Iterable[str | Path]
 """One or several files or directories."""
 
-_DETECTOR_KEYWORDS = ("DETECTOR", "DETNAME", "CCDNAME", "CCDNUM", "CCDID", "CHIPID")
-_FIELD_KEYWORDS = ("FIELD", "FIELDID", "OBJECT")
-_BAND_KEYWORDS = ("BAND", "FILTBAND", "FILTER")
 _FRAME_TYPE_KEYWORDS = ("IMAGETYP", "IMGTYPE", "OBSTYPE")
 _CALIBRATION_PATTERN = re.compile(r"bias|zero|dark|flat|fringe|lamp|\barc\b", re.IGNORECASE)
 
@@ -71,20 +76,26 @@ def create_declaration(
     field: str | None = None,
     band: str | None = None,
     is_calibration: bool | None = None,
+    keywords: KeywordMap = COMMON_KEYWORDS,
 ) -> Declaration:
     """Describe `files`. `readout_time` (Unix seconds) defaults to now, and the rest to the FITS headers."""
     readout_time = time.time() if readout_time is None else readout_time
     if reference_id is not None:
         validate_identifier(reference_id, "reference ID")
     headers = {path: header for path in files if (header := read_fits_header(path)) is not None}
-    detectors = _find_detectors(headers)
+    detectors = _find_detectors(headers, keywords, object_key)
+
+    def find_label(name: str, find: Callable[[Header, KeywordMap], HeaderLabel]) -> str | None:
+        labels = [find(header, keywords) for header in headers.values()]
+        return _choose_common_value(labels, f"{name} of {object_key}")
+
     if is_calibration is None:
-        frame_type = _find_common_value(headers.values(), _FRAME_TYPE_KEYWORDS, f"frame type of {object_key}")
+        frame_type = find_label("frame type", _find_frame_type)
         is_calibration = _CALIBRATION_PATTERN.search(frame_type or "") is not None
     exposure_fields = {
         "readout_time": readout_time,
-        "field": field or _find_common_value(headers.values(), _FIELD_KEYWORDS, f"field of {object_key}"),
-        "band": band or _find_common_value(headers.values(), _BAND_KEYWORDS, f"band of {object_key}"),
+        "field": field or find_label("field", find_field),
+        "band": band or find_label("band", find_band),
         "is_calibration": is_calibration,
     }
     try:
@@ -95,20 +106,35 @@ def create_declaration(
     return Declaration(object_key, exposure, declared_files, reference_id)
 
 
-def _find_detectors(headers: dict[Path, Header]) -> dict[Path, str]:
-    """Name each file's detector by the first keyword whose value distinguishes it from the other files."""
+def _find_frame_type(header: Header, _keywords: KeywordMap) -> HeaderLabel:
+    return HeaderLabel(next(filter(None, map(header.get_text, _FRAME_TYPE_KEYWORDS)), None))
+
+
+def _find_detectors(headers: dict[Path, Header], keywords: KeywordMap, key: ObjectKey) -> dict[Path, str]:
+    """Name each file's detector by the first candidate that distinguishes it from the other files."""
     detectors: dict[Path, str] = {}
-    for keyword in _DETECTOR_KEYWORDS:
-        values = {path: value for path, header in headers.items() if (value := header.get_text(keyword))}
+    for names in zip(*(list_detector_names(header, keywords) for header in headers.values()), strict=True):
+        values = {path: name for path, name in zip(headers, names, strict=True) if name}
         counts = Counter([*values.values(), *detectors.values()])
         detectors = {path: value for path, value in values.items() if counts[value] == 1} | detectors
+    if keywords.detector and (unnamed := [path.name for path in headers if path not in detectors]):
+        logger.warning(
+            "detector of %s: keywords.detector=%r is absent or not unique in %d files, such as %s; "
+            "using their file names",
+            *(key, keywords.detector, len(unnamed), unnamed[0]),
+        )
     return detectors
 
 
-def _find_common_value(headers: Iterable[Header], keywords: Sequence[str], subject: str) -> str | None:
-    """Return the most frequent value, over `headers`, of the first of `keywords` that each one has."""
-    values = (next(filter(None, map(header.get_text, keywords)), None) for header in headers)
-    ranking = [value for value, _ in Counter(filter(None, values)).most_common(2)]
-    if len(ranking) > 1:
-        logger.warning("the headers disagree on the %s: using %r, not %r", subject, *ranking)
-    return ranking[0] if ranking else None
+def _choose_common_value(labels: Sequence[HeaderLabel], subject: str) -> str | None:
+    """Return the value that a majority of the `labels` with a value have, and log every ambiguity."""
+    if problem := next((label.problem for label in labels if label.problem), None):
+        logger.warning("%s: %s", subject, problem)
+    counts = Counter(label.value for label in labels if label.value)
+    value = next((value for value, count in counts.items() if 2 * count > counts.total()), None)
+    if len(counts) > 1:
+        outcome = "none has a majority, so it is unknown" if value is None else f"using {value!r}"
+        logger.warning(
+            "%s: the headers disagree, files=%s; %s", subject, dict(counts.most_common(5)), outcome
+        )
+    return value

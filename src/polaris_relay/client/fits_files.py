@@ -5,14 +5,13 @@ and parsing time (journal/ingest-client.md).
 """
 
 import contextlib
-import gzip
 import re
-import zlib
 from collections.abc import Iterator
 from io import BufferedIOBase, BufferedReader, FileIO
 from pathlib import Path
 
 from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.file_compression import is_compressed, open_decompressor
 from polaris_relay.model.fits_header import (
     FITS_BLOCK_BYTES,
     MAX_HEADER_BYTES,
@@ -22,15 +21,14 @@ from polaris_relay.model.fits_header import (
 )
 from polaris_relay.model.identifiers import MAX_FILE_BYTES
 
-FITS_SUFFIX_PATTERN = re.compile(r"(\.(fits|fit|fts)(\.fz)?|\.fz)(\.gz)?$", re.IGNORECASE)
+FITS_SUFFIX_PATTERN = re.compile(r"(\.(fits|fit|fts)(\.fz)?|\.fz)(\.gz|\.bz2)?$", re.IGNORECASE)
 
 _BUFFER_BYTES = 10 * FITS_BLOCK_BYTES
 """Most headers take one read. During an upload, each system call costs a wait for the interpreter lock."""
 _PRIMARY_SIGNATURE = b"SIMPLE  ="
 _EXTENSION_SIGNATURE = b"XTENSION="
-_GZIP_SIGNATURE = b"\x1f\x8b"
 _LAST_HEADER_BLOCK_PATTERN = re.compile(rb"(?:.{80})*?END[ \0]{5}", re.DOTALL)
-_FORMAT_ERRORS = (EOFError, InvalidInputError, gzip.BadGzipFile, zlib.error)
+_FORMAT_ERRORS = (EOFError, InvalidInputError)
 
 
 def read_fits_header(path: Path) -> Header | None:
@@ -50,7 +48,7 @@ def read_fits_header(path: Path) -> Header | None:
 
 
 def is_truncated(path: Path, *, requires_padding: bool = True) -> bool:
-    """Return whether `path` is a FITS file that ends inside an HDU, or a gzipped one without its trailer."""
+    """Return whether `path` is a FITS file that ends inside an HDU, or inside its compressed stream."""
     try:
         with _open_decompressed(path) as file:
             signature = file.read(len(_PRIMARY_SIGNATURE))
@@ -69,10 +67,11 @@ def is_truncated(path: Path, *, requires_padding: bool = True) -> bool:
 
 @contextlib.contextmanager
 def _open_decompressed(path: Path) -> Iterator[BufferedIOBase]:
-    with BufferedReader(FileIO(path), _BUFFER_BYTES) as file:
-        is_gzip = file.peek().startswith(_GZIP_SIGNATURE)
-        with gzip.open(file) if is_gzip else file as decompressed:
-            yield decompressed
+    with (
+        BufferedReader(FileIO(path), _BUFFER_BYTES) as file,
+        open_decompressor(file) if is_compressed(file.peek()) else file as decompressed,
+    ):
+        yield decompressed
 
 
 def _read_header(file: BufferedIOBase, prefix: bytes) -> Header:

@@ -5,6 +5,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
+
 PositiveFloat = Annotated[float, msgspec.Meta(gt=0, le=1e9)]
 PositiveInt = Annotated[int, msgspec.Meta(gt=0)]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
@@ -97,6 +99,7 @@ class ClusterConfig(_Table, frozen=True):
     cluster: Settings = Settings()
     pipelines: dict[str, dict[str, bool | int | float | str]] = {}
     """Parameters by pipeline ID."""
+    keywords: KeywordMap = COMMON_KEYWORDS
     format_version: Literal[1] = 1
 
     def get_site(self, role: SiteRole) -> str:

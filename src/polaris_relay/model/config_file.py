@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from polaris_relay.model.config import ClusterConfig, NodeConfig, NodeRole, SiteRole
 from polaris_relay.model.credentials import CA_NAME, CLIENT_NAMES
 from polaris_relay.model.errors import ConfigError
+from polaris_relay.model.keywords import validate_keyword_map
 from polaris_relay.model.toml_tables import load_toml, suggest_choice
 
 LEDGER_COUNTS = (1, 3)
@@ -102,6 +103,7 @@ def validate_config(config: ClusterConfig) -> None:
     _validate_sites(config)
     _validate_exclusive_resources(config)
     _validate_connectivity(config)
+    validate_keyword_map(config.keywords)
 
 
 def _resolve_paths(config: ClusterConfig, base_directory: Path) -> ClusterConfig:

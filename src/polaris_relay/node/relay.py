@@ -24,7 +24,7 @@ async def run_relay(config: ClusterConfig, node_name: str) -> None:
     async with contextlib.AsyncExitStack() as stack:
         pool = None
         if node.site in config.processing_sites:
-            pool = WorkerPool(node.worker_count or get_core_count(), config.pipelines)
+            pool = WorkerPool(node.worker_count or get_core_count(), config.pipelines, config.keywords)
             await pool.start()
             stack.push_async_callback(pool.close)
         import_task = asyncio.create_task(

@@ -13,6 +13,7 @@ from blake3 import blake3
 
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
 from polaris_relay.pipeline.fits.reader import FitsFile, Hdu
@@ -31,7 +32,7 @@ def _name_file_in_errors(file: FileKey) -> Iterator[None]:
         raise InvalidInputError(f"{file.object_key.kind} file {file.name}: {error}") from error
 
 
-def _open_verified(file: FileKey, path: Path, stack: ExitStack) -> FitsFile:
+def _open_verified(file: FileKey, path: Path, keywords: KeywordMap, stack: ExitStack) -> FitsFile:
     try:
         stream = stack.enter_context(path.open("rb"))
         is_empty = os.fstat(stream.fileno()).st_size == 0
@@ -43,7 +44,7 @@ def _open_verified(file: FileKey, path: Path, stack: ExitStack) -> FitsFile:
     if blake3(memoryview(data)).digest() != file.digest:
         raise CorruptInputError(file)
     with _name_file_in_errors(file):
-        return FitsFile(path, stream, data)
+        return FitsFile(path, stream, data, keywords)
 
 
 def _read_image(key: FileKey, file: FitsFile, hdu: Hdu) -> Image:
@@ -81,8 +82,10 @@ class FilePair:
 
 
 @contextmanager
-def open_file_pair(task: DetectorTask, science_path: Path, reference_path: Path) -> Iterator[FilePair]:
+def open_file_pair(
+    task: DetectorTask, science_path: Path, reference_path: Path, keywords: KeywordMap = COMMON_KEYWORDS
+) -> Iterator[FilePair]:
     """Raises CorruptInputError for an absent or altered file, and InvalidInputError for unusable content."""
     with ExitStack() as stack:
-        science = _open_verified(task.science, science_path, stack)
-        yield FilePair(task, science, _open_verified(task.reference, reference_path, stack))
+        science = _open_verified(task.science, science_path, keywords, stack)
+        yield FilePair(task, science, _open_verified(task.reference, reference_path, keywords, stack))

@@ -12,6 +12,7 @@ import msgspec
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.pipeline.cutout_format import CutoutPosition, Cutouts
 
@@ -37,6 +38,7 @@ class Job(msgspec.Struct, frozen=True, array_like=True):
     parameters: dict[str, bool | int | float | str] = {}
     cutout_positions: list[CutoutPosition] | None = None
     """None runs the pipeline."""
+    keywords: KeywordMap = COMMON_KEYWORDS
 
 
 class FailureKind(enum.Enum):

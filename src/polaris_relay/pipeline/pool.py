@@ -17,6 +17,7 @@ from pathlib import Path
 
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
+from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.pipeline.cutout_format import MAX_CUTOUTS_PER_CALL, CutoutPosition, Cutouts
 from polaris_relay.pipeline.jobs import CorruptInputError, FailureKind, Job, Reply
@@ -51,7 +52,13 @@ logger = logging.getLogger(__name__)
 
 
 class WorkerPool:
-    def __init__(self, worker_count: int, parameters_by_pipeline_id: Mapping[str, Parameters]) -> None:
+    def __init__(
+        self,
+        worker_count: int,
+        parameters_by_pipeline_id: Mapping[str, Parameters],
+        keywords: KeywordMap = COMMON_KEYWORDS,
+    ) -> None:
+        self._keywords = keywords
         self._parameters = {name: dict(table) for name, table in parameters_by_pipeline_id.items()}
         self._timeouts_s = {
             name: _validate_timeout(name, table.pop(TIMEOUT_PARAMETER))
@@ -132,7 +139,13 @@ class WorkerPool:
         Raises CorruptInputError if a file is absent or fails its digest, and RetryableError if this relay
         cannot run the pipeline.
         """
-        job = Job(task, str(science_path), str(reference_path), self._parameters.get(task.pipeline_id, {}))
+        job = Job(
+            task,
+            str(science_path),
+            str(reference_path),
+            self._parameters.get(task.pipeline_id, {}),
+            keywords=self._keywords,
+        )
         reply = await self._submit_job(job, order)
         return reply.result or DetectorResult(task.detector, DetectorStatus.FAILED, reply.reason)
 
@@ -149,7 +162,13 @@ class WorkerPool:
             raise InvalidInputError(
                 f"{len(positions)} cutout positions exceed the limit of {MAX_CUTOUTS_PER_CALL}"
             )
-        job = Job(task, str(science_path), str(reference_path), cutout_positions=list(positions))
+        job = Job(
+            task,
+            str(science_path),
+            str(reference_path),
+            cutout_positions=list(positions),
+            keywords=self._keywords,
+        )
         reply = await self._submit_job(job, order)
         if reply.failure is FailureKind.INVALID_INPUT:
             raise InvalidInputError(reply.reason)

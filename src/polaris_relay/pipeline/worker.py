@@ -36,7 +36,7 @@ def _describe_failure(failure: FailureKind, reason: str) -> Reply:
 def run_job(job: Job) -> Reply:
     try:
         paths = Path(job.science_path), Path(job.reference_path)
-        with open_file_pair(job.task, *paths) as files, np.errstate(all="ignore"):
+        with open_file_pair(job.task, *paths, job.keywords) as files, np.errstate(all="ignore"):
             if job.cutout_positions is not None:
                 return Reply(cutouts=compute_cutouts(files, job.cutout_positions))
             return Reply(result=run_pipeline(files, _get_pipeline(job.task.pipeline_id), job.parameters))

@@ -22,6 +22,7 @@ from polaris_relay.model.config import (
 )
 from polaris_relay.model.config_file import validate_ledger_count
 from polaris_relay.model.errors import ConfigError, InvalidInputError
+from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.toml_tables import load_toml, suggest_choice
 from polaris_relay.runtime.host import get_core_count
 from polaris_relay.testbed.network.conditions import LinkChange, LinkConditions
@@ -95,6 +96,7 @@ class Topology(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     nodes: dict[str, NodeConfig] = {}
     cluster: dict[str, bool | int | float | str] = {}
     pipelines: dict[str, dict[str, bool | int | float | str]] = {}
+    keywords: KeywordMap = COMMON_KEYWORDS
     format_version: Literal[1] = 1
 
 
@@ -117,6 +119,7 @@ def plan_cluster(options: ClusterOptions) -> ClusterPlan:
         links={name: _plan_link(name, link) for name, link in topology.links.items()},
         cluster=_plan_settings(topology, profile),
         pipelines=topology.pipelines,
+        keywords=topology.keywords,
     )
     config = _assign_node_resources(config, options.worker_count, profile)
     if options.edit_config is not None:

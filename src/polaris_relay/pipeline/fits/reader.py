@@ -4,12 +4,10 @@ Sizes are checked against the file and the limits before anything is allocated. 
 rows, which cameras and fpack write, go to fits.rice. Every other encoding goes to astropy.
 """
 
-import gzip
 import io
 import math
 import mmap
 import re
-import zlib
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -19,14 +17,18 @@ import numpy as np
 from astropy.io import fits
 
 from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.file_compression import is_compressed, open_decompressor
 from polaris_relay.model.fits_header import Header, parse_header, round_up_to_block
+from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.pipeline.fits import rice
+from polaris_relay.pipeline.fits.world_coordinates import CelestialWcs, read_celestial_wcs
 from polaris_relay.pipeline.plugin import Image, Pixels
 
 MAX_IMAGE_PIXELS = 2**27
 """Above the largest single CCD, 10,560 x 10,560 pixels."""
 MAX_HDU_COUNT = 4096
 MAX_GUNZIPPED_BYTES = 1024**3
+_SCALING_KEYWORDS = ("BZERO", "BSCALE", "BLANK")
 _COUNT_LIMITS = {"TFIELDS": 999, "GCOUNT": 1}
 
 _AUXILIARY_NAME = re.compile(
@@ -63,15 +65,13 @@ class Hdu:
         return (self.header.get_text("EXTNAME") or "").upper(), self.header.get_text("EXTVER") or "1"
 
 
-def _gunzip(stream: BinaryIO) -> bytes:
-    source, output = gzip.GzipFile(fileobj=stream), io.BytesIO()
-    try:
+def _decompress_file(stream: BinaryIO) -> bytes:
+    output = io.BytesIO()
+    with open_decompressor(stream) as source:
         while output.tell() <= MAX_GUNZIPPED_BYTES and (chunk := source.read(1024**2)):
             output.write(chunk)
-    except (EOFError, gzip.BadGzipFile, zlib.error) as error:
-        raise InvalidInputError(f"truncated or invalid gzip file: {error}") from error
     if output.tell() > MAX_GUNZIPPED_BYTES:
-        raise InvalidInputError(f"gzip file expands past the limit of {MAX_GUNZIPPED_BYTES} bytes")
+        raise InvalidInputError(f"compressed file expands past the limit of {MAX_GUNZIPPED_BYTES} bytes")
     return output.getvalue()
 
 
@@ -124,7 +124,7 @@ def _has_integer_rice_rows(hdu: Hdu) -> bool:
         and header.get_text("ZCMPTYPE") == "RICE_1"
         and header.get_count("TFIELDS") == 1
         and header.get_count("NAXIS1") == 8
-        and header.get_number("ZTILE1") == hdu.axes[0]
+        and header.get_count("ZTILE1", hdu.axes[0]) == hdu.axes[0]
         and (header.get_text("ZNAME1"), header.get_text("ZNAME2")) == ("BLOCKSIZE", "BYTEPIX")
         and header.get_number("ZVAL1") in (16, 32)
         and (header.get_number("ZBITPIX"), header.get_number("ZVAL2")) in ((8, 1), (16, 2), (32, 4))
@@ -148,22 +148,36 @@ def _get_saturation(hdu: Hdu, header: Header) -> float:
 class FitsFile:
     """The file open as `stream`, whose bytes are `data`. Methods raise InvalidInputError for bad content."""
 
-    def __init__(self, path: Path, stream: BinaryIO, data: bytes | mmap.mmap) -> None:
-        if data[:2] == b"\x1f\x8b":
-            data = _gunzip(stream)
+    def __init__(
+        self, path: Path, stream: BinaryIO, data: bytes | mmap.mmap, keywords: KeywordMap = COMMON_KEYWORDS
+    ) -> None:
+        if is_compressed(data[:8]):
+            data = _decompress_file(stream)
             stream = io.BytesIO(data)
         self._path, self._stream, self._data = path, stream, data
-        hdus = _list_hdus(data)
-        self._primary_header = hdus[0].header
-        self.science_hdus = _select_science_hdus(hdus)
+        self.keywords = keywords
+        self.hdus = _list_hdus(data)
+        self.science_hdus = _select_science_hdus(self.hdus)
+        self._wcs_by_index: dict[int, CelestialWcs] = {}
 
     @cached_property
     def astropy_hdus(self) -> Any:
-        return fits.open(self._stream, memmap=False, uint=False, ignore_missing_simple=True)
+        """The HDUList, in which a compressed image is still a table."""
+        return fits.open(
+            self._stream, memmap=False, uint=False, ignore_missing_simple=True, disable_image_compression=True
+        )
 
     def get_header(self, hdu: Hdu) -> Header:
         """Return the header of `hdu`, which inherits from the primary header."""
-        return Header(hdu.header.cards, self._primary_header)
+        return hdu.header.inherit_from(self.hdus[0].header if hdu.index else None)
+
+    def read_wcs(self, hdu: Hdu) -> CelestialWcs:
+        """Raises CardError unless `hdu` has a complete and valid celestial WCS."""
+        if hdu.index not in self._wcs_by_index:
+            self._wcs_by_index[hdu.index] = read_celestial_wcs(
+                self.get_header(hdu), lambda: self.astropy_hdus
+            )
+        return self._wcs_by_index[hdu.index]
 
     def read_image(self, hdu: Hdu) -> Image:
         width, height = hdu.axes[:2]
@@ -171,6 +185,8 @@ class FitsFile:
             raise InvalidInputError(
                 f"HDU {hdu.index} has {height} x {width} pixels, above the limit of {MAX_IMAGE_PIXELS}"
             )
+        for keyword in _SCALING_KEYWORDS:
+            hdu.header.get_checked_number(keyword)
         pixels = self._decode_rice(hdu) if _has_integer_rice_rows(hdu) else self._decode_with_astropy(hdu)
         header = self.get_header(hdu)
         return Image(
@@ -180,6 +196,14 @@ class FitsFile:
     def _decode_with_astropy(self, hdu: Hdu) -> Pixels:
         try:
             astropy_hdu = self.astropy_hdus[hdu.index]
+            for keyword in _SCALING_KEYWORDS:  # astropy does not read a quoted number.
+                if hdu.header.get_text(keyword) and isinstance(astropy_hdu.header[keyword], str):
+                    raise InvalidInputError(f"{hdu.header.describe_card(keyword)} is text, not a number")
+            if hdu.is_compressed:
+                # astropy requires ZTILEn, whose default is one row for each tile.
+                for axis, length in enumerate(hdu.axes, 1):
+                    astropy_hdu.header.setdefault(f"ZTILE{axis}", length if axis == 1 else 1)
+                astropy_hdu = fits.CompImageHDU(bintable=astropy_hdu)
             pixels = np.array(astropy_hdu.data, np.float32, order="C").reshape(math.prod(hdu.axes))
             del astropy_hdu.data
         except MemoryError:

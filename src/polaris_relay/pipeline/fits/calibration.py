@@ -1,0 +1,118 @@
+"""Gives detections their sky positions and magnitudes, from the headers of both images of a pair."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.model.fits_header import CardError
+from polaris_relay.pipeline.fits.reader import FitsFile, Hdu
+from polaris_relay.pipeline.fits.world_coordinates import Coordinates
+from polaris_relay.pipeline.fits.zero_points import read_zero_point
+
+Column = NDArray[np.float64]
+FileImage = tuple[FitsFile, Hdu]
+
+_MAX_ZERO_POINT_DISAGREEMENT = 0.1
+_MAGNITUDE_PER_RELATIVE_FLUX = 2.5 / math.log(10)
+
+
+@dataclass(frozen=True)
+class Calibration:
+    """One row for each detection. A value that cannot be determined is NaN."""
+
+    ra: Column
+    dec: Column
+    magnitude: Column
+    """Of the absolute difference flux."""
+    magnitude_error: Column
+    problems: tuple[str, ...]
+    """Why values are NaN or doubtful. A pair without any zero point is no problem."""
+
+
+def _locate_sources(
+    science: FileImage, reference: FileImage, positions: Coordinates, reference_positions: Coordinates | None
+) -> tuple[Coordinates, str | None]:
+    """Prefer the reference's WCS, which is solved with care, to the science image's, which is a pointing."""
+    errors = {}
+    for role, (file, hdu), pixels in (
+        ("reference", reference, reference_positions),
+        ("science", science, positions),
+    ):
+        if pixels is None:
+            continue
+        try:
+            world = file.read_wcs(hdu).compute_icrs_positions(np.asarray(pixels, np.float64))
+        except CardError as error:
+            errors[role] = str(error)
+            continue
+        if np.isfinite(world).all():
+            return world, None
+        return world, f"some alerts have no ra and dec: they are outside the {role} image's CTYPE1 projection"
+    reason = errors["science"]
+    if errors.get("reference", reason) != reason:
+        reason += f"; in the reference, {errors['reference']}"
+    return np.full((len(positions), 2), np.nan), f"no ra and dec: {reason}"
+
+
+def _find_zero_points(
+    science: FileImage, reference: FileImage, flux_scales: Column | None
+) -> tuple[Column | float, str | None]:
+    """Return the zero point of the science image at each detection."""
+    zero_points, errors = {}, []
+    for role, (file, hdu) in ("science", science), ("reference", reference):
+        try:
+            if role == "science" or flux_scales is not None:
+                zero_points[role] = read_zero_point(file.get_header(hdu), file.keywords)
+        except CardError as error:
+            errors.append(f"in the {role} image, {error}")
+    declared, reference_value = zero_points.get("science"), zero_points.get("reference")
+    if flux_scales is None or reference_value is None:
+        if declared is None:
+            return math.nan, f"no magnitude: {'; '.join(errors)}" if errors else None
+        return declared, None
+    measured = reference_value + 2.5 * np.log10(flux_scales)
+    if declared is None:
+        return measured, None
+    # Under uneven cloud, the science image's card is an average of the measured values.
+    if (
+        measured.min() - _MAX_ZERO_POINT_DISAGREEMENT
+        < declared
+        < measured.max() + _MAX_ZERO_POINT_DISAGREEMENT
+    ):
+        return measured if np.ptp(measured) > _MAX_ZERO_POINT_DISAGREEMENT else declared, None
+    # A value that both headers share is nominal. It describes the image with less extinction.
+    is_measured_better = declared == reference_value and measured.max() < declared
+    return measured if is_measured_better else declared, (
+        f"the zero point is {declared:.2f} by the science header, and {np.median(measured):.2f} by the "
+        f"reference's header and the stars; magnitudes use the {'second' if is_measured_better else 'first'}"
+    )
+
+
+def calibrate_sources(
+    science: FileImage,
+    reference: FileImage,
+    positions: Coordinates,
+    flux: Column,
+    flux_error: Column,
+    *,
+    reference_positions: Coordinates | None = None,
+    flux_scales: Column | None = None,
+) -> Calibration:
+    """Calibrate the detections at the science pixels `positions`.
+
+    `reference_positions` are the same points in the reference's pixels, if sources confirm the registration.
+    `flux_scales` are the science counts for one reference count at each point, if stars measured them.
+    """
+    if len(positions) == 0:
+        return Calibration(flux, flux, flux, flux, ())
+    world, position_problem = _locate_sources(science, reference, positions, reference_positions)
+    zero_points, magnitude_problem = _find_zero_points(science, reference, flux_scales)
+    absolute_flux = np.where(flux == 0, np.nan, np.abs(flux)).astype(np.float64)
+    magnitude = zero_points - 2.5 * np.log10(absolute_flux)
+    error = np.where(
+        np.isfinite(magnitude), _MAGNITUDE_PER_RELATIVE_FLUX * flux_error / absolute_flux, np.nan
+    )
+    problems = tuple(filter(None, (position_problem, magnitude_problem)))
+    return Calibration(world[:, 0], world[:, 1], magnitude, error, problems)

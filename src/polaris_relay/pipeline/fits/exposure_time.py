@@ -1,0 +1,319 @@
+"""The middle of an exposure from its header (FITS standard 4.0, section 9). Nothing here uses the network."""
+
+import contextlib
+import functools
+import re
+import warnings
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from astropy.time import Time
+from astropy.utils import data, iers
+
+from polaris_relay.model.fits_header import CardError, Header, parse_number
+from polaris_relay.model.keywords import (
+    COMMON_KEYWORDS,
+    ExposurePhase,
+    KeywordMap,
+    TimeScale,
+    describe_absent_keywords,
+    list_keywords,
+)
+
+data.conf.allow_internet = False
+iers.conf.auto_download = False
+iers.conf.auto_max_age = None
+
+_SECONDS_PER_DAY = 86_400
+_UNIX_EPOCH_MJD = 40_587
+_JD_OF_MJD_ZERO = 2_400_000.5
+_MIN_MJD, _MAX_MJD = 3_000, 125_000
+"""The years 1867 and 2201. A value outside them is a placeholder or has another origin."""
+_MAX_DURATION_S = 365 * _SECONDS_PER_DAY
+_MAX_DISAGREEMENT_S = 60
+_TAI_MINUS_GPS_S = 19
+
+_SCALE_SYNONYMS = {"GMT": "utc", "UT": "utc", "UT1": "utc", "IAT": "tai", "TDT": "tt", "ET": "tt"}
+_UNIT_SECONDS = {
+    **dict.fromkeys(("us", "usec", "microseconds"), 1e-6),
+    **dict.fromkeys(("ms", "msec", "millisec", "milliseconds"), 1e-3),
+    **dict.fromkeys(("s", "sec", "secs", "second", "seconds"), 1.0),
+    **dict.fromkeys(("min", "minute", "minutes"), 60.0),
+    **dict.fromkeys(("h", "hour", "hours"), 3600.0),
+    **dict.fromkeys(("d", "day", "days"), float(_SECONDS_PER_DAY)),
+}
+_DURATION_KEYWORDS = ("EXPTIME", "XPOSURE", "EXPOSURE", "EXP_TIME", "EXP-TIME", "TELAPSE")
+_LOCAL_POSITIONS = ("TOP", "GEO", "LOC")
+
+
+class _TimeCards(NamedTuple):
+    """The cards that give one instant of an exposure, each group in order of precedence."""
+
+    instants: Sequence[str]
+    times_of_day: Sequence[str] = ()
+    """Cards that complete a date without a time of day."""
+    offset: str | None = None
+    """The card that gives the instant relative to MJDREF."""
+
+
+_COMMON_CARDS = {
+    ExposurePhase.MIDDLE: _TimeCards(("MJD-AVG", "DATE-AVG", "MJD-MID", "DATE-MID", "EXPMID")),
+    ExposurePhase.START: _TimeCards(
+        (
+            *("MJD-BEG", "DATE-BEG", "MJD-OBS", "DATE-OBS", "MJD_OBS", "DATE_OBS", "MJDOBS", "DATEOBS"),
+            *("EXPSTART", "MJD-STR", "OBSMJD", "OBSJD", "JD-OBS", "UTDATE", "UT-DATE", "MJD", "JD"),
+        ),
+        (
+            *("TIME-BEG", "TIME-OBS", "TIME_OBS", "TIMEOBS", "UTSTART", "UT-START", "UT-STR", "UTC-OBS"),
+            *("UT-OBS", "UT-TIME", "UTTIME", "UT", "UTC"),
+        ),
+        "TSTART",
+    ),
+    ExposurePhase.END: _TimeCards(
+        ("MJD-END", "DATE-END", "DATE_END", "EXPEND"), ("TIME-END", "UTEND", "UT-END"), "TSTOP"
+    ),
+}
+_DATE_PATTERN = re.compile(
+    r"(?:(?P<year>\d{4})(?P<separator>[-/]?)(?P<month>\d\d)(?P=separator)(?P<day>\d\d)"
+    r"|(?P<old_day>\d\d)/(?P<old_month>\d\d)/(?P<old_year>[5-9]\d))(?:(?:T|\s)\s*(?P<clock>.+))?",
+    re.ASCII,
+)
+"""The form DD/MM/YY is valid only for the years 19YY. With YY below 50, it more likely means another."""
+_CLOCK_PATTERN = re.compile(
+    r"(?:(\d\d?):(\d\d?)(?::(\d\d?(?:[.,]\d*)?))?|(\d\d)(\d\d)(\d\d(?:\.\d*)?))"
+    r"\s*(?:(?P<utc>Z|UTC?)|(?P<sign>[+-])(?P<hours>\d\d):?(?P<minutes>\d\d)?)?",
+    re.ASCII,
+)
+
+
+@dataclass(frozen=True)
+class ExposureTime:
+    midpoint_mjd_tai: float
+    is_from_header: bool
+    """False for an estimate: the readout time, or a date without a time of day."""
+    problem: str | None = None
+    """Why the value is an estimate or may be inexact."""
+
+
+@dataclass(frozen=True)
+class _Instant:
+    mjd_tai: float
+    keyword: str
+    has_time_of_day: bool = True
+    problem: str | None = None
+
+
+@functools.lru_cache(maxsize=64)
+def _convert_to_tai(value: str | float, scale: TimeScale) -> float:
+    """Convert an ISO date or an MJD. The files of an image share their times, so most calls are cached."""
+    is_gps = scale is TimeScale.GPS
+    with warnings.catch_warnings(action="ignore"):  # ERFA warns of a 60th second and of future years.
+        time = Time(
+            value, format="isot" if isinstance(value, str) else "mjd", scale="tai" if is_gps else scale
+        )
+        return float(time.tai.mjd) + is_gps * _TAI_MINUS_GPS_S / _SECONDS_PER_DAY
+
+
+def load_leap_seconds() -> None:
+    """Make astropy read its bundled table now, which it otherwise does in the first conversion."""
+    _convert_to_tai(_UNIX_EPOCH_MJD, TimeScale.UTC)
+
+
+def _read_scale(header: Header, keywords: KeywordMap) -> TimeScale:
+    # A realization in parentheses, as in TT(TAI), differs from its scale by microseconds.
+    name = (header.get_text("TIMESYS") or "UTC").upper().partition("(")[0].strip()
+    try:
+        return keywords.time_scale or TimeScale(_SCALE_SYNONYMS.get(name, name.lower()))
+    except ValueError:
+        raise CardError(f"{header.describe_card('TIMESYS')} is not a known time scale") from None
+
+
+def _read_unit_seconds(header: Header, keyword: str) -> float:
+    """Return the length of the unit of `keyword`. EXPTIME is older than TIMEUNIT, which does not cover it."""
+    for unit in header.list_units(keyword):
+        if unit.lower() in _UNIT_SECONDS:
+            return _UNIT_SECONDS[unit.lower()]
+    if match := re.search(r"\bin (\w+)", header.get_comment(keyword).lower()):
+        with contextlib.suppress(KeyError):
+            return _UNIT_SECONDS[match[1]]
+    unit = "s" if keyword == "EXPTIME" else (header.get_text("TIMEUNIT") or "s").lower()
+    if unit not in _UNIT_SECONDS:
+        raise CardError(f"{header.describe_card('TIMEUNIT')} is not a known unit of {keyword}")
+    return _UNIT_SECONDS[unit]
+
+
+def read_duration_s(header: Header, keywords: KeywordMap) -> float:
+    """Return the exposure's duration. Raises CardError if the header does not give it."""
+    mapped = list_keywords(keywords.exposure)
+    for keyword in mapped or _DURATION_KEYWORDS:
+        if (value := header.get_checked_number(keyword)) is not None:
+            unit = keywords.exposure_unit
+            duration_s = value * (_UNIT_SECONDS[unit] if unit else _read_unit_seconds(header, keyword))
+            if not 0 <= duration_s <= _MAX_DURATION_S:
+                raise CardError(f"{header.describe_card(keyword)} is not a duration")
+            return duration_s
+    raise CardError(
+        describe_absent_keywords("exposure", mapped)
+        if mapped
+        else "the header lacks EXPTIME and its synonyms"
+    )
+
+
+def _parse_date(date: str, clock: str, keyword: str, scale: TimeScale) -> _Instant:
+    """Combine the ISO `date` with the time of day `clock`. Raises ValueError."""
+    if (match := _CLOCK_PATTERN.fullmatch(clock)) is None:
+        raise ValueError(clock)
+    hour, minute, second = match.group(1, 2, 3) if match[1] else match.group(4, 5, 6)
+    seconds = float((second or "0").replace(",", "."))
+    if seconds >= 61:
+        raise ValueError(clock)
+    mjd_tai = _convert_to_tai(f"{date}T{hour:0>2}:{minute:0>2}:{seconds:012.9f}", scale)
+    if match["sign"]:
+        mjd_tai -= int(f"{match['sign']}1") * (int(match["hours"]) + int(match["minutes"] or 0) / 60) / 24
+    is_contradictory = (match["utc"] or match["sign"]) and scale is not TimeScale.UTC
+    problem = f"{keyword} is marked as UTC, but is read in the header's time scale, {scale.name}"
+    return _Instant(mjd_tai, keyword, problem=problem if is_contradictory else None)
+
+
+def _parse_instant(header: Header, keyword: str, clock_keyword: str | None, scale: TimeScale) -> _Instant:
+    """Read the card `keyword`, which holds a date, an MJD or a JD. Raises CardError."""
+    text, used_keywords = header.get_text(keyword) or "", [keyword]
+    instant = None
+    with contextlib.suppress(ValueError):
+        if match := _DATE_PATTERN.fullmatch(text):
+            date = "-".join(
+                match.group("year", "month", "day")
+                if match["year"]
+                else (f"19{match['old_year']}", match["old_month"], match["old_day"])
+            )
+            if match["clock"]:
+                instant = _parse_date(date, match["clock"], keyword, scale)
+            elif clock_keyword:
+                used_keywords.append(clock_keyword)
+                instant = _parse_date(date, header.get_text(clock_keyword) or "", keyword, scale)
+            else:
+                instant = _Instant(_convert_to_tai(f"{date}T00:00:00", scale), keyword, has_time_of_day=False)
+        elif (number := parse_number(text)) is not None:
+            mjd = number - _JD_OF_MJD_ZERO if number > _JD_OF_MJD_ZERO else number
+            if _MIN_MJD < mjd < _MAX_MJD:
+                instant = _Instant(_convert_to_tai(mjd, scale), keyword, not mjd.is_integer())
+    if instant is None or not _MIN_MJD < instant.mjd_tai < _MAX_MJD:
+        raise CardError(f"{' with '.join(map(header.describe_card, used_keywords))} is not a valid time")
+    return instant
+
+
+def _read_relative_instant(header: Header, keyword: str, scale: TimeScale) -> _Instant | None:
+    origin = header.get_checked_number("MJDREF")
+    if (origin_day := header.get_checked_number("MJDREFI")) is not None:
+        origin = origin_day + (header.get_checked_number("MJDREFF") or 0)
+    if origin is None or (offset := header.get_checked_number(keyword)) is None:
+        return None
+    offset += header.get_checked_number("TIMEOFFS") or 0
+    days = offset * _read_unit_seconds(header, keyword) / _SECONDS_PER_DAY
+    if not (0 <= origin < _MAX_MJD and _MIN_MJD < origin + days < _MAX_MJD):
+        raise CardError(f"{header.describe_card(keyword)} after MJDREF={origin} is not a valid time")
+    if scale is TimeScale.UTC and origin > _UNIX_EPOCH_MJD:  # The elapsed time includes leap seconds.
+        return _Instant(_convert_to_tai(origin, scale) + days, keyword)
+    return _Instant(_convert_to_tai(origin + days, scale), keyword)
+
+
+def _list_instants(header: Header, cards: _TimeCards, scale: TimeScale, errors: list[str]) -> list[_Instant]:
+    """Return the valid instants, those with a time of day first. Append the other cards to `errors`."""
+    present = header.cards.keys() | (header.parent.cards if header.parent else ())
+    clocks = [keyword for keyword in cards.times_of_day if keyword in present and header.get_text(keyword)]
+    clock_keyword = min(clocks, key=lambda name: ":" not in (header.get_text(name) or ""), default=None)
+    instants = []
+    for keyword in cards.instants:
+        try:
+            if keyword in present and header.get_text(keyword):
+                instants.append(_parse_instant(header, keyword, clock_keyword, scale))
+        except CardError as error:
+            errors.append(str(error))
+    try:
+        if cards.offset in present and (instant := _read_relative_instant(header, cards.offset, scale)):
+            instants.append(instant)
+    except CardError as error:
+        errors.append(str(error))
+    return sorted(instants, key=lambda instant: not instant.has_time_of_day)
+
+
+def _list_caveats(header: Header, instants: Sequence[_Instant]) -> list[str | None]:
+    """Return the reasons to doubt the first of `instants`, which all describe one phase of the exposure."""
+    chosen, caveats = instants[0], [instants[0].problem]
+    for other in instants[1:]:
+        difference_s = abs(other.mjd_tai - chosen.mjd_tai) * _SECONDS_PER_DAY
+        is_twin = other.has_time_of_day and other.keyword == chosen.keyword.replace("MJD", "DATE")
+        if is_twin and difference_s > _MAX_DISAGREEMENT_S:
+            caveats.append(f"{chosen.keyword} supersedes {other.keyword}, which is {difference_s:.0f} s away")
+    if (header.get_text("TIMESYS") or "").upper() == "UT1":
+        caveats.append("TIMESYS='UT1' is read as UTC, which differs by up to 0.9 s")
+    for keyword in ("TREFPOS", "TIMEREF"):
+        if not (header.get_text(keyword) or "TOP").upper().startswith(_LOCAL_POSITIONS):
+            caveats.append(f"{header.describe_card(keyword)}: the time may include a light-travel correction")
+    return caveats
+
+
+def _collect_instants(
+    header: Header, keywords: KeywordMap, errors: list[str]
+) -> dict[ExposurePhase, list[_Instant]]:
+    """Return the instants of each phase. An extension's own times supersede the primary header's."""
+    mapped = list_keywords(keywords.time)
+    cards_by_phase = {keywords.time_marks: _TimeCards(mapped[:1], mapped[1:])} if mapped else _COMMON_CARDS
+    if absent := [keyword for keyword in mapped if not header.get_text(keyword)]:
+        errors.append(describe_absent_keywords("time", absent))
+    try:
+        scale = _read_scale(header, keywords)
+    except CardError as error:
+        errors.append(str(error))
+        return {}
+    instants = {
+        phase: _list_instants(header, cards, scale, errors) for phase, cards in cards_by_phase.items()
+    }
+    own_instants = {
+        phase: [instant for instant in items if instant.keyword in header.cards and instant.has_time_of_day]
+        for phase, items in instants.items()
+    }
+    chosen = own_instants if any(own_instants.values()) else instants
+    return {phase: items for phase, items in chosen.items() if items}
+
+
+def read_exposure_time(
+    header: Header, readout_time: float, keywords: KeywordMap = COMMON_KEYWORDS
+) -> ExposureTime:
+    """Return the middle of the exposure. Without a time in `header`, it ended at Unix time `readout_time`."""
+    errors: list[str] = []
+    instants = _collect_instants(header, keywords, errors)
+    try:
+        duration_days, duration_problem = read_duration_s(header, keywords) / _SECONDS_PER_DAY, None
+    except CardError as error:
+        duration_days, duration_problem = 0.0, f"{error}, so the time is not corrected to the midpoint"
+    times = {phase: items[0].mjd_tai for phase, items in instants.items() if items[0].has_time_of_day}
+    start, middle, end = (times.get(phase) for phase in ExposurePhase)
+    if middle is not None:
+        phase, midpoint, duration_problem = ExposurePhase.MIDDLE, middle, None
+    elif start is not None and end is not None and end - start > duration_days - 1 / _SECONDS_PER_DAY:
+        phase, midpoint, duration_problem = ExposurePhase.START, (start + end) / 2, None
+    elif start is not None:
+        phase, midpoint = ExposurePhase.START, start + duration_days / 2
+    elif end is not None:
+        phase, midpoint = ExposurePhase.END, end - duration_days / 2
+    else:
+        date = next((items[0] for items in instants.values()), None)
+        return _estimate_time(header, readout_time, duration_days, date, errors)
+    problems = filter(None, [duration_problem, *_list_caveats(header, instants[phase])])
+    return ExposureTime(midpoint, True, "; ".join(problems) or None)
+
+
+def _estimate_time(
+    header: Header, readout_time: float, duration_days: float, date: _Instant | None, errors: list[str]
+) -> ExposureTime:
+    end = _convert_to_tai(_UNIX_EPOCH_MJD + readout_time / _SECONDS_PER_DAY, TimeScale.UTC)
+    midpoint, source = end - duration_days / 2, "the readout time"
+    if date is not None:
+        errors = [*errors, f"{header.describe_card(date.keyword)} has no time of day"]
+        # A whole MJD may be exact. A bare date is the better estimate for a file that is ingested much later.
+        if "JD" in date.keyword or abs(end - date.mjd_tai) > 2:
+            midpoint, source = date.mjd_tai + duration_days / 2, "the start of that day"
+    reason = "; ".join(errors[:3]) or "the header lacks DATE-OBS, MJD-OBS and their synonyms"
+    return ExposureTime(midpoint, False, f"{reason}, so the time is estimated from {source}")
