@@ -93,6 +93,7 @@ class AsyncIngestClient(AsyncClient):
         available_names = (name for name in ("ingest", "admin") if get_key_path(config, name).exists())
         self._connections = ConnectionPool(config, next(available_names, "ingest"))
         self.journal = IngestJournal(get_journal_path(config, journal_directory))
+        self.keywords = config.keywords
         self._unfinished_file_count = 0
         self._deadline_s = config.cluster.deadline_s
         self._fresh_queues, self._bulk_queues = RelayQueues(), RelayQueues()
@@ -139,6 +140,7 @@ class AsyncIngestClient(AsyncClient):
             field=field,
             band=band,
             is_calibration=is_calibration,
+            keywords=self.keywords,
         )
         return await self.submit_object(declaration, files, Milestone(wait), resubmit, timeout_s, on_progress)
 
@@ -156,7 +158,9 @@ class AsyncIngestClient(AsyncClient):
         """Register a reference. By default, return when both processing sites hold it."""
         object_key = ObjectKey(ObjectKind.REFERENCE, reference_id)
         files = await asyncio.to_thread(list_input_files, paths)
-        declaration = await asyncio.to_thread(create_declaration, object_key, files, field=field, band=band)
+        declaration = await asyncio.to_thread(
+            create_declaration, object_key, files, field=field, band=band, keywords=self.keywords
+        )
         return await self.submit_object(declaration, files, Milestone(wait), False, timeout_s, on_progress)
 
     async def declare_object(

@@ -56,7 +56,7 @@ class DirectoryWatcher:
         """`describe_files` is `create_declaration`, possibly with some keyword arguments bound."""
         self._client = client
         self._resubmit = options.resubmit
-        self._describe_files = describe_files
+        self._describe_files = functools.partial(describe_files, keywords=client.keywords)
         self._scanner = DirectoryScanner(directory, options, client.journal.is_file_saved)
         self._unsaved_images: asyncio.Queue[ReadyImage] = asyncio.Queue()
 
