@@ -221,11 +221,15 @@ class Inventory(msgspec.Struct, frozen=True):
     """Held when last seen, partly on a relay that is not answering."""
     evicted: SequenceSet = EMPTY_SEQUENCES
     distributed: SequenceSet = EMPTY_SEQUENCES
-    """References that both processing sites have reported at some time."""
+    """References that both processing sites have held at some time, or the standby site during an outage."""
     pipeline_ids: tuple[str, ...] = ()
     has_all_relays: bool = False
     is_full: bool = False
     """The site has no space for bulk files, so it cannot pass them on."""
+    references: SequenceSet = EMPTY_SEQUENCES
+    """The manifests that add or retire a reference."""
+    has_reference_history: bool | None = None
+    """The ledger knows every distributed reference. None from a ledger of release 0.3.0."""
 
 
 class InventoryUpdate(Message, frozen=True):

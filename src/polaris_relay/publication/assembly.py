@@ -5,6 +5,8 @@ Invariant: the batch bytes depend only on the manifest and the results, not on t
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from polaris_relay.model.batch import Batch, DetectorResult, DetectorStatus
 from polaris_relay.model.manifest import DetectorTask, Manifest
 
@@ -22,7 +24,7 @@ def _get_empty_reason(manifest: Manifest, has_tasks: bool) -> str | None:
         return "calibration frame"
     if manifest.reference_id is None:
         return "no matching reference"
-    return f"no file pairs with a file of reference {manifest.reference_id}"
+    return manifest.reference_problem or f"no file pairs with a file of reference {manifest.reference_id}"
 
 
 def _limit_alerts(results: list[DetectorResult]) -> list[DetectorResult]:
@@ -38,20 +40,48 @@ def _limit_alerts(results: list[DetectorResult]) -> list[DetectorResult]:
     return limited
 
 
+def _select_extensions(result: DetectorResult, names: tuple[str, ...]) -> DetectorResult:
+    """Return `result` without the alerts and problems of the extensions that are not in `names`."""
+    if result.alert_count and not result.extension_names:
+        reason = f"the pipeline does not name extensions, and only {', '.join(names)} may be published"
+        return DetectorResult(result.detector, DetectorStatus.FAILED, reason)
+    counts = list(zip(result.extension_names, result.extension_counts, strict=False))
+    row_names = (name for name, count in counts for _ in range(count))
+    rows = [row for row, name in enumerate(row_names) if name in names]
+
+    def select_rows(data: bytes) -> bytes:
+        size = len(data) // max(1, result.alert_count)
+        return b"".join(data[row * size : (row + 1) * size] for row in rows)
+
+    return replace(
+        result,
+        detections=select_rows(result.detections),
+        extension_counts=tuple(count if name in names else 0 for name, count in counts),
+        columns=tuple(replace(column, data=select_rows(column.data)) for column in result.columns),
+        problems=tuple(problem for problem in result.problems if problem.extension in (None, *names)),
+    )
+
+
 def assemble_batch(manifest: Manifest, results_by_task: Mapping[DetectorTask, DetectorResult]) -> Batch:
     """Return the batch of `manifest`. `results_by_task` must hold a result for each of its tasks."""
     tasks = manifest.list_tasks()
-    results = _limit_alerts([results_by_task[task] for task in tasks])
+    results = [results_by_task[task] for task in tasks]
+    retried = manifest.retried_extensions
+    results = _limit_alerts(
+        [_select_extensions(r, retried[r.detector]) if r.detector in retried else r for r in results]
+    )
     for name in manifest.missing_files:
         results.append(DetectorResult(name, DetectorStatus.MISSING, f"{name} did not arrive before sealing"))
-    for entry in manifest.entries:
+    for entry in manifest.batch_entries:
         if manifest.reference_id is not None and entry.detector is not None and entry.reference is None:
             reason = f"no file of reference {manifest.reference_id} pairs with {entry.file.name}"
+            reason = manifest.reference_problem or reason
             results.append(DetectorResult(entry.detector, DetectorStatus.NO_REFERENCE, reason))
     return Batch(
         image_id=manifest.object_id,
         results=tuple(sorted(results, key=lambda result: result.detector)),
         empty_reason=_get_empty_reason(manifest, bool(tasks)),
+        parent_image_id=manifest.parent_image_id,
     )
 
 

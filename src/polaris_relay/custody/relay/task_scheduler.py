@@ -58,7 +58,7 @@ class TaskScheduler:
         self._unsent: dict[DetectorTask, DetectorResult] = {}
 
     def start_task(self, task: DetectorTask, readout: float, now: float) -> None:
-        urgency, readout = self._urgencies.rank_object(task.science.object_key, Urgency.FRESH, readout, now)
+        urgency, readout = self._urgencies.rank_object(task.image_key, Urgency.FRESH, readout, now)
         if task not in self._unfinished and task not in self._results:
             task = intern_task(task)
             self._unfinished.add(task)
@@ -68,7 +68,7 @@ class TaskScheduler:
 
     def cancel_queued_tasks(self, object_key: ObjectKey) -> None:
         """Drop the tasks of an image that has a batch. A later ProcessRequest would start them again."""
-        self._unfinished -= {run.task for *_, run in self._queue if run.task.science.object_key == object_key}
+        self._unfinished -= {run.task for *_, run in self._queue if run.task.image_key == object_key}
         self._queue = [entry for entry in self._queue if entry[-1].task in self._unfinished]
         heapq.heapify(self._queue)
 
@@ -81,7 +81,7 @@ class TaskScheduler:
                 unstarted[task.science] = task
         if unstarted:
             # After a restart, the request may be the only source of the readout time that orders queries.
-            key = next(iter(unstarted)).object_key
+            key = next(iter(unstarted.values())).image_key
             _, readout = self._urgencies.rank_object(key, Urgency.FRESH, sent_time - request.age_s, now)
             callback = partial(self._start_held_tasks, unstarted, readout)
             self._instructions.append(LookUpCustody(list(unstarted), callback, request_key=self._ledger))
@@ -112,7 +112,7 @@ class TaskScheduler:
         if isinstance(outcome, DetectorResult):
             self._results[task] = self._unsent[task] = outcome
         elif outcome == task.reference:
-            urgency, _ = self._urgencies.rank_object(task.science.object_key, Urgency.FRESH, readout, now)
+            urgency, _ = self._urgencies.rank_object(task.image_key, Urgency.FRESH, readout, now)
             files_by_target = {self._node_name: [task.reference]}
             request = FileRequest(files_by_target, min(urgency, Urgency.REFERENCE), now - readout)
             for sibling in self._siblings:

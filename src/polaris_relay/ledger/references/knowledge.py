@@ -1,0 +1,119 @@
+"""Whether a ledger knows every reference that a client has seen distributed.
+
+Invariant: a reference is distributed only when the standby site holds it. So the standby site knows every
+such reference unless it has lost its disks, and any other ledger knows them once it has merged the
+references of a peer that does. A ledger with that knowledge "has the reference history".
+
+The summit never trusts its own disk, which may have been rolled back. Every other site records that it has
+the history, and after the loss of its ledger's catalog it takes the history from its relays' manifests.
+"""
+
+from functools import reduce
+from operator import and_, or_
+
+from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.model.config import SiteRole
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+
+_HISTORY_KEY = "has-reference-history"
+_OUTAGE_TIMEOUT_MULTIPLE = 3
+"""After this many link timeouts without contact, a new reference no longer waits for the primary site."""
+
+
+def list_voting_sites(state: SiteState) -> list[str]:
+    """Return the summit and the processing sites, except this site."""
+    sites = [state.config.get_site(SiteRole.SOURCE), *state.config.processing_sites]
+    return [site for site in sites if site != state.site]
+
+
+def has_reached_all_voters(state: SiteState) -> bool:
+    return set(list_voting_sites(state)) <= set(state.inventories.reachable_sites)
+
+
+def find_unmerged_references(state: SiteState) -> SequenceSet:
+    """Return the manifests that a peer or a local relay offers, this ledger lacks, and may be references."""
+    known = state.manifests.sequences
+    peers = state.list_reachable_inventories()
+    offered = (((peer.references | peer.distributed) - known) & peer.manifests for peer in peers)
+    # A relay does not report the kind of a manifest, but a peer that lists the manifest does.
+    stored = (report.manifests - known for report in state.holdings.reports.values())
+    unclassified = reduce(or_, stored, EMPTY_SEQUENCES)
+    for peer in peers:
+        unclassified -= peer.manifests
+    return reduce(or_, offered, unclassified)
+
+
+class ReferenceKnowledge:
+    def __init__(self, state: SiteState) -> None:
+        self._state = state
+        self._primary_site = state.config.get_site(SiteRole.PRIMARY)
+        self._primary_contact_time = state.start_time
+        self._is_durable = state.role is not SiteRole.SOURCE
+        stored = state.catalog.list_state(_HISTORY_KEY).get(_HISTORY_KEY)
+        self._reported_relays: set[str] | None = set() if self._is_durable and stored is None else None
+        """The relays that have reported since the catalog was created. None for an older catalog."""
+        self.has_history = self._is_durable and stored == b"1"
+        if self._reported_relays is not None:
+            # A catalog of release 0.3.0 has manifests and no record.
+            self._record_history(bool(state.manifests.sequences))
+
+    def update_state(self, now: float) -> None:
+        self._update_distributed(now)
+        if not self.has_history and (self._has_relay_history() or self._has_merged_history()):
+            self._record_history(True)
+
+    def explain_uncertainty(self, now: float, *, needs_history: bool = True) -> str | None:
+        """Return why this processing site may not know a distributed reference, or None if it knows all."""
+        state = self._state
+        if not state.holdings.has_all_relays and now < state.start_time + state.config.cluster.link_timeout_s:
+            return "this ledger has just started, and its relays have not all reported"
+        if find_unmerged_references(state):
+            return "this ledger is fetching manifests that may be references"
+        if not needs_history:
+            return None
+        if not self.has_history:
+            return "this site started with empty disks, and no site that knows all references has answered"
+        if state.role is SiteRole.PRIMARY and not self._has_informed_peer(list_voting_sites(state)):
+            return "no site that knows the references added during an outage has answered"
+        return None
+
+    def _has_informed_peer(self, sites: list[str]) -> bool:
+        """A ledger of release 0.3.0 reports None, and counts as informed."""
+        inventories = self._state.inventories
+        reachable_sites = (site for site in sites if site in inventories.reachable_sites)
+        return any(
+            inventories.get_inventory(site).has_reference_history is not False for site in reachable_sites
+        )
+
+    def _has_merged_history(self) -> bool:
+        """The voting sites together know every reference, even if each one has started with empty disks."""
+        state = self._state
+        has_source = self._has_informed_peer(list_voting_sites(state)) or has_reached_all_voters(state)
+        return has_source and not find_unmerged_references(state)
+
+    def _has_relay_history(self) -> bool:
+        """Return whether the first report of a relay lists manifests, which then predate this catalog."""
+        if self._reported_relays is None:
+            return False
+        reports = self._state.holdings.reports
+        new_relays = reports.keys() - self._reported_relays
+        self._reported_relays |= new_relays
+        return any(reports[relay].manifests for relay in new_relays)
+
+    def _record_history(self, has_history: bool) -> None:
+        self.has_history = has_history
+        if self._is_durable:
+            self._state.catalog.put_state(_HISTORY_KEY, b"1" if has_history else b"0")
+
+    def _update_distributed(self, now: float) -> None:
+        state = self._state
+        for inventory in state.list_reachable_inventories():
+            state.sets["distributed"] |= inventory.distributed
+        if self._primary_site in state.inventories.reachable_sites:
+            self._primary_contact_time = now
+        if pending := state.manifests.references - state.distributed:
+            timeout_s = _OUTAGE_TIMEOUT_MULTIPLE * state.config.cluster.link_timeout_s
+            is_alone = state.role is SiteRole.STANDBY and now > self._primary_contact_time + timeout_s
+            sites = [state.site] if is_alone else state.config.processing_sites
+            receipts = (state.inventories.get_inventory(site).receipts for site in sites)
+            state.sets["distributed"] |= reduce(and_, receipts, pending)

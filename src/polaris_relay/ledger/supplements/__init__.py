@@ -1,0 +1,1 @@
+"""Supplementary images, which publish the alerts that an image's batch lacks."""

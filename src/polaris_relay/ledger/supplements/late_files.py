@@ -1,0 +1,45 @@
+"""Finds the stored files of an image that no committed batch was computed from."""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from polaris_relay.model.manifest import FileEntry, Manifest
+
+
+def list_late_entries(
+    committed: Manifest,
+    manifests: list[Manifest],
+    attempted: Mapping[str, FileEntry],
+    detectors: Mapping[str, str],
+) -> list[FileEntry]:
+    """Return an entry with a unique detector name for each science file that `committed` lists as missing.
+
+    `manifests` are all those of the image. `detectors` names the files that a manifest lists without a name.
+    """
+    files = {name: entry.file for name, entry in attempted.items()}
+    missing_names = set(committed.missing_files) - files.keys()
+    used_names = {entry.detector for entry in attempted.values()}
+    late_entries = []
+    for manifest in manifests:
+        # After the loss of the summit's disks, another submission may have used the ID for other bytes.
+        if any(files.get(entry.file.name, entry.file) != entry.file for entry in manifest.entries):
+            continue
+        for entry in manifest.entries:
+            name = entry.file.name
+            if name in missing_names and (detector := entry.detector or detectors.get(name)):
+                detector = name if detector in used_names else detector
+                late_entries.append(replace(entry, detector=detector))
+                missing_names.remove(name)
+                used_names.add(detector)
+    return late_entries
+
+
+def infer_detectors(committed: Manifest, reference: Manifest) -> dict[str, str]:
+    """Return the reference's detector names by file name, if the image's files are named like its files.
+
+    Release 0.3.0 stored late files without a detector name, and a ledger cannot read their headers.
+    """
+    names = {entry.file.name: entry.detector for entry in reference.entries if entry.detector}
+    science = [entry for entry in committed.entries if entry.detector]
+    return names if all(names.get(entry.file.name) == entry.detector for entry in science) else {}

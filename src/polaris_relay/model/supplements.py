@@ -1,0 +1,54 @@
+"""The IDs of supplementary images, and the HTTP bodies of `polaris reprocess`."""
+
+import enum
+import re
+from typing import Annotated
+
+import msgspec
+from blake3 import blake3
+
+from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Label
+
+_SUFFIX_PATTERN = re.compile(r"\+supp[1-9][0-9]*\Z")
+_MAX_PREFIX_LENGTH = 116
+"""Leaves room for the suffix in an image ID of 128 characters."""
+_HASH_BYTES = 12
+
+
+def format_supplement_id(parent_image_id: str, number: int) -> str:
+    """Return the ID of supplementary image `number`, counted from 1. Every ledger derives the same ID."""
+    prefix = parent_image_id
+    if len(prefix) >= _MAX_PREFIX_LENGTH:
+        digest = blake3(prefix.encode()).hexdigest(_HASH_BYTES)
+        prefix = prefix[: _MAX_PREFIX_LENGTH - len(digest)] + digest
+    return f"{prefix}+supp{number}"
+
+
+def is_supplement_id(image_id: str) -> bool:
+    return _SUFFIX_PATTERN.search(image_id) is not None
+
+
+class ReprocessRequest(msgspec.Struct, frozen=True):
+    reference_id: str | None = None
+    """By default the reference that the camera named, or else the newest one of the field and band."""
+    pipeline_id: str | None = None
+    """By default the active version, as far as the ledger knows it."""
+    detectors: Annotated[dict[str, Label], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)] = {}
+    """Detector names by file name, for the late files that release 0.3.0 stored without one."""
+
+
+class ReprocessState(enum.StrEnum):
+    CREATED = "created"
+    """The request has created the supplementary image."""
+    PENDING = "pending"
+    """The image, or an earlier supplementary image of it, has no batch yet. Repeat the request after it."""
+    COMPLETE = "complete"
+    """Every stored detector has its alerts."""
+
+
+class ReprocessReply(msgspec.Struct, frozen=True):
+    state: ReprocessState
+    image_id: str
+    """The image that was created, that is pending, or that is complete."""
+    detectors: list[str] = []
+    """The detectors that the created image processes."""
