@@ -68,8 +68,8 @@ class SiteScript:
         self.cluster.update_topology()
 
     def start_verification(self):
-        start_survey = partial(self.state.surveyor.start_survey, verify=True)
-        self.ledger.run_event(start_survey, self.manifest, lambda result, now: None)
+        start_query = partial(self.state.share_queries.start_query, verify=True)
+        self.ledger.run_event(start_query, self.manifest, lambda result, now: None)
 
     def quarantine_file(self):
         self.relay.corrupt_file(self.manifest.entries[0].file)

@@ -9,9 +9,9 @@ from dataclasses import dataclass, field
 from functools import partial, reduce
 from operator import and_, or_
 
+from polaris_relay.ledger.share_queries import ShareQueryResult
 from polaris_relay.ledger.site_state import BULK_SPACE_MULTIPLE, REFILL_SPACE_MULTIPLE, SiteState
 from polaris_relay.ledger.source_selection import SourceSelector
-from polaris_relay.ledger.survey import SurveyResult
 from polaris_relay.model.config import NodeRole, SiteRole
 from polaris_relay.model.custody_messages import FileRequest, FilesLost, Urgency
 from polaris_relay.model.identifiers import FileKey
@@ -112,7 +112,11 @@ class Acquirer:
         can_refill = state.holdings.has_free_space(REFILL_SPACE_MULTIPLE)
         inputs = (
             (inventories, state.inventories.reachable_sites, self._topology, can_refill),
-            (state.unresolved, state.unprocessed, list(state.fresh_manifests)),
+            (
+                state.images.without_local_batch,
+                state.images.without_known_batch,
+                list(state.images.fresh_manifests),
+            ),
             (self._deferred, len(self.acquisitions)),
         )
         if inputs == self._window_inputs:
@@ -133,12 +137,14 @@ class Acquirer:
             and_, (peer.receipts | peer.unavailable | peer.evicted for peer in peers), needed
         )
         # An absent relay's files are fetched again at once only if processing or another site needs them.
-        needed -= (own.unavailable & held_elsewhere) - state.unresolved - state.manifests.references
+        needed -= (
+            (own.unavailable & held_elsewhere) - state.images.without_local_batch - state.manifests.references
+        )
         obtainable = (state.inventories.get_inventory(site).receipts for site in self._sources.routable_sites)
         needed -= self._deferred - reduce(or_, obtainable, EMPTY_SEQUENCES)
         members = {
-            Urgency.FRESH: SequenceSet.from_numbers(state.fresh_manifests),
-            Urgency.UNPROCESSED: state.unprocessed,
+            Urgency.FRESH: SequenceSet.from_numbers(state.images.fresh_manifests),
+            Urgency.UNPROCESSED: state.images.without_known_batch,
             Urgency.REFERENCE: state.manifests.references,
             Urgency.BACKLOG: needed - held_elsewhere,
             Urgency.REFILL: needed,
@@ -176,9 +182,9 @@ class Acquirer:
     def _start_cycle(self, acquisition: Acquisition) -> None:
         acquisition.survey_time = None
         acquisition.arrived.clear()
-        self._state.surveyor.start_survey(acquisition.manifest, partial(self._finish_cycle, acquisition))
+        self._state.share_queries.start_query(acquisition.manifest, partial(self._finish_cycle, acquisition))
 
-    def _finish_cycle(self, acquisition: Acquisition, result: SurveyResult, now: float) -> None:
+    def _finish_cycle(self, acquisition: Acquisition, result: ShareQueryResult, now: float) -> None:
         manifest = acquisition.manifest
         missing_entries = result.missing_entries
         if not missing_entries:
@@ -210,7 +216,7 @@ class Acquirer:
         has_searched = state.holdings.has_all_relays and acquisition.source is not None
         if (
             state.role is SiteRole.SOURCE
-            and manifest.sequence in state.unresolved
+            and manifest.sequence in state.images.without_local_batch
             and is_overdue
             and has_searched
             and not self._may_have_unreachable_copy(manifest.sequence)

@@ -46,12 +46,12 @@ class BackupScheduler:
         is_connected = self._summit_site in list_neighbors(state.config, state.view.live_links, state.site)
         self._images = {
             sequence: self._images.get(sequence) or _ImageProgress(now + _CHECK_INTERVAL_S)
-            for sequence in state.fresh_manifests
+            for sequence in state.images.fresh_manifests
             if is_connected
         }
         for sequence, progress in self._images.items():
             if now >= progress.check_time:
-                self._check_image(state.fresh_manifests[sequence], progress, now)
+                self._check_image(state.images.fresh_manifests[sequence], progress, now)
 
     def _check_image(self, manifest: Manifest, progress: _ImageProgress, now: float) -> None:
         progress.check_time = now + scale_retry_interval(_CHECK_INTERVAL_S, len(manifest.entries))

@@ -11,8 +11,8 @@ from dataclasses import dataclass, field
 from functools import reduce
 from operator import and_, or_
 
+from polaris_relay.ledger.share_queries import ShareQueryResult
 from polaris_relay.ledger.site_state import EVICTION_SPACE_MULTIPLE, SiteState
-from polaris_relay.ledger.survey import SurveyResult
 from polaris_relay.model.config import SiteRole
 from polaris_relay.model.custody_messages import ReleaseFiles, VerificationReply, VerificationRequest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
@@ -68,7 +68,7 @@ class Evictor:
         current.sequences -= evictable
         for sequence in evictable:
             if (manifest := self._state.manifests.get_manifest(sequence)) is not None:
-                self._state.surveyor.start_survey(manifest, self._release_image)
+                self._state.share_queries.start_query(manifest, self._release_image)
         if not current.pending_sites or not current.sequences:
             self._finish_round(now)
 
@@ -84,7 +84,7 @@ class Evictor:
         state = self._state
         receipts = [state.inventories.get_inventory(site).receipts for site in self._list_verifying_sites()]
         return _find_replicated(
-            receipts, state.holdings.complete - state.manifests.references - state.unresolved
+            receipts, state.holdings.complete - state.manifests.references - state.images.without_local_batch
         )
 
     def _start_round(self, now: float) -> None:
@@ -116,12 +116,12 @@ class Evictor:
         self._round = None
         self._next_round_time = now + ROUND_INTERVAL_S
 
-    def _release_image(self, result: SurveyResult, now: float) -> None:
+    def _release_image(self, result: ShareQueryResult, now: float) -> None:
         manifest = result.manifest
         if manifest.sequence not in self._find_evictable():
             return
         # A reply to another survey may predate the release, and would restore the receipt of deleted files.
-        if self._state.surveyor.is_surveying(manifest.object_key):
+        if self._state.share_queries.is_querying(manifest.object_key):
             return
         self._state.holdings.record_eviction(manifest.sequence)
         logger.warning(

@@ -58,6 +58,9 @@ class ManifestIndex:
         self._sets.set_membership("manifests", sequence, False)
         return None
 
+    def list_sequences(self, key: ObjectKey) -> list[SequenceNumber]:
+        return self._catalog.list_sequences(key)
+
     def list_manifests(self, key: ObjectKey) -> list[Manifest]:
         manifests = map(self.get_manifest, self._catalog.list_sequences(key))
         return [manifest for manifest in manifests if manifest is not None]

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.custody_messages import MAX_MANIFESTS_PER_REQUEST, ManifestDelivery, ManifestRequest
 from polaris_relay.model.manifest import Manifest, Stamp
-from polaris_relay.model.network import Priority
+from polaris_relay.model.network import Envelope, Priority
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.transport.routing import estimate_transfer_s
 
@@ -23,18 +23,32 @@ class ManifestSync:
         self._request_expiry_time = 0.0
         self._timeout_count = 0
 
-    def send_manifest(self, site: str, manifest: Manifest, now: float) -> None:
-        """The only way in which a manifest leaves a site, so the summit's stamp precedes every copy."""
-        state = self._state
-        age_s = state.timeline.get_monotonic_age(manifest.object_key, now)
-        stamp = self._get_stamp(manifest) if manifest.needs_batch else None
-        priority = Priority.ALERT if state.is_fresh(manifest, now) else Priority.BULK
-        state.outbox.send(state.config.get_ledger(site), ManifestDelivery(manifest, age_s, stamp), priority)
+    def push_manifest(self, manifest: Manifest, now: float) -> None:
+        """Send a manifest that this ledger has sealed to its siblings, and to one ledger of each site."""
+        replicas = self._state.replicas
+        remote_ledgers = map(replicas.get_active_ledger, self._state.inventories.reachable_sites)
+        for ledger in (*remote_ledgers, *replicas.siblings):
+            self.send_manifest(ledger, manifest, now)
 
-    def handle_request(self, site: str, request: ManifestRequest, now: float) -> None:
+    def send_manifest(self, ledger: str, manifest: Manifest, now: float) -> None:
+        """The only way in which a manifest leaves a site, so the summit's stamp precedes every copy."""
+        stamp = self._get_stamp(manifest) if manifest.needs_batch else None
+        self._send_delivery(ledger, manifest, stamp, now)
+
+    def handle_request(self, ledger: str, request: ManifestRequest, now: float) -> None:
         for sequence in itertools.islice(reversed(request.sequences), MAX_MANIFESTS_PER_REQUEST):
             if (manifest := self._state.manifests.get_manifest(sequence)) is not None:
-                self.send_manifest(site, manifest, now)
+                self.send_manifest(ledger, manifest, now)
+
+    def handle_delivery(self, envelope: Envelope, delivery: ManifestDelivery, now: float) -> None:
+        """Store the manifest. One from another site goes on to the siblings, so it crosses a link once."""
+        state, manifest = self._state, delivery.manifest
+        if delivery.age_s is not None:
+            state.timeline.record_readout(manifest.object_key, envelope.sent_time - delivery.age_s)
+        state.manifests.add_manifest(manifest)
+        if state.config.nodes[envelope.source].site != state.site:
+            for sibling in state.replicas.siblings:
+                self._send_delivery(sibling, manifest, delivery.stamp, now)
 
     def handle_tick(self, now: float) -> None:
         outstanding = self._requested - self._state.manifests.sequences
@@ -51,6 +65,12 @@ class ManifestSync:
             self._requested = SequenceSet.from_numbers(itertools.islice(ordered, MAX_MANIFESTS_PER_REQUEST))
             self._request_expiry_time = now + REQUEST_TIMEOUT_S
             self._state.outbox.send(source, ManifestRequest(self._requested))
+
+    def _send_delivery(self, ledger: str, manifest: Manifest, stamp: Stamp | None, now: float) -> None:
+        state = self._state
+        age_s = state.timeline.get_monotonic_age(manifest.object_key, now)
+        priority = Priority.ALERT if state.is_fresh(manifest, now) else Priority.BULK
+        state.outbox.send(ledger, ManifestDelivery(manifest, age_s, stamp), priority)
 
     def _list_offers(self) -> list[tuple[str, SequenceSet]]:
         """Return each node that holds unknown manifests, with those manifests, nearest node first."""

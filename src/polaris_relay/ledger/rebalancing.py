@@ -7,8 +7,8 @@ import itertools
 from functools import partial
 
 from polaris_relay.ledger.holdings import Shares
+from polaris_relay.ledger.share_queries import ShareQueryResult
 from polaris_relay.ledger.site_state import SiteState
-from polaris_relay.ledger.survey import SurveyResult
 from polaris_relay.model.custody_messages import FileRequest, ReleaseFiles, Urgency
 from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.sequence import SequenceNumber
@@ -28,21 +28,21 @@ class Rebalancer:
         if now < self._next_survey_time or not state.holdings.has_all_relays:
             return
         self._next_survey_time = now + SURVEY_INTERVAL_S
-        misplaced = state.holdings.misplaced - state.unresolved
+        misplaced = state.holdings.misplaced - state.images.without_local_batch
         ordered = itertools.chain(misplaced & state.manifests.references, misplaced)
         for sequence in itertools.islice(ordered, WINDOW_OBJECTS):
             if sequence not in self._surveying and (manifest := state.manifests.get_manifest(sequence)):
                 self._surveying.add(sequence)
-                state.surveyor.start_survey(manifest, partial(self._handle_survey, False))
+                state.share_queries.start_query(manifest, partial(self._handle_survey, False))
 
-    def _handle_survey(self, is_verified: bool, result: SurveyResult, now: float) -> None:
+    def _handle_survey(self, is_verified: bool, result: ShareQueryResult, now: float) -> None:
         state, manifest = self._state, result.manifest
         assigned = state.holdings.assign_shares(manifest)
         is_copied = all(
             set(indexes) <= set(result.shares.get(relay, ())) for relay, indexes in assigned.items()
         )
         if is_copied and not is_verified and manifest.sequence in state.holdings.misplaced:
-            state.surveyor.start_survey(manifest, partial(self._handle_survey, True), verify=True)
+            state.share_queries.start_query(manifest, partial(self._handle_survey, True), verify=True)
             return
         self._surveying.discard(manifest.sequence)
         if not is_copied:
@@ -50,7 +50,7 @@ class Rebalancer:
         elif is_verified:
             self._release_surplus(result, assigned)
 
-    def _request_copies(self, result: SurveyResult, assigned: Shares, now: float) -> None:
+    def _request_copies(self, result: ShareQueryResult, assigned: Shares, now: float) -> None:
         manifest = result.manifest
         holders = {index: relay for relay, indexes in result.shares.items() for index in indexes}
         requests: dict[str, dict[str, list[FileKey]]] = {}
@@ -64,7 +64,7 @@ class Rebalancer:
             request = FileRequest(files_by_target, urgency, self._state.estimate_age(manifest, now))
             self._state.outbox.send(holder, request)
 
-    def _release_surplus(self, result: SurveyResult, assigned: Shares) -> None:
+    def _release_surplus(self, result: ShareQueryResult, assigned: Shares) -> None:
         for relay, indexes in result.shares.items():
             if surplus := sorted(set(indexes).difference(assigned[relay])):
                 files = [result.manifest.entries[index].file for index in surplus]

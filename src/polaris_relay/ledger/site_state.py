@@ -8,9 +8,10 @@ from operator import and_, or_
 from polaris_relay.custody.placement import Placement
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
-from polaris_relay.ledger.survey import Surveyor
+from polaris_relay.ledger.share_queries import ShareQueryTracker
 from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.config import ClusterConfig
@@ -19,6 +20,8 @@ from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import FileEntry, Manifest
 from polaris_relay.model.network import NetworkView, Outbox
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.publication.replicas import ReplicaMonitor
+from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.catalog import Catalog
 
 BULK_SPACE_MULTIPLE = 1.25
@@ -32,17 +35,21 @@ class SiteState:
     def __init__(
         self,
         config: ClusterConfig,
-        site: str,
+        node_name: str,
         incarnation: bytes,
         catalog: Catalog,
+        batches: BatchStore,
         outbox: Outbox,
         rng: random.Random,
         camera_clock: CameraClock,
+        replicas: ReplicaMonitor,
         get_wall_time: Callable[[], float],
         now: float,
     ) -> None:
         self.config = config
-        self.site = site
+        self.node_name = node_name
+        self.site = site = config.nodes[node_name].site
+        self.replicas = replicas
         self.role = config.sites[site].role
         self.incarnation = incarnation
         self.catalog = catalog
@@ -56,14 +63,15 @@ class SiteState:
         self.sets = DurableSets(catalog)
         self.manifests = ManifestIndex(catalog, self.sets)
         self.holdings = SiteHoldings(config, site, incarnation, self.sets, now)
-        self.surveyor = Surveyor(self.holdings, outbox, rng)
+        self.share_queries = ShareQueryTracker(self.holdings, outbox, rng)
         self.inventories = InventoryExchange(config, site, incarnation, outbox)
-        self.unresolved = EMPTY_SEQUENCES
-        """Manifests of images for which this ledger holds no committed batch."""
-        self.unprocessed = EMPTY_SEQUENCES
-        """The unresolved images for which no peer has advertised a batch either."""
-        self.fresh_manifests: dict[SequenceNumber, Manifest] = {}
-        """The unresolved images that can still meet their deadline."""
+        self.images = ImageTracker(
+            self.manifests,
+            self.sets,
+            batches,
+            self.is_fresh,
+            is_processing_site=site in config.processing_sites,
+        )
 
     @property
     def distributed(self) -> SequenceSet:

@@ -104,18 +104,20 @@ def get_site_status(core: LedgerCore) -> SiteStatus:
             if node.site == state.site
         ],
         links=[],
-        image_count=len(state.manifests.images - state.sets["superseded"]),
-        held_count=len((inventory.receipts & state.manifests.images) - state.sets["superseded"]),
+        image_count=len(state.manifests.images - state.images.superseded),
+        held_count=len((inventory.receipts & state.manifests.images) - state.images.superseded),
         evicted_count=len(inventory.evicted),
         misplaced_count=len(state.holdings.misplaced),
         backlog_count=len(backlog) + len(state.find_unknown_manifests()),
         backlog_bytes=_estimate_bytes(state, backlog),
         batch_count=len(core.batches.sequences),
-        unprocessed_count=len(state.unresolved),
+        unprocessed_count=len(state.images.without_local_batch),
         publishing_site=newest_headers[0].summary.processing_site if newest_headers else None,
         pipeline_ids=list(inventory.pipeline_ids),
         active_pipeline_id=get_active_pipeline(state) if state.role is SiteRole.SOURCE else None,
-        overdue_count=len(state.unprocessed - SequenceSet.from_numbers(state.fresh_manifests)),
+        overdue_count=len(
+            state.images.without_known_batch - SequenceSet.from_numbers(state.images.fresh_manifests)
+        ),
         lacking_image_counts=_count_lacking_images(state),
         has_live_gateway=core.deliveries.has_live_gateway,
         recent_batches={header.image_id: header.summary for header in newest_headers},
@@ -136,7 +138,7 @@ def select_for_verification(core: LedgerCore, request: VerifyRequest) -> Sequenc
 
 
 def _count_lacking_images(state: SiteState) -> dict[str, int]:
-    images = state.manifests.images - state.sets["superseded"]
+    images = state.manifests.images - state.images.superseded
     inventories = {site: state.inventories.get_inventory(site) for site in state.config.sites}
     return {
         site: len(images - inventory.receipts - inventory.unavailable - inventory.evicted)
@@ -228,7 +230,7 @@ def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
     if not state.is_saved(sequence):
         has_link = bool(list_neighbors(state.config, state.view.live_links, state.site))
         return f"no second site has confirmed a copy{'' if has_link else ', and no link is up'}"
-    if sequence not in state.unresolved:
+    if sequence not in state.images.without_local_batch:
         return None
     if not core.publisher.is_recovered:
         return "no batch yet; this ledger has restarted and has not yet heard from both other voters"

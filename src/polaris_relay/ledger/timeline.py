@@ -9,9 +9,12 @@ from polaris_relay.custody.relay.urgency import MAX_TRACKED_OBJECTS
 from polaris_relay.model.api import Stage, StageEvent
 from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.identifiers import ObjectKey
-from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.manifest import Exposure, Manifest
+from polaris_relay.model.sequence import SequenceNumber
 
 logger = logging.getLogger(__name__)
+
+_MAX_PENDING_OBJECTS = 64
 
 
 class Timeline:
@@ -20,6 +23,10 @@ class Timeline:
         self._get_wall_time = get_wall_time
         self._readouts: FIFOCache[ObjectKey, float] = FIFOCache(MAX_TRACKED_OBJECTS)
         self._stage_times: FIFOCache[ObjectKey, dict[Stage, float]] = FIFOCache(MAX_TRACKED_OBJECTS)
+        self._pending: dict[Stage, FIFOCache[SequenceNumber, ObjectKey]] = {
+            "saved": FIFOCache(_MAX_PENDING_OBJECTS)
+        }
+        """The newest manifests that have not reached each stage that follows from the inventories."""
 
     def record_readout(self, key: ObjectKey, readout: float) -> None:
         self._readouts.setdefault(key, readout)
@@ -39,6 +46,18 @@ class Timeline:
         if stage not in stage_times:
             stage_times[stage] = now
             logger.info("%s reached stage %s", key, stage, extra={"image_id": key.object_id})
+
+    def record_manifest(self, manifest: Manifest, now: float) -> None:
+        self.record_stage(manifest.object_key, "manifest", now)
+        for pending in self._pending.values():
+            pending[manifest.sequence] = manifest.object_key
+
+    def record_pending_stage(
+        self, stage: Stage, has_reached: Callable[[SequenceNumber], bool], now: float
+    ) -> None:
+        pending = self._pending[stage]
+        for sequence in list(filter(has_reached, pending)):
+            self.record_stage(pending.pop(sequence), stage, now)
 
     def record_file_arrival(self, key: ObjectKey, now: float) -> None:
         self.record_stage(key, "first_file", now)

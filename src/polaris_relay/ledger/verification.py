@@ -7,8 +7,8 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 
+from polaris_relay.ledger.share_queries import ShareQueryResult
 from polaris_relay.ledger.site_state import SiteState
-from polaris_relay.ledger.survey import SurveyResult
 from polaris_relay.model.api import VerifyProblem, VerifyReport
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -52,14 +52,14 @@ class Verifier:
                 verification.report.problems.append(VerifyProblem(f"manifest/{sequence}", "missing"))
             else:
                 verification.running_count += 1
-                self._state.surveyor.start_survey(
+                self._state.share_queries.start_query(
                     manifest, partial(self._record_survey, verification), verify=True
                 )
             del verification.report.problems[MAX_REPORTED_PROBLEMS:]
         if verification.running_count == 0:
             verification.callback(verification, now)
 
-    def _record_survey(self, verification: Verification, result: SurveyResult, now: float) -> None:
+    def _record_survey(self, verification: Verification, result: ShareQueryResult, now: float) -> None:
         manifest, report = result.manifest, verification.report
         corrupt_names = [manifest.entries[index].file.name for index in result.corrupt_indexes]
         missing_names = sorted(

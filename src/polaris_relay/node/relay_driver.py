@@ -30,7 +30,7 @@ from polaris_relay.model.custody_messages import (
 )
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import FileKey, ObjectKind
-from polaris_relay.model.network import Envelope, NetworkView, Outbox, Priority
+from polaris_relay.model.network import Envelope, Message, NetworkView, Outbox, Priority
 from polaris_relay.node.cutout_service import CutoutService
 from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
 from polaris_relay.pipeline.registry import list_pipeline_ids
@@ -55,7 +55,6 @@ class RelayDriver:
         tasks: asyncio.TaskGroup,
     ) -> None:
         self._node_name = node_name
-        self._ledger = config.get_ledger(config.nodes[node_name].site)
         self._store = store
         self._pool = pool
         self._tasks = tasks
@@ -89,8 +88,12 @@ class RelayDriver:
         self._core.handle_file_ingested(file, forwarding, readout, time.monotonic())
         self._has_output.set()
 
+    def send_to_ledgers(self, message: Message) -> None:
+        self._core.send_to_ledgers(message)
+        self._has_output.set()
+
     def report_failed_upload(self, file: FileKey) -> None:
-        self.mesh.send(self._ledger, UploadFailed(file.object_key), Priority.CONTROL)
+        self.send_to_ledgers(UploadFailed(file.object_key))
 
     def get_pending_priority(self, peer: str) -> Priority | None:
         return self._core.get_pending_priority(peer)
@@ -137,7 +140,7 @@ class RelayDriver:
         while True:
             status = await self.collect_status()
             telemetry = RelayTelemetry(self.mesh.get_link_statuses(), status.counters, status.pipeline_errors)
-            self.mesh.send(self._ledger, telemetry, Priority.CONTROL)
+            self.send_to_ledgers(telemetry)
             await asyncio.sleep(TELEMETRY_INTERVAL_S)
 
     async def _dispatch_outputs(self) -> None:

@@ -11,11 +11,13 @@ from cachetools import FIFOCache
 
 from polaris_relay.custody.interning import intern_file_key
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody
+from polaris_relay.custody.relay.ledger_group import LedgerGroup
 from polaris_relay.custody.relay.link_reservation import LinkReservation
 from polaris_relay.custody.relay.sender import FileSender
 from polaris_relay.custody.relay.share_reporter import ShareReporter, StoreState
 from polaris_relay.custody.relay.task_scheduler import TaskScheduler
 from polaris_relay.custody.relay.urgency import UrgencyTracker
+from polaris_relay.custody.senders import SenderFilter
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.custody_messages import (
     Chunk,
@@ -33,7 +35,7 @@ from polaris_relay.model.custody_messages import (
     Urgency,
 )
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.network import Envelope, NetworkView, Outbox, Priority
+from polaris_relay.model.network import Envelope, Message, NetworkView, Outbox, Priority
 
 MAX_QUERIED_FILES = 16_384
 
@@ -50,7 +52,8 @@ class RelayCore:
     ) -> None:
         self._config = config
         self._site = config.nodes[node_name].site
-        self._ledger = config.get_ledger(self._site)
+        self._ledgers = LedgerGroup(config, self._site, outbox)
+        self._senders = SenderFilter(config, node_name)
         role = config.sites[self._site].role
         self._processes_on_arrival = role is SiteRole.PRIMARY or (
             role is SiteRole.STANDBY and config.cluster.standby_mode == "hot"
@@ -62,13 +65,17 @@ class RelayCore:
         self._reservation = LinkReservation(config, self._site)
         self._tasks = TaskScheduler(config, node_name, self._urgencies, outbox, self._instructions)
         self._reporter = ShareReporter(
-            self._ledger, rng.randbytes(16), store, pipeline_ids, outbox, self._instructions
+            self._ledgers, rng.randbytes(16), store, pipeline_ids, outbox, self._instructions
         )
-        self._is_ledger_live = False
+        self._live_ledgers: frozenset[str] = frozenset()
         self._unsent_signals: dict[str, list[FileCustody]] = {}
         self._unreported_files: dict[FileKey, None] = {}
         self._querying_peers: FIFOCache[FileKey, tuple[str, ...]] = FIFOCache(MAX_QUERIED_FILES)
         """Peers that may be sending each file. They are told of blocks that another peer delivers."""
+
+    def send_to_ledgers(self, message: Message) -> None:
+        """Queue `message` for every ledger replica of this site."""
+        self._ledgers.send_to_all(message)
 
     def handle_file_ingested(self, file: FileKey, forwarding: Forwarding, readout: float, now: float) -> None:
         """Start moving a file that the camera uploaded and that is now durable."""
@@ -111,6 +118,8 @@ class RelayCore:
         self._sender.drop_file(chunk.file)
 
     def handle_message(self, envelope: Envelope, now: float) -> None:
+        if not self._senders.is_permitted(envelope):
+            return
         match envelope.message:
             case CustodySignal() as signal:
                 self._sender.handle_signal(envelope.source, signal, now)
@@ -118,14 +127,14 @@ class RelayCore:
                 self._answer_query(envelope.source, query)
             case FileRequest() as request:
                 self._sender.handle_request(request, envelope.sent_time)
-            case _ if envelope.source == self._ledger:
+            case _ if envelope.source in self._ledgers.names:
                 self._handle_ledger_message(envelope, now)
 
     def handle_view(self, view: NetworkView, now: float) -> None:
         self._sender.handle_view(view, now)
         self._reservation.handle_view(view)
-        was_ledger_live, self._is_ledger_live = self._is_ledger_live, self._ledger in view.live_peers
-        if self._is_ledger_live and not was_ledger_live:
+        previous, self._live_ledgers = self._live_ledgers, view.live_peers.intersection(self._ledgers.names)
+        if self._live_ledgers - previous:
             self._reporter.handle_ledger_connected(now)
 
     def handle_tick(self, now: float) -> None:
@@ -155,7 +164,7 @@ class RelayCore:
             self._outbox.send(peer, CustodySignal(files))
         self._unsent_signals.clear()
         if self._unreported_files:
-            self._outbox.send(self._ledger, FilesStored(list(self._unreported_files)))
+            self.send_to_ledgers(FilesStored(list(self._unreported_files)))
             self._unreported_files.clear()
         self._sender.send_queries(now)
         self._tasks.send_results()
@@ -166,18 +175,18 @@ class RelayCore:
     def _handle_ledger_message(self, envelope: Envelope, now: float) -> None:
         match envelope.message:
             case ProcessRequest() as request:
-                self._tasks.handle_request(request, envelope.sent_time, now)
+                self._tasks.handle_request(envelope.source, request, envelope.sent_time, now)
             case ImageResolved(object_key):
                 self._urgencies.mark_resolved(object_key)
                 self._reservation.handle_image_resolved(object_key, now)
                 self._tasks.cancel_queued_tasks(object_key)
                 self._sender.demote_object(object_key, Urgency.BACKLOG)
             case ShareQuery() as query:
-                self._reporter.handle_query(query, now)
+                self._reporter.handle_query(envelope.source, query, now)
             case ReleaseFiles() as release:
                 self._reporter.handle_release(release, now)
             case ManifestRequest() as manifest_request:
-                self._reporter.handle_manifest_request(manifest_request)
+                self._reporter.handle_manifest_request(envelope.source, manifest_request)
 
     def _answer_query(self, peer: str, query: CustodyQuery) -> None:
         def send_signal(held: list[FileCustody], now: float) -> None:

@@ -17,6 +17,7 @@ from cachetools import FIFOCache
 
 from polaris_relay.custody.interning import intern_manifest
 from polaris_relay.custody.relay.instructions import ConfirmShare, DeleteFiles, Instruction, LoadManifest
+from polaris_relay.custody.relay.ledger_group import LedgerGroup
 from polaris_relay.model.custody_messages import (
     MAX_MANIFESTS_PER_REQUEST,
     ManifestDelivery,
@@ -62,14 +63,14 @@ class _Query(NamedTuple):
 class ShareReporter:
     def __init__(
         self,
-        ledger: str,
+        ledgers: LedgerGroup,
         incarnation: bytes,
         store: StoreState,
         pipeline_ids: list[str],
         outbox: Outbox,
         instructions: list[Instruction],
     ) -> None:
-        self._ledger = ledger
+        self._ledgers = ledgers
         self._incarnation = incarnation
         self._store = store
         self._pipeline_ids = pipeline_ids
@@ -93,7 +94,7 @@ class ShareReporter:
         if self._record_losses() or now >= self._next_report_time:
             self._send_report(now)
 
-    def handle_query(self, query: ShareQuery, now: float) -> None:
+    def handle_query(self, ledger: str, query: ShareQuery, now: float) -> None:
         self._record_losses()
         incarnation, version = query.acknowledged
         if incarnation == self._incarnation and version >= self._loss_version:
@@ -103,7 +104,7 @@ class ShareReporter:
             self._send_report(now)
         elif not is_deleting and now >= self._retry_times.get(query.query_id, now):
             self._record_query(query, now)
-            callback = partial(self._send_share, query.query_id)
+            callback = partial(self._send_share, ledger, query.query_id)
             manifest = intern_manifest(query.manifest)
             was_intact = manifest.sequence in self._reported_intact
             self._instructions.append(
@@ -119,9 +120,9 @@ class ShareReporter:
             self._send_report(now)
             self._instructions.append(DeleteFiles(files, partial(self._finish_deletion, keys)))
 
-    def handle_manifest_request(self, request: ManifestRequest) -> None:
+    def handle_manifest_request(self, ledger: str, request: ManifestRequest) -> None:
         for sequence in itertools.islice(request.sequences, MAX_MANIFESTS_PER_REQUEST):
-            self._instructions.append(LoadManifest(sequence, self._send_manifest))
+            self._instructions.append(LoadManifest(sequence, partial(self._send_manifest, ledger)))
 
     def _is_latest_query(self, key: ObjectKey, query_id: int) -> bool:
         return key in self._latest_queries and self._latest_queries[key].query_id == query_id
@@ -140,15 +141,17 @@ class ShareReporter:
 
     def _send_report(self, now: float) -> None:
         self._next_report_time = now + REPORT_INTERVAL_S
-        self._outbox.send(self._ledger, self._create_report())
+        self._ledgers.send_to_all(self._create_report())
 
-    def _send_share(self, query_id: int, held: list[int], corrupt: list[int], now: float) -> None:
+    def _send_share(
+        self, ledger: str, query_id: int, held: list[int], corrupt: list[int], now: float
+    ) -> None:
         self._retry_times[query_id] = -math.inf
-        self._outbox.send(self._ledger, ShareReply(query_id, held, corrupt, self._create_report()))
+        self._outbox.send(ledger, ShareReply(query_id, held, corrupt, self._create_report()))
 
-    def _send_manifest(self, manifest: Manifest | None, now: float) -> None:
+    def _send_manifest(self, ledger: str, manifest: Manifest | None, now: float) -> None:
         if manifest is not None:
-            self._outbox.send(self._ledger, ManifestDelivery(manifest))
+            self._outbox.send(ledger, ManifestDelivery(manifest))
 
     def _record_losses(self) -> bool:
         """Return whether a sequence has left `intact` since the last call."""

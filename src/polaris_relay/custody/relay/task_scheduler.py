@@ -1,4 +1,4 @@
-"""Starts pipeline runs for the science files that a relay holds, and reports results to its ledger."""
+"""Starts pipeline runs for the science files that a relay holds, and reports results to its ledgers."""
 
 import heapq
 import itertools
@@ -45,7 +45,7 @@ class TaskScheduler:
     ) -> None:
         site = config.nodes[node_name].site
         self._node_name = node_name
-        self._ledger = config.get_ledger(site)
+        self._ledgers = config.list_ledgers(site)
         self._siblings = [name for name in config.list_nodes(site, NodeRole.RELAY) if name != node_name]
         self._urgencies = urgencies
         self._outbox = outbox
@@ -55,7 +55,8 @@ class TaskScheduler:
         self._arrival_indexes = itertools.count()
         self._free_run_count = (config.nodes[node_name].worker_count or get_core_count()) + MAX_PREPARED_RUNS
         self._results: FIFOCache[DetectorTask, DetectorResult] = FIFOCache(MAX_CACHED_RESULTS)
-        self._unsent: dict[DetectorTask, DetectorResult] = {}
+        self._unsent: dict[str, dict[DetectorTask, DetectorResult]] = {name: {} for name in self._ledgers}
+        """By ledger. A new result goes to every replica, and a repeated one to the replica that asked."""
 
     def start_task(self, task: DetectorTask, readout: float, now: float) -> None:
         urgency, readout = self._urgencies.rank_object(task.image_key, Urgency.FRESH, readout, now)
@@ -72,11 +73,11 @@ class TaskScheduler:
         self._queue = [entry for entry in self._queue if entry[-1].task in self._unfinished]
         heapq.heapify(self._queue)
 
-    def handle_request(self, request: ProcessRequest, sent_time: float, now: float) -> None:
+    def handle_request(self, ledger: str, request: ProcessRequest, sent_time: float, now: float) -> None:
         unstarted: dict[FileKey, DetectorTask] = {}
         for task in map(intern_task, request.tasks):
             if task in self._results:
-                self._unsent[task] = self._results[task]
+                self._unsent[ledger][task] = self._results[task]
             elif task not in self._unfinished:
                 unstarted[task.science] = task
         if unstarted:
@@ -84,12 +85,13 @@ class TaskScheduler:
             key = next(iter(unstarted.values())).image_key
             _, readout = self._urgencies.rank_object(key, Urgency.FRESH, sent_time - request.age_s, now)
             callback = partial(self._start_held_tasks, unstarted, readout)
-            self._instructions.append(LookUpCustody(list(unstarted), callback, request_key=self._ledger))
+            self._instructions.append(LookUpCustody(list(unstarted), callback, request_key=ProcessRequest))
 
     def send_results(self) -> None:
-        if self._unsent:
-            self._outbox.send(self._ledger, ProcessResults(list(self._unsent.items())))
-            self._unsent.clear()
+        for ledger, results in self._unsent.items():
+            if results:
+                self._outbox.send(ledger, ProcessResults(list(results.items())))
+                results.clear()
 
     def _issue_runs(self) -> None:
         while self._queue and self._free_run_count:
@@ -110,7 +112,9 @@ class TaskScheduler:
         self._free_run_count += 1
         self._issue_runs()
         if isinstance(outcome, DetectorResult):
-            self._results[task] = self._unsent[task] = outcome
+            self._results[task] = outcome
+            for results in self._unsent.values():
+                results[task] = outcome
         elif outcome == task.reference:
             urgency, _ = self._urgencies.rank_object(task.image_key, Urgency.FRESH, readout, now)
             files_by_target = {self._node_name: [task.reference]}

@@ -66,7 +66,9 @@ class PinResolver:
         """Check the open images again, and return the sealed manifests whose resolution has changed."""
         state = self._state
         self._images = {
-            sequence: image for sequence, image in self._images.items() if sequence in state.unresolved
+            sequence: image
+            for sequence, image in self._images.items()
+            if sequence in state.images.without_local_batch
         }
         if not self._images:
             return []

@@ -74,7 +74,7 @@ class SupplementSealer:
         self._scan_time = now + _SCAN_INTERVAL_S
         state = self._state
         candidates = state.manifests.sequences - state.manifests.references - self._batches.decided
-        candidates = candidates - state.unresolved - state.sets[_EXAMINED_SET]
+        candidates = candidates - state.images.without_local_batch - state.sets[_EXAMINED_SET]
         queue = self._unscanned & candidates or candidates
         sequences = list(itertools.islice(reversed(queue), _MANIFESTS_PER_SCAN))
         self._unscanned = queue - SequenceSet.from_numbers(sequences)

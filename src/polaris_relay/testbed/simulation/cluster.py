@@ -151,7 +151,7 @@ class SimulatedCluster:
                 state = ledger.machine.state
                 if state.find_unknown_manifests() or state.manifests.sequences - state.holdings.receipts:
                     yield f"P2: {name} lacks a manifest or a receipt"
-                if state.unresolved:
+                if state.images.without_local_batch:
                     yield f"progress: {name} counts a published image as unprocessed"
 
     def _find_missing_copies(self, submission: Submission) -> Iterator[str]:

@@ -18,7 +18,7 @@ QUERY_INTERVAL_S = 1.0
 
 
 @dataclass(frozen=True)
-class SurveyResult:
+class ShareQueryResult:
     manifest: Manifest
     query_id: int
     shares: Shares
@@ -29,14 +29,14 @@ class SurveyResult:
         return [self.manifest.entries[index] for index in list_missing_indexes(self.manifest, self.shares)]
 
 
-SurveyCallback = Callable[[SurveyResult, float], None]
+ShareQueryCallback = Callable[[ShareQueryResult, float], None]
 
 
 @dataclass
 class _Survey:
     manifest: Manifest
     verify: bool
-    callback: SurveyCallback
+    callback: ShareQueryCallback
     shares: Shares = field(default_factory=dict)
     corrupt_indexes: set[int] = field(default_factory=set)
     next_query_times: dict[str, float] = field(default_factory=dict)
@@ -46,18 +46,18 @@ class _Survey:
     """Of each relay's last report without the sequence. An earlier reply may list a file that is lost."""
 
 
-class Surveyor:
+class ShareQueryTracker:
     def __init__(self, holdings: SiteHoldings, outbox: Outbox, rng: random.Random) -> None:
         self._holdings = holdings
         self._outbox = outbox
         self._rng = rng
         self._surveys: dict[int, _Survey] = {}
 
-    def start_survey(self, manifest: Manifest, callback: SurveyCallback, *, verify: bool = False) -> None:
+    def start_query(self, manifest: Manifest, callback: ShareQueryCallback, *, verify: bool = False) -> None:
         """`callback` runs exactly once, after the holdings have recorded the result."""
         self._surveys[self._rng.getrandbits(63)] = _Survey(manifest, verify, callback)
 
-    def is_surveying(self, key: ObjectKey) -> bool:
+    def is_querying(self, key: ObjectKey) -> bool:
         return any(survey.manifest.object_key == key for survey in self._surveys.values())
 
     def handle_report(self, relay: str, report: RelayReport) -> None:
@@ -91,7 +91,7 @@ class Surveyor:
         elif reply.corrupt:
             survey.next_query_times.pop(relay, None)
 
-    def advance_surveys(self, now: float) -> None:
+    def advance_queries(self, now: float) -> None:
         """Finish the surveys that have all their replies, and send the queries that are due."""
         reports = self._holdings.reports
         for query_id, survey in list(self._surveys.items()):
@@ -100,7 +100,7 @@ class Surveyor:
                 shares = {relay: survey.shares[relay] for relay in reports}
                 self._record_survey(survey, shares)
                 survey.callback(
-                    SurveyResult(survey.manifest, query_id, shares, sorted(survey.corrupt_indexes)), now
+                    ShareQueryResult(survey.manifest, query_id, shares, sorted(survey.corrupt_indexes)), now
                 )
         for query_id, survey in self._surveys.items():
             for relay, report in reports.items():

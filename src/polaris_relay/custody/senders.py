@@ -1,0 +1,83 @@
+"""The table of which nodes may send each message to a ledger or a relay.
+
+The transport authenticates the source of every message. A ledger or a relay drops a message whose source
+does not have the listed relation to it, so no handler has to check.
+"""
+
+import enum
+import logging
+
+from polaris_relay.model import custody_messages as custody
+from polaris_relay.model import gateway_messages as gateway
+from polaris_relay.model import ingest_messages as ingest
+from polaris_relay.model import publication_messages as publication
+from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.network import Envelope, Message
+
+logger = logging.getLogger(__name__)
+
+
+class Sender(enum.Flag):
+    """The role of a message's source, and whether it is at the receiver's site."""
+
+    LOCAL_RELAY = enum.auto()
+    REMOTE_RELAY = enum.auto()
+    LOCAL_LEDGER = enum.auto()
+    REMOTE_LEDGER = enum.auto()
+    GATEWAY = enum.auto()
+    RELAY = LOCAL_RELAY | REMOTE_RELAY
+    LEDGER = LOCAL_LEDGER | REMOTE_LEDGER
+
+
+PERMITTED_SENDERS: dict[type[Message], Sender] = {
+    custody.CustodyQuery: Sender.RELAY,
+    custody.CustodySignal: Sender.RELAY,
+    custody.FileRequest: Sender.LEDGER | Sender.LOCAL_RELAY,
+    custody.RelayReport: Sender.LOCAL_RELAY,
+    custody.RelayTelemetry: Sender.LOCAL_RELAY,
+    custody.UploadFailed: Sender.LOCAL_RELAY,
+    custody.FilesStored: Sender.LOCAL_RELAY,
+    custody.ShareQuery: Sender.LOCAL_LEDGER,
+    custody.ShareReply: Sender.LOCAL_RELAY,
+    custody.ReleaseFiles: Sender.LOCAL_LEDGER,
+    custody.ImageResolved: Sender.LOCAL_LEDGER,
+    custody.ProcessRequest: Sender.LOCAL_LEDGER,
+    custody.ProcessResults: Sender.LOCAL_RELAY,
+    custody.InventoryUpdate: Sender.REMOTE_LEDGER,
+    custody.ManifestDelivery: Sender.LEDGER | Sender.LOCAL_RELAY,
+    custody.VerificationRequest: Sender.REMOTE_LEDGER,
+    custody.VerificationReply: Sender.REMOTE_LEDGER,
+    ingest.UploadQuery: Sender.LOCAL_LEDGER,
+    ingest.UploadReport: Sender.LOCAL_RELAY,
+    ingest.SubmissionUpdate: Sender.LOCAL_LEDGER,
+    ingest.PipelineUpdate: Sender.LOCAL_LEDGER,
+    publication.BatchAdvertisement: Sender.LEDGER | Sender.GATEWAY,
+    publication.BatchRequest: Sender.LEDGER | Sender.GATEWAY,
+    publication.BatchTransfer: Sender.LEDGER | Sender.GATEWAY,
+    gateway.CutoutRequest: Sender.GATEWAY,
+    gateway.RevocationQuery: Sender.GATEWAY,
+    gateway.RevocationUpdate: Sender.LEDGER | Sender.GATEWAY,
+}
+"""Only ledgers may send a message that is not listed."""
+
+
+class SenderFilter:
+    def __init__(self, config: ClusterConfig, node_name: str) -> None:
+        site = config.nodes[node_name].site
+        local = {NodeRole.RELAY: Sender.LOCAL_RELAY, NodeRole.LEDGER: Sender.LOCAL_LEDGER}
+        remote = {NodeRole.RELAY: Sender.REMOTE_RELAY, NodeRole.LEDGER: Sender.REMOTE_LEDGER}
+        self._senders = {
+            name: (local if node.site == site else remote).get(node.role, Sender.GATEWAY)
+            for name, node in config.nodes.items()
+        }
+        self._logged_refusals: set[tuple[str, type[Message]]] = set()
+
+    def is_permitted(self, envelope: Envelope) -> bool:
+        """Return whether the source of `envelope` may send it. The first refusal of each kind is logged."""
+        source, message_type = envelope.source, type(envelope.message)
+        if self._senders[source] in PERMITTED_SENDERS.get(message_type, Sender.LEDGER):
+            return True
+        if (source, message_type) not in self._logged_refusals:
+            self._logged_refusals.add((source, message_type))
+            logger.warning("dropping a message that %s may not send: type=%s", source, message_type.__name__)
+        return False
