@@ -71,7 +71,8 @@ def _relate_to_reference(detections: Detections, match: Match, shape: Shape) -> 
     flux_scales = match.flux_scale * (
         match.flux_variation(points) if match.flux_variation else np.ones(len(points))
     )
-    points = points - complex(*match.offset)
+    # Rounding below the measurement error keeps the exact positions of images that share a pixel grid.
+    points = points - complex(*match.offset.round(2))
     if transform := match.resampling_transform:
         # Resampling keeps the value of a pixel, so it divides the counts of a source by the area ratio.
         points, flux_scales = transform(points), flux_scales / measure_scale(transform, shape) ** 2

@@ -134,11 +134,9 @@ def test_truncated_file_is_named(tmp_path, encoding, fraction):
     [
         (b"", "not a FITS file"),
         (b'{"airmass": 1.2}', "not a FITS file"),
-        (encode_hdus(fits.PrimaryHDU(SCIENCE[:50])), "shape mismatch: science.fits has 50 x 64"),
         (encode_hdus(fits.PrimaryHDU(np.zeros((3, 64, 64)))), "no two-dimensional image"),
-        (encode_hdus(fits.ImageHDU(SCIENCE), fits.ImageHDU(SCIENCE)), "extension count mismatch"),
     ],
-    ids=["empty", "json", "shape", "cube", "extensions"],
+    ids=["empty", "json", "cube"],
 )
 def test_unusable_file_gives_a_reason(tmp_path, science, expected):
     reply = process_bytes(tmp_path, science, ENCODERS["float64"](REFERENCE))

@@ -1,69 +1,169 @@
 """Runs a pipeline on each extension of a file pair and packs its detections in a canonical order."""
 
+import dataclasses
+import logging
+from collections.abc import Callable
+from functools import partial
+
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.model.batch import DETECTION_FIELDS, DetectorResult, DetectorStatus
-from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.pipeline.fits.astrometry import compute_midpoint_mjd_tai
-from polaris_relay.pipeline.inputs import FilePair
-from polaris_relay.pipeline.plugin import Detections, Parameters, Pipeline
+from polaris_relay.model.alerts import pack_column
+from polaris_relay.model.batch import DETECTION_FIELDS, DetectorResult, DetectorStatus, Problem, TimeSource
+from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
+from polaris_relay.model.keywords import find_band
+from polaris_relay.pipeline.builtin import register_reference
+from polaris_relay.pipeline.fits.calibration import calibrate_sources
+from polaris_relay.pipeline.fits.exposure_time import read_exposure_time
+from polaris_relay.pipeline.inputs import FilePair, NoReferenceExtensionError
+from polaris_relay.pipeline.plugin import Detections, Image, Parameters, Pipeline
 
 MAX_ALERTS_PER_DETECTOR = 50_000
+_MAX_EXTENSION_ATTEMPTS = 3
+_MAX_REASON_LENGTH = 600
+_COLUMN_NAMES = ("magnitude", "magnitudeErr", "reliability")
+_ROW_FIELDS = np.dtype(
+    [*DETECTION_FIELDS, *((name, "<f4") for name in _COLUMN_NAMES), ("extension_index", "<i4")]
+)
+
+Rows = NDArray[np.void]
+Columns = dict[str, NDArray[np.float64]]
+"""The fields of `Detections` that are not None."""
+
+logger = logging.getLogger(__name__)
 
 
-def _pack_detections(detections: Detections) -> NDArray[np.void]:
-    """Return DETECTION_FIELDS records without sky positions, most significant first."""
-    columns = [
-        np.asarray(column, np.float32)
-        for column in (detections.x, detections.y, detections.flux, detections.flux_error)
-    ]
-    x, y, flux, flux_error = columns
-    if any(column.shape != (x.size,) for column in columns):
-        shapes = [column.shape for column in columns]
+def _validate_detections(detections: Detections) -> Columns:
+    """Return the columns of `detections`, most significant row first."""
+    columns = {
+        name: np.asarray(values, np.float64)
+        for name, values in vars(detections).items()
+        if values is not None
+    }
+    if any(column.shape != (columns["x"].size,) for column in columns.values()):
+        shapes = [column.shape for column in columns.values()]
         raise InvalidInputError(f"the pipeline returned columns of unequal length: {shapes=}")
-    snr = np.abs(flux) / flux_error
-    if not (np.isfinite(np.array([*columns, snr])).all() and (flux_error > 0).all()):
+    x, y, flux, flux_error = (columns[name].astype(np.float32) for name in ("x", "y", "flux", "flux_error"))
+    snr = columns["snr"] = np.abs(flux) / flux_error
+    if not (np.isfinite(np.array(list(columns.values()), np.float32)).all() and (flux_error > 0).all()):
         raise InvalidInputError("the pipeline returned a value that is not finite, or flux_error <= 0")
-    records = np.zeros(x.size, DETECTION_FIELDS)
-    for name, column in zip(("x", "y", "psfFlux", "psfFluxErr", "snr"), [*columns, snr], strict=True):
-        records[name] = column
-    return records[np.lexsort((flux_error, flux, x, y, -snr))]
+    if np.any(np.abs(columns.get("reliability", 0) - 0.5) > 0.5) or np.any(columns.get("flux_scale", 1) <= 0):
+        raise InvalidInputError("the pipeline returned a reliability outside 0 to 1, or flux_scale <= 0")
+    if ("reference_x" in columns) != ("reference_y" in columns):
+        raise InvalidInputError("the pipeline returned only one of reference_x and reference_y")
+    order = np.lexsort((flux_error, flux, x, y, -snr))
+    return {name: column[order] for name, column in columns.items()}
+
+
+def _call_pipeline(
+    pipeline: Pipeline, science: Image, reference: Image, parameters: Parameters
+) -> Detections:
+    if science.pixels.shape == reference.pixels.shape or hasattr(pipeline, "accepts_any_reference_shape"):
+        return pipeline(science, reference, parameters)
+    detections = pipeline(science, register_reference(science, reference), parameters)
+    # These columns describe the resampled reference, to which the file's WCS and zero point do not apply.
+    return dataclasses.replace(detections, reference_x=None, reference_y=None, flux_scale=None)
+
+
+def _calibrate_detections(files: FilePair, index: int, columns: Columns, rows: Rows) -> tuple[str, ...]:
+    """Set the sky positions and magnitudes of `rows`. Return the reasons for values that are NaN."""
+    calibration = calibrate_sources(
+        *files.get_file_images(index),
+        np.column_stack([rows["x"], rows["y"]]).astype(np.float64),
+        columns["flux"],
+        columns["flux_error"],
+        reference_positions=np.column_stack([columns["reference_x"], columns["reference_y"]])
+        if "reference_x" in columns
+        else None,
+        flux_scales=columns.get("flux_scale"),
+    )
+    rows["ra"], rows["dec"] = calibration.ra, calibration.dec
+    rows["magnitude"], rows["magnitudeErr"] = calibration.magnitude, calibration.magnitude_error
+    return calibration.problems
 
 
 def _process_extension(
     files: FilePair, index: int, pipeline: Pipeline, parameters: Parameters
-) -> NDArray[np.void]:
+) -> tuple[Rows, tuple[str, ...]]:
     science, reference = files.read_images(index)
-    records = _pack_detections(pipeline(science, reference, parameters))
-    positions = np.column_stack([records["x"], records["y"]]).astype(np.float64)
-    records["ra"], records["dec"] = science.compute_sky_positions(positions).T
-    return records
+    columns = _validate_detections(_call_pipeline(pipeline, science, reference, parameters))
+    rows = np.zeros(len(columns["x"]), _ROW_FIELDS)
+    for field, name in (
+        ("x", "x"),
+        ("y", "y"),
+        ("psfFlux", "flux"),
+        ("psfFluxErr", "flux_error"),
+        ("snr", "snr"),
+    ):
+        rows[field] = columns[name]
+    rows["reliability"], rows["extension_index"] = columns.get("reliability", np.nan), index
+    return rows, _calibrate_detections(files, index, columns, rows)
+
+
+def _isolate_exceptions(process: Callable[[], tuple[Rows, tuple[str, ...]]]) -> tuple[Rows, tuple[str, ...]]:
+    """Retry one extension of a mosaic. The pool's retries would end in a failure of the whole file."""
+    for attempt in range(1, _MAX_EXTENSION_ATTEMPTS + 1):
+        try:
+            return process()
+        except (InvalidInputError, RetryableError, ConfigError, MemoryError):
+            raise
+        except Exception as error:
+            reason = f"attempt {attempt} of {_MAX_EXTENSION_ATTEMPTS} failed: {type(error).__name__}: {error}"
+            logger.exception("pipeline %s", reason)
+    raise InvalidInputError(reason)
+
+
+def _process_extensions(
+    files: FilePair, pipeline: Pipeline, parameters: Parameters
+) -> tuple[Rows, int, list[Problem]]:
+    """Return the most significant rows, the count of all rows, and the problems. Raises if all fail."""
+    rows, total_count = np.zeros(0, _ROW_FIELDS), 0
+    problems: list[Problem] = []
+    for index, name in enumerate(files.extension_names):
+        process = partial(_process_extension, files, index, pipeline, parameters)
+        try:
+            added, reasons = _isolate_exceptions(process) if files.extension_count > 1 else process()
+        except InvalidInputError as error:
+            if files.extension_count == 1:
+                raise
+            is_unpaired = isinstance(error, NoReferenceExtensionError)
+            status = DetectorStatus.NO_REFERENCE if is_unpaired else DetectorStatus.FAILED
+            problems.append(Problem(status, str(error)[:_MAX_REASON_LENGTH], name))
+            continue
+        problems += [Problem(DetectorStatus.OK, text, name if files.is_mosaic else None) for text in reasons]
+        total_count += len(added)
+        rows = np.concatenate([rows, added]) if len(rows) else added
+        if len(rows) > MAX_ALERTS_PER_DETECTOR:
+            rows = rows[np.sort(np.argsort(-rows["snr"], kind="stable")[:MAX_ALERTS_PER_DETECTOR])]
+    if sum(problem.status is not DetectorStatus.OK for problem in problems) == files.extension_count:
+        raise InvalidInputError(
+            f"all {files.extension_count} extensions failed; {problems[0].extension}: {problems[0].reason}"
+        )
+    reason = f"{files.task.science.name} lacks this extension of reference {files.task.reference.name}"
+    problems += [Problem(DetectorStatus.MISSING, reason, name) for name in files.list_absent_extensions()]
+    return rows, total_count, problems
 
 
 def run_pipeline(files: FilePair, pipeline: Pipeline, parameters: Parameters) -> DetectorResult:
-    records = np.zeros(0, DETECTION_FIELDS)
-    extension_indexes = np.zeros(0, np.intp)
-    total_count = 0
-    for index in range(files.extension_count):
-        added = _process_extension(files, index, pipeline, parameters)
-        total_count += len(added)
-        records = np.concatenate([records, added]) if index else added
-        extension_indexes = np.concatenate([extension_indexes, np.full(len(added), index)])
-        if len(records) > MAX_ALERTS_PER_DETECTOR:
-            kept = np.sort(np.argsort(-records["snr"], kind="stable")[:MAX_ALERTS_PER_DETECTOR])
-            records, extension_indexes = records[kept], extension_indexes[kept]
-    is_truncated = total_count > len(records)
-    counts = np.bincount(extension_indexes, minlength=files.extension_count).tolist()
+    rows, total_count, problems = _process_extensions(files, pipeline, parameters)
+    is_truncated = total_count > len(rows)
+    counts = np.bincount(rows["extension_index"], minlength=files.extension_count).tolist()
     header, exposure = files.science.get_header(files.science.science_hdus[0]), files.task.exposure
+    time = read_exposure_time(header, exposure.readout_time, files.science.keywords)
+    if time.problem:
+        problems.append(Problem(DetectorStatus.OK, time.problem))
     return DetectorResult(
         detector=files.task.detector,
         status=DetectorStatus.TRUNCATED if is_truncated else DetectorStatus.OK,
-        reason=f"kept the {len(records)} most significant of {total_count} detections"
-        if is_truncated
-        else None,
-        midpoint_mjd_tai=compute_midpoint_mjd_tai(header, exposure.readout_time),
-        band=exposure.band or header.get_text("FILTER"),
-        detections=records.tobytes(),
-        extension_counts=tuple(counts) if files.extension_count > 1 else (),
+        reason=f"kept the {len(rows)} most significant of {total_count} detections" if is_truncated else None,
+        midpoint_mjd_tai=time.midpoint_mjd_tai,
+        band=exposure.band or find_band(header, files.science.keywords).value,
+        detections=rows[[name for name, _ in DETECTION_FIELDS]].astype(DETECTION_FIELDS).tobytes(),
+        extension_counts=tuple(counts) if files.is_mosaic else (),
+        extension_names=tuple(files.extension_names) if files.is_mosaic else (),
+        columns=tuple(
+            pack_column(name, rows[name]) for name in _COLUMN_NAMES if not np.isnan(rows[name]).all()
+        ),
+        problems=tuple(problems),
+        time_source=TimeSource.HEADER if time.is_from_header else TimeSource.READOUT,
     )

@@ -4,23 +4,31 @@ import dataclasses
 import errno
 import mmap
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
+import numpy as np
 from blake3 import blake3
+from numpy.typing import NDArray
 
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.manifest import DetectorTask
+from polaris_relay.pipeline.extensions import list_extension_names, pair_by_label
 from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
 from polaris_relay.pipeline.fits.reader import FitsFile, Hdu
 from polaris_relay.pipeline.jobs import CorruptInputError
+from polaris_relay.pipeline.masks import mask_non_sky_pixels
 from polaris_relay.pipeline.plugin import Image
 
 _MAP_FLAGS = mmap.MAP_SHARED | getattr(mmap, "MAP_POPULATE", 0)
+
+
+class NoReferenceExtensionError(InvalidInputError):
+    """The reference has no counterpart of one extension of the science file."""
 
 
 @contextmanager
@@ -50,35 +58,65 @@ def _open_verified(file: FileKey, path: Path, keywords: KeywordMap, stack: ExitS
 def _read_image(key: FileKey, file: FitsFile, hdu: Hdu) -> Image:
     with _name_file_in_errors(key):
         image = file.read_image(hdu)
+    mask_non_sky_pixels(image)
     return dataclasses.replace(image, compute_sky_positions=partial(compute_sky_positions, file, hdu))
 
 
+def _compute_center_direction(file: FitsFile, hdu: Hdu) -> NDArray[np.float64]:
+    """Return the ICRS unit vector of the center of `hdu`; NaN without a WCS."""
+    ra, dec = np.radians(compute_sky_positions(file, hdu, np.array([hdu.axes[:2]]) / 2)[0])
+    return np.array([np.cos(dec) * np.cos(ra), np.cos(dec) * np.sin(ra), np.sin(dec)])
+
+
+def _pair_extensions(science: FitsFile, reference: FitsFile) -> Sequence[Hdu | None]:
+    """Return the reference's HDU for each science HDU: by label, else by order, else by position."""
+    hdus, candidates = science.science_hdus, reference.science_hdus
+    if len(hdus) == len(candidates) == 1:
+        return candidates
+    if pairs := pair_by_label(science, reference):
+        return pairs
+    if len(candidates) in (1, len(hdus)):
+        return candidates * (len(hdus) // len(candidates))
+    directions = np.array([_compute_center_direction(reference, hdu) for hdu in candidates])
+    all_cosines = (directions @ _compute_center_direction(science, hdu) for hdu in hdus)
+    return [
+        candidates[np.nanargmax(cosines)] if np.isfinite(cosines).any() else None for cosines in all_cosines
+    ]
+
+
 class FilePair:
-    """Extensions pair by EXTNAME and EXTVER if both files have the same unique names, else by order."""
+    """An extension index counts the science file's `science_hdus`."""
 
     def __init__(self, task: DetectorTask, science: FitsFile, reference: FitsFile) -> None:
-        self.task, self.science, self._reference = task, science, reference
+        self.task, self.science, self.reference = task, science, reference
         self.extension_count = len(science.science_hdus)
-        self._reference_hdus = reference.science_hdus
-        if len(self._reference_hdus) != self.extension_count:
-            raise InvalidInputError(
-                f"extension count mismatch: {task.science.name} has {self.extension_count} images, "
-                f"reference {task.reference.name} has {len(self._reference_hdus)}"
+        self.extension_names = list_extension_names(science.science_hdus)
+        self.is_mosaic = self.extension_count > 1 or len(reference.science_hdus) > 1
+        self._reference_hdus = _pair_extensions(science, reference)
+
+    def list_absent_extensions(self) -> list[str]:
+        """Return the names of the reference's extensions that a science file with several lacks."""
+        hdus, paired_indexes = self.reference.science_hdus, {hdu.index for hdu in self._reference_hdus if hdu}
+        names = zip(list_extension_names(hdus), hdus, strict=True)
+        return [name for name, hdu in names if self.extension_count > 1 and hdu.index not in paired_indexes]
+
+    def get_file_images(self, extension_index: int) -> tuple[tuple[FitsFile, Hdu], tuple[FitsFile, Hdu]]:
+        """Return the science file and HDU, and the reference's. Raises NoReferenceExtensionError."""
+        if (reference_hdu := self._reference_hdus[extension_index]) is None:
+            name, names = (
+                self.extension_names[extension_index],
+                list_extension_names(self.reference.science_hdus),
             )
-        by_name = {hdu.name: hdu for hdu in self._reference_hdus}
-        if sorted(by_name) == sorted(hdu.name for hdu in science.science_hdus):
-            self._reference_hdus = [by_name[hdu.name] for hdu in science.science_hdus]
+            raise NoReferenceExtensionError(
+                f"reference {self.task.reference.name} has no extension {name}: "
+                f"it has {len(names)}, starting with {', '.join(names[:4])}"
+            )
+        return (self.science, self.science.science_hdus[extension_index]), (self.reference, reference_hdu)
 
     def read_images(self, extension_index: int) -> tuple[Image, Image]:
-        """Return the science image and the reference image, which have the same shape."""
-        hdu, reference_hdu = self.science.science_hdus[extension_index], self._reference_hdus[extension_index]
-        if hdu.axes[:2] != reference_hdu.axes[:2]:
-            raise InvalidInputError(
-                f"shape mismatch: {self.task.science.name} has {hdu.axes[1]} x {hdu.axes[0]} pixels, "
-                f"reference {self.task.reference.name} has {reference_hdu.axes[1]} x {reference_hdu.axes[0]}"
-            )
-        science = _read_image(self.task.science, self.science, hdu)
-        return science, _read_image(self.task.reference, self._reference, reference_hdu)
+        """Return the science image and the reference image, with NaN in the pixels that are not sky."""
+        science, reference = self.get_file_images(extension_index)
+        return _read_image(self.task.science, *science), _read_image(self.task.reference, *reference)
 
 
 @contextmanager

@@ -1,14 +1,21 @@
 """Runs every compiled loop once, so that no job compiles one and forked workers share the machine code."""
 
+from pathlib import Path
+
 import cv2
 import numpy as np
 
 from polaris_relay.pipeline.builtin import compile_loops
 from polaris_relay.pipeline.fits import rice
+from polaris_relay.pipeline.fits.exposure_time import load_leap_seconds
+from polaris_relay.pipeline.masks import mask_non_sky_pixels
+from polaris_relay.pipeline.plugin import Header, Image
 
 
 def load_compiled_code() -> None:
     cv2.setNumThreads(0)  # A process that forks must not start OpenCV's threads.
     heap = np.frombuffer(bytes(16), np.uint8)
     rice.decode_tiles(heap, np.array([[8, 0]]), 1, 32, 32, 0, np.empty(1, np.float32))
+    mask_non_sky_pixels(Image(np.zeros((1, 1), np.float32), np.inf, Header({}), Path(), 0))
+    load_leap_seconds()
     compile_loops()

@@ -7,7 +7,6 @@ rows, which cameras and fpack write, go to fits.rice. Every other encoding goes 
 import io
 import math
 import mmap
-import re
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -20,6 +19,7 @@ from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.file_compression import is_compressed, open_decompressor
 from polaris_relay.model.fits_header import Header, parse_header, round_up_to_block
 from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
+from polaris_relay.pipeline.extensions import select_science_hdus
 from polaris_relay.pipeline.fits import rice
 from polaris_relay.pipeline.fits.world_coordinates import CelestialWcs, read_celestial_wcs
 from polaris_relay.pipeline.plugin import Image, Pixels
@@ -30,11 +30,6 @@ MAX_HDU_COUNT = 4096
 MAX_GUNZIPPED_BYTES = 1024**3
 _SCALING_KEYWORDS = ("BZERO", "BSCALE", "BLANK")
 _COUNT_LIMITS = {"TFIELDS": 999, "GCOUNT": 1}
-
-_AUXILIARY_NAME = re.compile(
-    r"(.*[_. -])?(ERR|ERROR|SIGMA|RMS|UNCERT|VAR|VARIANCE|IVAR|INVVAR|WHT|WGT|WEIGHT|DQ|MASK|MSK|BPM|FLAGS?)"
-    r"([_. \d-].*)?"
-)
 
 
 @dataclass(frozen=True)
@@ -102,21 +97,6 @@ def _list_hdus(data: bytes | mmap.mmap) -> list[Hdu]:
     return hdus
 
 
-def _select_science_hdus(hdus: list[Hdu]) -> list[Hdu]:
-    """Return the SCI extensions if there are any, else the images that are not error, weight or mask maps."""
-    images = [
-        hdu for hdu in hdus if len(hdu.axes) >= 2 and 0 < math.prod(hdu.axes) == math.prod(hdu.axes[:2])
-    ]
-    if not images:
-        axes = [hdu.axes[:4] for hdu in hdus[:4]]
-        raise InvalidInputError(f"no two-dimensional image, or a truncated FITS file: HDU axes={axes}")
-    return (
-        [hdu for hdu in images if hdu.name[0] == "SCI"]
-        or [hdu for hdu in images if not _AUXILIARY_NAME.fullmatch(hdu.name[0])]
-        or images
-    )
-
-
 def _has_integer_rice_rows(hdu: Hdu) -> bool:
     header = hdu.header
     return (
@@ -157,8 +137,8 @@ class FitsFile:
         self._path, self._stream, self._data = path, stream, data
         self.keywords = keywords
         self.hdus = _list_hdus(data)
-        self.science_hdus = _select_science_hdus(self.hdus)
         self._wcs_by_index: dict[int, CelestialWcs] = {}
+        self.science_hdus = select_science_hdus(self)
 
     @cached_property
     def astropy_hdus(self) -> Any:
@@ -181,6 +161,10 @@ class FitsFile:
 
     def read_image(self, hdu: Hdu) -> Image:
         width, height = hdu.axes[:2]
+        if math.prod(hdu.axes) != width * height:
+            raise InvalidInputError(
+                f"no two-dimensional image: HDU {hdu.index} is a cube with axes={hdu.axes[:4]}"
+            )
         if width * height > MAX_IMAGE_PIXELS:
             raise InvalidInputError(
                 f"HDU {hdu.index} has {height} x {width} pixels, above the limit of {MAX_IMAGE_PIXELS}"
