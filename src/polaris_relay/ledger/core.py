@@ -17,9 +17,13 @@ from polaris_relay.ledger.images import ImageState
 from polaris_relay.ledger.ingest.sealing import Sealer
 from polaris_relay.ledger.manifest_sync import ManifestSync
 from polaris_relay.ledger.outage_log import OutageLog
+from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
+from polaris_relay.ledger.references.resolution import PinResolver
 from polaris_relay.ledger.restoration import BatchRestorer
+from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.ledger.share_queries import ShareQueryResult
 from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.ledger.supplements.sealing import SupplementSealer
 from polaris_relay.model.api import VerifyProblem, VerifyReport
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.config import ClusterConfig, SiteRole
@@ -85,6 +89,12 @@ class LedgerCore:
         self._restorer = BatchRestorer(self.state, self.publisher, batches)
         self._backups = BackupScheduler(self.state, self.publisher)
         self._is_processing_site = site in config.processing_sites
+        self.sequences = SequenceAllocator(self.state)
+        self._references = ReferenceKnowledge(self.state)
+        self.pins = PinResolver(self.state, self._references)
+        self.supplements: SupplementSealer | None = None
+        if self._is_processing_site:
+            self.supplements = SupplementSealer(self.state, batches, self._references, self.sequences)
         self.commit_latencies: list[float] = []
         """Seconds from readout to commit. The driver drains this list into its metrics."""
 
@@ -119,7 +129,7 @@ class LedgerCore:
         self._update_state(now)
         self.state.images.record_known_batches(self.publisher.known_sequences)
         self._open_queued_images(now)
-        for machine in (self.sealer, self._manifest_sync, self._custodian):
+        for machine in (self.sealer, self.supplements, self._manifest_sync, self._custodian):
             if machine is not None:
                 machine.handle_tick(now)
         self._restorer.handle_tick(now)
@@ -178,11 +188,20 @@ class LedgerCore:
             state.timeline.record_stage(key, event.stage, now)
             if event.stage == "committed":
                 state.images.record_batch(key)
+                self._record_committed_manifest(key)
                 self._announce_batch(key)
                 self._record_commit_latency(key, now)
         state.images.update_states(now)
-        state.publish_inventory(now)
+        self._references.update_state(now)
+        state.publish_inventory(self._references.has_history, now)
+        for manifest in self.pins.take_changed_manifests(now):
+            self._open_image(manifest, now)
         state.timeline.record_pending_stage("saved", state.is_saved, now)
+
+    def _record_committed_manifest(self, key: ObjectKey) -> None:
+        sequence = self.batches.find_sequence(key.object_id)
+        if sequence is not None and (batch := self.batches.get_batch(sequence)):
+            self.state.manifests.record_committed_manifest(batch.manifest)
 
     def _record_commit_latency(self, key: ObjectKey, now: float) -> None:
         """Record a batch that this process waited for. A repair or the refill of a disk is no new commit."""
@@ -212,9 +231,9 @@ class LedgerCore:
 
     def _open_image(self, manifest: Manifest, now: float) -> None:
         """Give an open image to the publisher, or update its age and stamp there."""
-        if self._is_processing_site:
+        if self._is_processing_site and (resolved := self.pins.resolve_manifest(manifest, now)):
             stamp = self.state.images.get_stamp(manifest.sequence)
-            self.publisher.add_image(manifest, now - self.state.estimate_age(manifest, now), stamp, now)
+            self.publisher.add_image(resolved, now - self.state.estimate_age(manifest, now), stamp, now)
 
     def _open_queued_images(self, now: float) -> None:
         # Only an image whose files are here or on their way is worth a ProcessRequest.

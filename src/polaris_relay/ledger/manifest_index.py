@@ -49,6 +49,11 @@ class ManifestIndex:
             )
             self._new_manifests.append(self._cache_manifest(manifest))
 
+    def record_committed_manifest(self, manifest: Manifest) -> None:
+        """Replace the summit's prediction of the reference by the one that the batch was computed with."""
+        if manifest.sequence in self.sequences and self.get_manifest(manifest.sequence) != manifest:
+            self._catalog.put_manifest(self._cache_manifest(manifest))
+
     def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
         """A manifest whose row is corrupt leaves `sequences`, so reconciliation fetches it again."""
         if sequence in self._cache:

@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Callable
 
+from polaris_relay.ledger.references.knowledge import find_unmerged_references
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.custody_messages import MAX_MANIFESTS_PER_REQUEST, ManifestDelivery, ManifestRequest
 from polaris_relay.model.manifest import Manifest, Stamp
@@ -61,7 +62,8 @@ class ManifestSync:
         if offers := self._list_offers():
             source, offered = offers[self._timeout_count % len(offers)]
             # References come first, because ingest and processing wait for them. Then the newest images.
-            ordered = itertools.chain(reversed(offered & self._state.distributed), reversed(offered))
+            references = offered & (self._state.distributed | find_unmerged_references(self._state))
+            ordered = itertools.chain(reversed(references), reversed(offered))
             self._requested = SequenceSet.from_numbers(itertools.islice(ordered, MAX_MANIFESTS_PER_REQUEST))
             self._request_expiry_time = now + REQUEST_TIMEOUT_S
             self._state.outbox.send(source, ManifestRequest(self._requested))

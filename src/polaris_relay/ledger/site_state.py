@@ -3,7 +3,7 @@
 import random
 from collections.abc import Callable, Container, Iterable
 from functools import reduce
-from operator import and_, or_
+from operator import or_
 
 from polaris_relay.custody.placement import Placement
 from polaris_relay.ledger.durable_sets import DurableSets
@@ -105,7 +105,7 @@ class SiteState:
         inventories = map(self.inventories.get_inventory, self.config.sites)
         return sum(sequence in inventory.receipts for inventory in inventories) >= SAVED_COPY_COUNT
 
-    def publish_inventory(self, now: float) -> None:
+    def publish_inventory(self, has_reference_history: bool, now: float) -> None:
         reports = self.holdings.reports.values()
         pipeline_ids = set.intersection(*(set(report.pipeline_ids) for report in reports)) if reports else ()
         inventory = Inventory(
@@ -113,19 +113,11 @@ class SiteState:
             receipts=self.holdings.receipts,
             unavailable=self.holdings.find_unavailable(now),
             evicted=self.holdings.evicted,
-            distributed=self._update_distributed(),
+            distributed=self.distributed,
             pipeline_ids=tuple(sorted(pipeline_ids)),
             has_all_relays=self.holdings.has_all_relays,
             is_full=not self.holdings.has_free_space(BULK_SPACE_MULTIPLE),
+            references=self.manifests.references,
+            has_reference_history=has_reference_history,
         )
         self.inventories.publish_inventory(inventory, now)
-
-    def _update_distributed(self) -> SequenceSet:
-        for inventory in self.list_reachable_inventories():
-            self.sets["distributed"] |= inventory.distributed
-        if pending := self.manifests.references - self.distributed:
-            receipts = (
-                self.inventories.get_inventory(site).receipts for site in self.config.processing_sites
-            )
-            self.sets["distributed"] |= reduce(and_, receipts, pending)
-        return self.distributed

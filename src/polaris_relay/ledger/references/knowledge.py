@@ -11,6 +11,7 @@ the history, and after the loss of its ledger's catalog it takes the history fro
 from functools import reduce
 from operator import and_, or_
 
+from polaris_relay.ledger.references.selection import RECOVERED_SET
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.config import SiteRole
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
@@ -50,16 +51,19 @@ class ReferenceKnowledge:
         self._primary_contact_time = state.start_time
         self._is_durable = state.role is not SiteRole.SOURCE
         stored = state.catalog.list_state(_HISTORY_KEY).get(_HISTORY_KEY)
-        self._reported_relays: set[str] | None = set() if self._is_durable and stored is None else None
-        """The relays that have reported since the catalog was created. None for an older catalog."""
+        self._is_catalog_new = self._is_durable and stored is None
+        self._reported_relays: set[str] = set()
+        self._forgotten = EMPTY_SEQUENCES
+        """Manifests that the relays held when they first reported, and that the catalog still lacks."""
         self.has_history = self._is_durable and stored == b"1"
-        if self._reported_relays is not None:
+        if self._is_catalog_new:
             # A catalog of release 0.3.0 has manifests and no record.
             self._record_history(bool(state.manifests.sequences))
 
     def update_state(self, now: float) -> None:
         self._update_distributed(now)
-        if not self.has_history and (self._has_relay_history() or self._has_merged_history()):
+        has_relay_history = self._merge_first_reports() and self._is_catalog_new
+        if not self.has_history and (has_relay_history or self._has_merged_history()):
             self._record_history(True)
 
     def explain_uncertainty(self, now: float, *, needs_history: bool = True) -> str | None:
@@ -67,7 +71,7 @@ class ReferenceKnowledge:
         state = self._state
         if not state.holdings.has_all_relays and now < state.start_time + state.config.cluster.link_timeout_s:
             return "this ledger has just started, and its relays have not all reported"
-        if find_unmerged_references(state):
+        if find_unmerged_references(state) or self._forgotten & state.manifests.references:
             return "this ledger is fetching manifests that may be references"
         if not needs_history:
             return None
@@ -91,14 +95,18 @@ class ReferenceKnowledge:
         has_source = self._has_informed_peer(list_voting_sites(state)) or has_reached_all_voters(state)
         return has_source and not find_unmerged_references(state)
 
-    def _has_relay_history(self) -> bool:
-        """Return whether the first report of a relay lists manifests, which then predate this catalog."""
-        if self._reported_relays is None:
-            return False
-        reports = self._state.holdings.reports
-        new_relays = reports.keys() - self._reported_relays
-        self._reported_relays |= new_relays
-        return any(reports[relay].manifests for relay in new_relays)
+    def _merge_first_reports(self) -> bool:
+        """Return whether the first report of a relay lists manifests, which then predate this process.
+
+        A reference that only the relays remember may have been distributed, so it counts as delivered.
+        """
+        state, reports = self._state, self._state.holdings.reports
+        stored = [reports[relay].manifests for relay in reports.keys() - self._reported_relays]
+        self._reported_relays.update(reports)
+        if state.role is not SiteRole.SOURCE and (stored or self._forgotten):
+            state.sets[RECOVERED_SET] |= self._forgotten & state.manifests.references
+            self._forgotten = reduce(or_, stored, self._forgotten) - state.manifests.sequences
+        return any(stored)
 
     def _record_history(self, has_history: bool) -> None:
         self.has_history = has_history

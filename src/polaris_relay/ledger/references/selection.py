@@ -7,6 +7,9 @@ from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, Manifest
 from polaris_relay.model.sequence import SequenceNumber
 
+RECOVERED_SET = "recovered-references"
+"""The references that this ledger had lost, and has read back from its relays."""
+
 
 def list_reference_manifests(state: SiteState, reference_id: str) -> list[Manifest]:
     return state.manifests.list_manifests(ObjectKey(ObjectKind.REFERENCE, reference_id))
@@ -19,7 +22,9 @@ def is_retired(state: SiteState, reference_id: str) -> bool:
 def is_delivered(state: SiteState, sequence: SequenceNumber) -> bool:
     """Return whether a processing site holds the reference, so that an image need not wait for its files."""
     inventories = map(state.inventories.get_inventory, state.config.processing_sites)
-    return sequence in state.distributed or any(sequence in inventory.receipts for inventory in inventories)
+    if sequence in state.distributed or sequence in state.sets[RECOVERED_SET]:
+        return True
+    return any(sequence in inventory.receipts for inventory in inventories)
 
 
 def find_named_reference(state: SiteState, reference_id: str) -> Manifest | None:

@@ -69,7 +69,7 @@ class SupplementSealer:
 
     def handle_tick(self, now: float) -> None:
         """Examine the image manifests that have no batch of their own: late files and resubmissions."""
-        if now < self._scan_time:
+        if now < self._scan_time or not self._state.replicas.is_active:
             return
         self._scan_time = now + _SCAN_INTERVAL_S
         state = self._state
