@@ -16,7 +16,8 @@ from polaris_relay.model.errors import PolarisError, RetryableError, get_first_e
 COMMAND_SUMMARIES = {
     "demo": "Run all sites locally and play link failures.",
     "ingest": "Submit an image, or watch a camera's output directory.",
-    "reference": "Add and list reference images.",
+    "reference": "Add, list and retire reference images.",
+    "reprocess": "Publish the alerts of an image's failed or skipped detectors.",
     "subscribe": "Stream alert batches from the gateways.",
     "fetch": "Download an image, an alert batch or an alert's cutouts.",
     "images": "List a night's images with the state of each batch.",

@@ -17,14 +17,16 @@ from polaris_relay.cli.ingest import (
 from polaris_relay.cli.operator_session import run_operator_query, warn_of_unreachable_sites
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import format_bytes, print_json, print_table, show_progress
+from polaris_relay.client import reprocessing
 from polaris_relay.client.ingest import IngestClient
 from polaris_relay.client.listing import list_cluster_objects
-from polaris_relay.model.api import Milestone
+from polaris_relay.model.api import CopyState, Milestone
+from polaris_relay.model.config import SiteRole
 from polaris_relay.model.config_file import load_config
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.times import format_time
 
-app = create_app("Add and list reference images.")
+app = create_app("Add, list and retire reference images.")
 
 
 @app.command("add")
@@ -39,13 +41,42 @@ def add_reference(
     journal_directory: JournalDirectoryOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Register a reference, and return when both processing sites hold it. Idempotent."""
+    """Register a reference, and return when both processing sites hold it. Idempotent.
+
+    While the primary site is unreachable, return when the standby site holds it.
+    """
     config = load_config(config_path)
     with IngestClient(config, journal_directory) as client, show_progress(reference_id) as update:
         status = client.add_reference(
             paths, reference_id, field=field, band=band, wait=wait, timeout_s=timeout_s, on_progress=update
         )
     print_submission(status, as_json)
+    primary_site = config.get_site(SiteRole.PRIMARY)
+    if wait is Milestone.DISTRIBUTED and status.summary.copies.get(primary_site) is CopyState.UNKNOWN:
+        standby_site = config.get_site(SiteRole.STANDBY)
+        typer.echo(
+            f"Warning: site {primary_site} is not answering. Site {standby_site} uses the reference now, "
+            f"and {primary_site} fetches it when the outage ends.",
+            err=True,
+        )
+
+
+@app.command("retire")
+def retire_reference(
+    reference_id: Annotated[str, typer.Argument(metavar="REFERENCE_ID")],
+    config_path: ConfigOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Stop using a reference, permanently and at every site. Its files stay archived. Idempotent."""
+    config = load_config(config_path)
+    sites = run_operator_query(config, lambda client: reprocessing.retire_reference(client, reference_id))
+    pending_sites = [site for site in config.sites if site not in sites]
+    if as_json:
+        print_json({"reference_id": reference_id, "sites": sites, "pending_sites": pending_sites})
+        return
+    typer.echo(f"reference {reference_id}: retired at {', '.join(sites)}")
+    if pending_sites:
+        typer.echo(f"Warning: these sites learn of it later: {', '.join(pending_sites)}", err=True)
 
 
 @app.command("list")
@@ -64,6 +95,7 @@ def list_references(config_path: ConfigOption, as_json: JsonOption = False) -> N
                     "added_time": format_time(reference.exposure.readout_time),
                     "total_bytes": reference.total_bytes,
                     "copies": reference.copies,
+                    "retired": reference.retired,
                 }
                 for reference in listing.objects
             ]
@@ -77,7 +109,8 @@ def list_references(config_path: ConfigOption, as_json: JsonOption = False) -> N
             format_time(reference.exposure.readout_time),
             format_bytes(reference.total_bytes),
             *reference.copies.values(),
+            "retired" if reference.retired else "usable",
         )
         for reference in listing.objects
     )
-    print_table(["REFERENCE", "FIELD", "BAND", "ADDED", "SIZE", *map(str.upper, config.sites)], rows)
+    print_table(["REFERENCE", "FIELD", "BAND", "ADDED", "SIZE", *map(str.upper, config.sites), "STATE"], rows)

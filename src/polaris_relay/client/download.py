@@ -6,7 +6,7 @@ import http.client
 import logging
 import os
 import secrets
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from pathlib import Path
 from urllib.parse import quote
 
@@ -40,19 +40,22 @@ async def download_object(
     output_directory: Path,
     *,
     site: str | None = None,
+    file_names: Container[str] | None = None,
     on_progress: ProgressCallback | None = None,
 ) -> list[FileKey]:
     """Write the object's files to `output_directory`, from `site` or else from any site, and return them.
 
     A file appears under its name only after it has matched its digest. An identical existing file is
-    kept, and a different one raises ConflictError.
+    kept, and a different one raises ConflictError. `file_names` selects some of the files. The files of a
+    supplementary image are those of its parent that it has processed.
     """
     results = await client.query_sites(
         lambda name: client.get_object_status(name, object_key), [site] if site else None
     )
     statuses = select_replies(results)
     manifests = [manifest for status in statuses.values() for manifest in status.manifests]
-    files = sorted({entry.file for manifest in manifests for entry in manifest.entries})
+    files = sorted({entry.file for manifest in manifests for entry in manifest.batch_entries})
+    files = [file for file in files if file_names is None or file.name in file_names]
     if not files:
         raise RetryableError(f"{object_key} is not sealed yet")
     holders = [name for name, status in statuses.items() if status.summary.copies.get(name) is CopyState.HELD]
@@ -69,7 +72,7 @@ async def download_object(
         async with semaphore:
             if not path.exists():
                 await _download_file(client, relay_names, file, path)
-            elif await asyncio.to_thread(compute_file_key, object_key, path) != file:
+            elif await asyncio.to_thread(compute_file_key, file.object_key, path) != file:
                 raise ConflictError(f"{path} exists and differs from {file}; choose another output directory")
 
     await run_with_progress(map(ensure_file, files), len(files), on_progress)

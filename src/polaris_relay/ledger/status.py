@@ -5,7 +5,9 @@ from collections.abc import Callable
 
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.ingest.pinning import get_active_pipeline
+from polaris_relay.ledger.references.selection import is_retired
 from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.ledger.supplements.family import list_parent_sequences, list_supplement_ids
 from polaris_relay.model.api import (
     CopyState,
     Milestone,
@@ -69,6 +71,10 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
         events=state.timeline.list_events(key, exposure, now),
         waiting_reason=reason,
         detector_problems=_list_detector_problems(core, key),
+        committed_sequence=core.batches.find_sequence(key.object_id)
+        if key.kind is ObjectKind.IMAGE
+        else None,
+        supplement_ids=list_supplement_ids(state, key),
     )
 
 
@@ -128,7 +134,8 @@ def select_for_verification(core: LedgerCore, request: VerifyRequest) -> Sequenc
     """Manifests that only other ledgers hold are included, because each is a gap at this site."""
     state = core.state
     if request.image_id is not None:
-        if not (sequences := state.catalog.list_sequences(ObjectKey(ObjectKind.IMAGE, request.image_id))):
+        key = ObjectKey(ObjectKind.IMAGE, request.image_id)
+        if not (sequences := state.catalog.list_sequences(key) + list_parent_sequences(state, key)):
             raise NotFoundError(f"site {state.site} knows no image {request.image_id!r}")
         return SequenceSet.from_numbers(sequences)
     if request.since is None:
@@ -186,6 +193,7 @@ def _get_node_status(core: LedgerCore, name: str) -> NodeStatus:
 def _summarize_object(
     core: LedgerCore, key: ObjectKey, exposure: Exposure, sequences: list[SequenceNumber], total_bytes: int
 ) -> ObjectSummary:
+    sequences = sequences + list_parent_sequences(core.state, key)
     return ObjectSummary(
         object_key=key,
         exposure=exposure,
@@ -193,6 +201,9 @@ def _summarize_object(
         copies={site: _get_copy_state(core.state, site, sequences) for site in core.state.config.sites},
         saved=bool(sequences) and all(map(core.state.is_saved, sequences)),
         batch=core.batches.get_summary(key.object_id) if key.kind is ObjectKind.IMAGE else None,
+        retired=key.kind is ObjectKind.REFERENCE
+        and len(sequences) > 1
+        and is_retired(core.state, key.object_id),
     )
 
 
@@ -232,6 +243,8 @@ def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
         return f"no second site has confirmed a copy{'' if has_link else ', and no link is up'}"
     if sequence not in state.images.without_local_batch:
         return None
+    if reason := core.pins.explain_wait(sequence):
+        return f"no batch yet; {reason}"
     if not core.publisher.is_recovered:
         return "no batch yet; this ledger has restarted and has not yet heard from both other voters"
     return "no batch yet; waiting for processing, or for a quorum of two voters"

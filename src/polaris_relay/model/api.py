@@ -11,6 +11,7 @@ from polaris_relay.model.camera_clock import UnixTime
 from polaris_relay.model.config import NodeRole
 from polaris_relay.model.identifiers import FileKey, ObjectKey, validate_file_name
 from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure, Label, Manifest
+from polaris_relay.model.sequence import SequenceNumber
 
 MAX_KNOWN_REFERENCES = 16
 TICKET_HEADER = "Polaris-Ticket"
@@ -90,7 +91,7 @@ class Milestone(enum.StrEnum):
     HELD = "held"
     SAVED = "saved"
     DISTRIBUTED = "distributed"
-    """Both processing sites hold the object."""
+    """Both processing sites hold the object. For a reference during an outage, the standby site suffices."""
 
 
 class CopyState(enum.StrEnum):
@@ -132,6 +133,8 @@ class ObjectSummary(msgspec.Struct):
     """Whether a declared file is missing or abandoned."""
     missing_file_count: int = 0
     """Declared files that have not arrived and are not abandoned. Until it is 0, no site holds the image."""
+    retired: bool = False
+    """Whether the object is a retired reference."""
 
 
 Stage = Literal[
@@ -170,6 +173,10 @@ class ObjectStatus(msgspec.Struct):
     abandoned_files: list[str] = []
     detector_problems: dict[str, list[Problem]] = {}
     """By detector, for those of the committed batch that have any."""
+    committed_sequence: SequenceNumber | None = None
+    """Which of `manifests` the committed batch belongs to."""
+    supplement_ids: list[str] = []
+    """The supplementary images, which hold alerts that the batch of this image lacks."""
 
 
 class LinkStatus(msgspec.Struct):

@@ -51,7 +51,7 @@ def list_detector_problems(manifest: Manifest, batch: Batch) -> dict[str, list[P
     problems = {result.detector: result.list_problems() for result in batch.results}
     if not manifest.exposure.is_calibration:
         skipped = Problem(DetectorStatus.NO_REFERENCE, batch.empty_reason or "no reference")
-        for entry in manifest.entries:
+        for entry in manifest.batch_entries:
             if entry.detector is not None:
                 problems.setdefault(entry.detector, [skipped])
     return problems

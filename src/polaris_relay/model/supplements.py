@@ -7,7 +7,11 @@ from typing import Annotated
 import msgspec
 from blake3 import blake3
 
+from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Label
+
+RETRIED_STATUSES = (DetectorStatus.FAILED, DetectorStatus.NO_REFERENCE)
+"""A stored detector or extension with such a status has no alerts, and can be processed again."""
 
 _SUFFIX_PATTERN = re.compile(r"\+supp[1-9][0-9]*\Z")
 _MAX_PREFIX_LENGTH = 116

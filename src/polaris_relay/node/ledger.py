@@ -14,6 +14,7 @@ from polaris_relay.node.http_server import create_application, serve_application
 from polaris_relay.node.ledger_api import LedgerApi
 from polaris_relay.node.ledger_driver import LedgerDriver, LedgerStores, open_ledger_stores
 from polaris_relay.node.monitoring import add_monitoring_routes
+from polaris_relay.node.reference_api import ReferenceApi
 from polaris_relay.transport.mesh import Mesh
 
 
@@ -68,6 +69,7 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     ledger = Ledger(config, node_name, stores)
     app = create_application()
     app.add_routes(LedgerApi(ledger.driver, ledger.collect_status).list_routes())
+    app.add_routes(ReferenceApi(ledger.driver).list_routes())
     add_monitoring_routes(
         app,
         is_ready=lambda: ledger.driver.is_ready,

@@ -4,14 +4,14 @@ from collections.abc import Iterable
 
 from polaris_relay.model.batch import CommittedBatch, DetectorResult, DetectorStatus
 from polaris_relay.model.manifest import FileEntry
+from polaris_relay.model.supplements import RETRIED_STATUSES
 
 _PUBLISHED_STATUSES = (DetectorStatus.OK, DetectorStatus.TRUNCATED)
-_RETRIED_STATUSES = (DetectorStatus.FAILED, DetectorStatus.NO_REFERENCE)
 
 
 def _find_failed_extensions(result: DetectorResult) -> set[str]:
     """An extension that has an alert never counts as failed, whatever problem the pipeline reports for it."""
-    failed = {p.extension for p in result.problems if p.extension and p.status in _RETRIED_STATUSES}
+    failed = {p.extension for p in result.problems if p.extension and p.status in RETRIED_STATUSES}
     counts = zip(result.extension_names, result.extension_counts, strict=False)
     return failed - {name for name, count in counts if count}
 

@@ -1,0 +1,178 @@
+"""Publishes the alerts that an image's batch lacks, and retires a mistaken reference."""
+
+import asyncio
+import contextlib
+import tempfile
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from polaris_relay.client.connections import Request
+from polaris_relay.client.declaration import create_declaration
+from polaris_relay.client.download import download_object
+from polaris_relay.client.operator import AsyncOperatorClient, select_replies
+from polaris_relay.model.api import BatchSummary, ObjectStatus
+from polaris_relay.model.batch_outcome import ProblemCount
+from polaris_relay.model.config import SiteRole
+from polaris_relay.model.errors import NotFoundError, PolarisError, RetryableError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.supplements import RETRIED_STATUSES, ReprocessReply, ReprocessRequest, ReprocessState
+
+DEFAULT_TIMEOUT_S = 300.0
+_POLL_INTERVAL_S = 0.2
+_DURABLE_SITE_COUNT = 2
+
+T = TypeVar("T")
+
+
+class Reprocessing(msgspec.Struct, frozen=True):
+    """The outcome of `reprocess_image`. Without a `batch`, every stored detector already had its alerts."""
+
+    parent_image_id: str
+    image_id: str | None = None
+    """The supplementary image."""
+    reference_id: str | None = None
+    detectors: list[str] = []
+    batch: BatchSummary | None = None
+
+    def list_failures(self) -> list[ProblemCount]:
+        """Return the counts of the detectors that still lack alerts, wholly or in some extension."""
+        losses = self.batch.outcome.losses if self.batch and self.batch.outcome else ()
+        return [loss for loss in losses if loss.status in RETRIED_STATUSES]
+
+
+async def _send_to_site(client: AsyncOperatorClient, site: str, request: Request, reply_type: type[T]) -> T:
+    *first_ledgers, last_ledger = client.config.list_ledgers(site)
+    for ledger in first_ledgers:
+        with contextlib.suppress(RetryableError):
+            return await client.connections.request_json(ledger, request, reply_type)
+    return await client.connections.request_json(last_ledger, request, reply_type)
+
+
+async def retire_reference(client: AsyncOperatorClient, reference_id: str) -> list[str]:
+    """Stop using the reference for images that have no batch yet. Returns the sites that have recorded it.
+
+    The other sites learn of it when they can be reached. Raises RetryableError unless two sites have.
+    """
+    key = ObjectKey(ObjectKind.REFERENCE, reference_id)
+    request = Request("POST", f"/v1/objects/{key}/retirement")
+    results = await client.query_sites(lambda site: _send_to_site(client, site, request, dict[str, object]))
+    sites = list(select_replies(results))
+    if len(sites) < _DURABLE_SITE_COUNT:
+        errors = "; ".join(str(result) for result in results.values() if isinstance(result, PolarisError))
+        raise RetryableError(f"only site {sites[0]} has retired {key}, so repeat the command: {errors}")
+    return sites
+
+
+async def reprocess_image(
+    client: AsyncOperatorClient,
+    image_id: str,
+    *,
+    reference_id: str | None = None,
+    timeout_s: float = DEFAULT_TIMEOUT_S,
+) -> Reprocessing:
+    """Subtract the detectors of the image that have no alerts, and return when their batch is committed.
+
+    The batch belongs to a new supplementary image. No detector's alerts are published twice, so the call
+    is safe to repeat, also after the RetryableError that it raises when `timeout_s` has passed.
+    """
+    reprocessor = _Reprocessor(client, ObjectKey(ObjectKind.IMAGE, image_id), reference_id)
+    try:
+        async with asyncio.timeout(timeout_s):
+            while (outcome := await reprocessor.advance_request()) is None:
+                await asyncio.sleep(_POLL_INTERVAL_S)
+            return outcome
+    except TimeoutError:
+        raise RetryableError(
+            f"reprocessing image {image_id} timed out after {timeout_s:g} s: {reprocessor.waiting_reason}"
+        ) from None
+
+
+class _Reprocessor:
+    def __init__(self, client: AsyncOperatorClient, key: ObjectKey, reference_id: str | None) -> None:
+        self._client = client
+        self._key = key
+        self._request = ReprocessRequest(reference_id)
+        self._site: str | None = None
+        self._created: ReprocessReply | None = None
+        self.waiting_reason = "no site has answered"
+
+    async def advance_request(self) -> Reprocessing | None:
+        """Take one step, and return the outcome if there is one. A failure selects the site again."""
+        try:
+            self._site = site = self._site or await self._prepare_request()
+            if self._created is None:
+                request = Request.with_json("POST", f"/v1/objects/{self._key}/supplements", self._request)
+                reply = await _send_to_site(self._client, site, request, ReprocessReply)
+                if reply.state is ReprocessState.COMPLETE:
+                    return Reprocessing(reply.image_id)
+                self._created = reply if reply.state is ReprocessState.CREATED else None
+            return await self._find_outcome(site, self._created or reply)
+        except RetryableError as error:
+            self._site, self.waiting_reason = None, str(error)
+            return None
+
+    async def _find_outcome(self, site: str, reply: ReprocessReply) -> Reprocessing | None:
+        try:
+            status = await self._client.get_object_status(site, ObjectKey(ObjectKind.IMAGE, reply.image_id))
+        except NotFoundError as error:
+            self._created = None
+            raise RetryableError(str(error)) from error
+        self.waiting_reason = f"image {reply.image_id} has no batch: {status.waiting_reason}"
+        if reply.state is not ReprocessState.CREATED or status.summary.batch is None:
+            return None
+        self._created = None
+        # If another ledger's manifest has won the register, the request is repeated for what remains.
+        committed = next((m for m in status.manifests if m.sequence == status.committed_sequence), None)
+        if committed is None or self._request.reference_id not in (None, committed.reference_id):
+            return None
+        detectors = sorted(entry.detector for entry in committed.parent_entries if entry.detector)
+        if not set(reply.detectors) <= set(detectors):
+            return None
+        parent_id = committed.parent_image_id or self._key.object_id
+        return Reprocessing(
+            parent_id, reply.image_id, committed.reference_id, detectors, status.summary.batch
+        )
+
+    async def _prepare_request(self) -> str:
+        """Complete the request, and return the best connected processing site that knows the image."""
+        client = self._client
+        summit, sites = client.config.get_site(SiteRole.SOURCE), client.config.processing_sites
+        statuses = select_replies(await client.query_sites(client.get_site_status, [summit, *sites]))
+        images = select_replies(
+            await client.query_sites(lambda site: client.get_object_status(site, self._key), statuses)
+        )
+        if not (candidates := [site for site in sites if site in images]):
+            raise RetryableError(f"no processing site that answers knows {self._key} yet")
+        site = min(
+            candidates,
+            key=lambda site: (
+                summit in statuses[site].unreachable_sites,
+                len(statuses[site].unreachable_sites),
+            ),
+        )
+        self._request = ReprocessRequest(
+            self._request.reference_id,
+            statuses[summit].active_pipeline_id if summit in statuses else None,
+            self._request.detectors or await self._read_detectors(images[site]),
+        )
+        return site
+
+    async def _read_detectors(self, status: ObjectStatus) -> dict[str, str]:
+        """Read the headers of the late files that release 0.3.0 stored without a detector name."""
+        names = {
+            entry.file.name
+            for manifest in status.manifests
+            if manifest.is_supplement and not any(entry.detector for entry in manifest.entries)
+            for entry in manifest.entries
+        }
+        if not names:
+            return {}
+        with tempfile.TemporaryDirectory() as directory:
+            await download_object(self._client, self._key, Path(directory), file_names=names)
+            paths = [Path(directory, name) for name in sorted(names)]
+            declaration = await asyncio.to_thread(
+                create_declaration, self._key, paths, keywords=self._client.config.keywords
+            )
+        return {file.name: file.detector or file.name for file in declaration.files if file.is_image}

@@ -1,0 +1,27 @@
+"""Looks up the supplementary images of an image, and the parent of a supplementary image."""
+
+import itertools
+
+from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.supplements import format_supplement_id, is_supplement_id
+
+
+def list_supplement_ids(state: SiteState, key: ObjectKey) -> list[str]:
+    if key.kind is not ObjectKind.IMAGE:
+        return []
+    image_ids = (format_supplement_id(key.object_id, number) for number in itertools.count(1))
+    return list(
+        itertools.takewhile(
+            lambda image_id: state.catalog.list_sequences(ObjectKey(key.kind, image_id)), image_ids
+        )
+    )
+
+
+def list_parent_sequences(state: SiteState, key: ObjectKey) -> list[SequenceNumber]:
+    """Return the manifests that list the files of a supplementary image. It is empty for any other object."""
+    manifests = state.manifests.list_manifests(key) if is_supplement_id(key.object_id) else []
+    if not manifests or (parent_id := manifests[0].parent_image_id) is None:
+        return []
+    return state.catalog.list_sequences(ObjectKey(ObjectKind.IMAGE, parent_id))
