@@ -1,0 +1,114 @@
+import numpy as np
+import pytest
+
+from polaris_relay.model.fits_header import CardError
+from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
+from polaris_relay.pipeline.fits.calibration import calibrate_sources
+from polaris_relay.pipeline.fits.zero_points import read_zero_point
+from tests.pipeline.frames import TANGENT_WCS
+from tests.pipeline.headers import Verbatim, open_image, read_header
+
+pytestmark = pytest.mark.filterwarnings("ignore::astropy.io.fits.verify.VerifyWarning")
+
+REFERENCE_PIXEL = np.array([[TANGENT_WCS["CRPIX1"] - 1, TANGENT_WCS["CRPIX2"] - 1]] * 2)
+FLUXES = np.array([1e4, -1e4])
+HST = {"PHOTFLAM": 7.0e-20, "PHOTPLAM": 8045.0, "EXPTIME": 100}
+
+
+def calibrate_pair(science_cards, reference_cards, **measurements):
+    science, reference = open_image(science_cards), open_image(reference_cards)
+    return calibrate_sources(science, reference, REFERENCE_PIXEL, FLUXES, np.full(2, 100.0), **measurements)
+
+
+@pytest.mark.parametrize(
+    ("cards", "keywords", "expected"),
+    [
+        ({"EXPTIME": 100, "BUNIT": "adu"}, COMMON_KEYWORDS, None),
+        ({"MAGZP": 28.0, "EXPTIME": 100}, COMMON_KEYWORDS, 28),
+        ({"MAGZERO": 30.0, "MAGZPT": 25.0, "EXPTIME": 100}, COMMON_KEYWORDS, 30),
+        ({"ZP": (25.0, "magnitude of 1 ADU/s"), "EXPTIME": 100}, COMMON_KEYWORDS, 30),
+        ({"MAGZPT": 25.0, "EXPTIME": 100, "BUNIT": "electrons/s"}, COMMON_KEYWORDS, 25),
+        ({"MAGZPT": 25.0, "EXPTIME": 100}, KeywordMap(zero_point_per_second=True), 30),
+        ({"MAGZPT": 25.0, "EXPTIME": 100}, KeywordMap(zero_point_per_second=False), 25),
+        ({"MAGZP": 20.0, "CALIB": 27.0}, KeywordMap(zero_point="calib"), 27),
+        ({"FLUXMAG0": 1e12}, COMMON_KEYWORDS, 30),
+        ({"BUNIT": "nJy"}, COMMON_KEYWORDS, 31.4),
+        ({"BUNIT": "nanomaggy"}, COMMON_KEYWORDS, 22.5),
+        ({"BUNIT": "MJy/sr", "PIXAR_SR": 2.25e-14}, COMMON_KEYWORDS, 28.02),
+        (HST | {"BUNIT": "ELECTRONS/S"}, COMMON_KEYWORDS, 25.95),
+        (HST | {"BUNIT": "ELECTRONS"}, COMMON_KEYWORDS, 30.95),
+    ],
+)
+def test_zero_point_is_the_magnitude_of_one_count(cards, keywords, expected):
+    assert read_zero_point(read_header(cards), keywords) == pytest.approx(expected, abs=0.005)
+
+
+@pytest.mark.parametrize(
+    ("cards", "keywords", "keyword"),
+    [
+        ({"MAGZP": 99.0}, COMMON_KEYWORDS, "MAGZP"),
+        ({"MAGZP": Verbatim("28,0")}, COMMON_KEYWORDS, "MAGZP"),
+        ({"MAGZP": 28.0, "ZP": 24.0}, COMMON_KEYWORDS, "keywords.zero_point"),
+        ({"MAGZPT": 25.0, "EXPTIME": 100}, COMMON_KEYWORDS, "zero_point_per_second"),
+        ({"MAGZP": 25.0}, KeywordMap(zero_point_per_second=True), "EXPTIME"),
+        ({"MAGZP": 28.0}, KeywordMap(zero_point="CALIB"), "CALIB"),
+    ],
+)
+def test_invalid_or_ambiguous_zero_point_is_refused(cards, keywords, keyword):
+    with pytest.raises(CardError, match=keyword):
+        read_zero_point(read_header(cards), keywords)
+
+
+@pytest.mark.parametrize(
+    ("science", "reference", "flux_scales", "expected", "problem_count"),
+    [
+        (28.0, None, [0.1, 0.1], [18, 18], 0),
+        (28.0, 30.0, None, [18, 18], 0),
+        (None, 28.0, [0.1, 0.1], [15.5, 15.5], 0),
+        (99.0, 28.0, [0.1, 0.1], [15.5, 15.5], 0),
+        (25.52, 28.0, [0.1, 0.1], [15.52, 15.52], 0),
+        (27.0, 28.0, [0.1, 1.0], [15.5, 18], 0),
+        (28.0, 28.0, [0.1, 0.1], [15.5, 15.5], 1),
+        (28.0, 28.0, [10, 10], [18, 18], 1),
+        (None, 28.0, None, [np.nan, np.nan], 0),
+        (None, None, [1, 1], [np.nan, np.nan], 0),
+        (99.0, None, [1, 1], [np.nan, np.nan], 1),
+    ],
+)
+def test_magnitude_combines_both_zero_points(science, reference, flux_scales, expected, problem_count):
+    calibration = calibrate_pair(
+        TANGENT_WCS | {"MAGZP": science},
+        {"MAGZP": reference},
+        flux_scales=flux_scales and np.array(flux_scales),
+    )
+    assert calibration.magnitude == pytest.approx(expected, nan_ok=True)
+    expected_errors = np.where(np.isnan(expected), np.nan, 0.010857)
+    assert calibration.magnitude_error == pytest.approx(expected_errors, abs=1e-5, nan_ok=True)
+    assert len(calibration.problems) == problem_count
+
+
+@pytest.mark.parametrize(
+    ("science", "reference", "is_registered", "expected_dec"),
+    [
+        (TANGENT_WCS | {"CRVAL2": -31.0}, TANGENT_WCS, True, -30),
+        ({}, TANGENT_WCS, True, -30),
+        (TANGENT_WCS | {"CRVAL2": -31.0}, TANGENT_WCS, False, -31),
+        (TANGENT_WCS | {"CRVAL2": -31.0}, TANGENT_WCS | {"CRPIX1": None}, True, -31),
+    ],
+)
+def test_positions_come_from_a_registered_reference(science, reference, is_registered, expected_dec):
+    calibration = calibrate_pair(
+        science, reference, reference_positions=REFERENCE_PIXEL if is_registered else None
+    )
+    assert calibration.ra == pytest.approx([150, 150])
+    assert calibration.dec == pytest.approx([expected_dec] * 2)
+    assert calibration.problems == ()
+
+
+def test_null_positions_name_the_card_of_each_image():
+    calibration = calibrate_pair(
+        TANGENT_WCS | {"CRVAL1": "n/a"}, TANGENT_WCS | {"CRPIX2": None}, reference_positions=REFERENCE_PIXEL
+    )
+    assert np.isnan([calibration.ra, calibration.dec]).all()
+    (problem,) = calibration.problems
+    assert "CRVAL1='n/a'" in problem and "CRPIX2" in problem

@@ -1,0 +1,142 @@
+import numpy as np
+import pytest
+from astropy import units
+from astropy.time import Time
+
+from polaris_relay.model.keywords import DurationUnit, ExposurePhase, KeywordMap, TimeScale
+from polaris_relay.pipeline.fits.exposure_time import read_exposure_time
+from tests.pipeline.headers import Verbatim, read_header
+
+pytestmark = pytest.mark.filterwarnings("ignore::erfa.ErfaWarning")
+
+START = Time("2024-12-20T03:00:00")
+MIDPOINT = START + 300 * units.s
+READOUT = START + 5 * units.day
+DATE, DURATION = {"DATE-OBS": START.isot}, {"EXPTIME": 600}
+
+
+def assert_midpoint(exposure_time, expected: Time, context=None) -> None:
+    assert abs(exposure_time.midpoint_mjd_tai - expected.tai.mjd) * 86_400 < 1e-3, (exposure_time, context)
+
+
+def test_random_headers_agree_with_astropy():
+    generator = np.random.default_rng(2027)
+    scales = {"UTC": "utc", "GMT": "utc", "TAI": "tai", "IAT": "tai", "GPS": "tai", "TT": "tt", "TDT": "tt"}
+    scales |= {"ET": "tt", "TT(TAI)": "tt", "TDB": "tdb", "TCG": "tcg", "TCB": "tcb"}
+    leap_seconds = Time(["1998-12-31T23:59:60", "2012-06-30T23:59:60", "2016-12-31T23:59:60"])
+    for index in range(200):
+        duration_s, name = generator.uniform(0.1, 900), str(generator.choice(list(scales)))
+        midpoint = Time(generator.uniform(44_000, 61_000), format="mjd", scale="tai")
+        if index % 4 == 0:
+            midpoint, name = leap_seconds[index % 3] + generator.uniform(-200, 200) * units.s, "UTC"
+        offsets_s = np.array([-0.5, 0, 0.5]) * duration_s - 19 * (name == "GPS")
+        times = getattr(midpoint + offsets_s * units.s, scales[name])
+        times.precision = 6
+        start, middle, end = times
+        durations = [{"EXPTIME": duration_s}, {"EXPOSURE": (duration_s * 1000, "[ms]")}]
+        duration = [*durations, {"XPOSURE": duration_s / 60, "TIMEUNIT": "min"}][generator.integers(3)]
+        date, clock = start.isot.split("T")
+        forms = [
+            duration | {"DATE-OBS": start.isot},
+            duration | {"DATE-OBS": date, "TIME-OBS": clock},
+            duration | {"DATE-OBS": date, "MJD-OBS": start.mjd},
+            duration | {"JD": start.jd},
+            duration | {"DATE-END": end.isot},
+            {"DATE-BEG": start.isot, "MJD-END": end.mjd},
+            {"DATE-OBS": start.isot, "DATE-AVG": middle.isot},
+        ]
+        cards = forms[generator.integers(len(forms))] | {"TIMESYS": name}
+        primary = {keyword: cards.pop(keyword) for keyword in ("TIMESYS", *duration) if keyword in cards}
+        exposure_time = read_exposure_time(read_header(cards, primary), READOUT.unix)
+        assert_midpoint(exposure_time, midpoint, (cards, primary))
+        assert exposure_time.is_from_header and exposure_time.problem is None
+
+
+@pytest.mark.parametrize(
+    "cards",
+    [
+        {"DATE-OBS": "2024-12-20T02:59:60.000"},
+        {"DATE-OBS": "2024-12-20 03:00:00Z"},
+        {"DATE-OBS": "2024-12-20T05:30:00+02:30"},
+        {"DATE-OBS": "20241220T030000"},
+        {"DATE-OBS": "2024/12/20", "UT": " 3:00:00.0"},
+        {"DATE-OBS": "2024-12-20", "MJD-OBS": 60664.0, "UT": "03:00:00"},
+        {"DATE-OBS": "2024-12-20T03:00:10", "MJD-OBS": START.mjd},
+        {"DATE_OBS": START.isot},
+        {"MJD-OBS": Verbatim("6.0664125D+04")},
+        {"MJD-OBS": 0.0, **DATE},
+        {"DATE-END": "2024-12-19T00:00:00", **DATE},
+        {"EXPSTART": START.mjd, "EXPEND": START.mjd + 600 / 86_400},
+        {"MJDREFI": 60664, "MJDREFF": 0.0, "TSTART": 10_837.0, "TIMESYS": "TAI"},
+        {"TIMEUNIT": "d", **DATE},
+    ],
+    ids=str,
+)
+def test_conventions_give_the_midpoint_without_a_problem(cards):
+    exposure_time = read_exposure_time(read_header(DURATION | cards), READOUT.unix)
+    assert_midpoint(exposure_time, MIDPOINT)
+    assert exposure_time.is_from_header and exposure_time.problem is None
+
+
+def test_time_of_an_extension_supersedes_the_primary_header():
+    header = read_header(DATE, DURATION | {"MJD-AVG": 60000.5})
+    assert_midpoint(read_exposure_time(header, READOUT.unix), MIDPOINT)
+
+
+@pytest.mark.parametrize(
+    ("cards", "expected", "keyword"),
+    [
+        (DATE, START, "EXPTIME"),
+        (DATE | {"EXPTIME": Verbatim("600,0")}, START, "EXPTIME"),
+        (DATE | {"EXPTIME": -1}, START, "EXPTIME"),
+        (DURATION | {"DATE-OBS": "2024-12-21T03:00:00", "MJD-OBS": START.mjd}, MIDPOINT, "DATE-OBS"),
+        (DURATION | DATE | {"TIMESYS": "UT1"}, MIDPOINT, "TIMESYS"),
+        (DURATION | DATE | {"TREFPOS": "BARYCENTER"}, MIDPOINT, "TREFPOS"),
+        (DURATION | {"DATE-OBS": f"{START.tt.isot}Z", "TIMESYS": "TT"}, MIDPOINT, "DATE-OBS"),
+    ],
+)
+def test_inexact_time_names_the_card(cards, expected, keyword):
+    exposure_time = read_exposure_time(read_header(cards), READOUT.unix)
+    assert_midpoint(exposure_time, expected)
+    assert exposure_time.is_from_header and keyword in exposure_time.problem
+
+
+@pytest.mark.parametrize(
+    ("cards", "keyword"),
+    [
+        ({}, "DATE-OBS"),
+        ({"DATE-OBS": "yesterday"}, "DATE-OBS='yesterday'"),
+        ({"DATE-OBS": "2024-02-30T03:00:00"}, "DATE-OBS"),
+        ({"DATE-OBS": "2024-12-20T25:00:00"}, "DATE-OBS"),
+        ({"DATE-OBS": "20/12/24", "UT": "03:00:00"}, "DATE-OBS"),
+        ({"DATE-OBS": "2024-12-20", "UT": 3.0}, "UT='3.0'"),
+        ({"DATE-OBS": "2024-12-25"}, "no time of day"),
+        ({"MJD-OBS": -999}, "MJD-OBS"),
+        (DATE | {"TIMESYS": "LOCAL"}, "TIMESYS"),
+    ],
+)
+def test_time_from_the_readout_is_marked_and_names_the_card(cards, keyword):
+    exposure_time = read_exposure_time(read_header(DURATION | cards), READOUT.unix)
+    assert_midpoint(exposure_time, READOUT - 300 * units.s)
+    assert not exposure_time.is_from_header and keyword in exposure_time.problem
+
+
+def test_replayed_file_with_only_a_date_is_marked_and_keeps_its_day():
+    exposure_time = read_exposure_time(read_header(DURATION | {"DATE-OBS": "19/05/94"}), READOUT.unix)
+    assert_midpoint(exposure_time, Time("1994-05-19T00:05:00"))
+    assert not exposure_time.is_from_header and "no time of day" in exposure_time.problem
+
+
+def test_mapping_replaces_the_conventions():
+    keywords = KeywordMap(
+        time=("night", "HIERARCH CAM SHUTTER CLOSE"),
+        time_marks=ExposurePhase.END,
+        time_scale=TimeScale.TAI,
+        exposure="ITIME",
+        exposure_unit=DurationUnit.MINUTE,
+    )
+    decoys = {"DATE-AVG": "2001-01-01T01:00:00", "EXPTIME": 1}
+    cards = {"NIGHT": "2024-12-20", "HIERARCH CAM SHUTTER CLOSE": "03:10:37", "ITIME": 10}
+    assert_midpoint(read_exposure_time(read_header(decoys | cards), READOUT.unix, keywords), MIDPOINT)
+    unmapped = read_exposure_time(read_header(decoys), READOUT.unix, keywords)
+    assert not unmapped.is_from_header and "NIGHT" in unmapped.problem
