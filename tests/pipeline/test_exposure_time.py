@@ -1,10 +1,12 @@
 import numpy as np
 import pytest
 from astropy import units
+from astropy.io import fits
 from astropy.time import Time
 
 from polaris_relay.model.keywords import DurationUnit, ExposurePhase, KeywordMap, TimeScale
 from polaris_relay.pipeline.fits.exposure_time import read_exposure_time
+from tests.pipeline.frames import process_files
 from tests.pipeline.headers import Verbatim, read_header
 
 pytestmark = pytest.mark.filterwarnings("ignore::erfa.ErfaWarning")
@@ -140,3 +142,16 @@ def test_mapping_replaces_the_conventions():
     assert_midpoint(read_exposure_time(read_header(decoys | cards), READOUT.unix, keywords), MIDPOINT)
     unmapped = read_exposure_time(read_header(decoys), READOUT.unix, keywords)
     assert not unmapped.is_from_header and "NIGHT" in unmapped.problem
+
+
+def test_extension_with_another_time_is_named(tmp_path):
+    pixels = np.random.default_rng(0).normal(1000, 10, (64, 64))
+    hdus = [
+        fits.ImageHDU(pixels, fits.Header({"MJD-AVG": mjd, "TIMESYS": "TAI"}), name=name)
+        for name, mjd in (("A", 60000.25), ("B", 60000.25), ("C", 60000.75))
+    ]
+    fits.HDUList([fits.PrimaryHDU(), *hdus]).writeto(path := tmp_path / "a.fits")
+    result = process_files(path, path).result
+    assert result.midpoint_mjd_tai == 60000.25
+    (problem,) = result.problems
+    assert problem.extension == "C" and "60000.750000" in problem.reason

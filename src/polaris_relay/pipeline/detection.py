@@ -14,13 +14,14 @@ from polaris_relay.model.errors import ConfigError, InvalidInputError, Retryable
 from polaris_relay.model.keywords import find_band
 from polaris_relay.pipeline.builtin import register_reference
 from polaris_relay.pipeline.fits.calibration import calibrate_sources
-from polaris_relay.pipeline.fits.exposure_time import read_exposure_time
+from polaris_relay.pipeline.fits.exposure_time import ExposureTime, read_exposure_time
 from polaris_relay.pipeline.inputs import FilePair, NoReferenceExtensionError
 from polaris_relay.pipeline.plugin import Detections, Image, Parameters, Pipeline
 
 MAX_ALERTS_PER_DETECTOR = 50_000
 _MAX_EXTENSION_ATTEMPTS = 3
 _MAX_REASON_LENGTH = 600
+_MAX_TIME_DIFFERENCE_DAYS = 1 / 86_400
 _COLUMN_NAMES = ("magnitude", "magnitudeErr", "reliability")
 _ROW_FIELDS = np.dtype(
     [*DETECTION_FIELDS, *((name, "<f4") for name in _COLUMN_NAMES), ("extension_index", "<i4")]
@@ -144,14 +145,28 @@ def _process_extensions(
     return rows, total_count, problems
 
 
+def _read_file_time(files: FilePair) -> tuple[ExposureTime, list[Problem]]:
+    """Return the first extension's time, which every alert carries, and name the extensions that differ."""
+    file, readout_time = files.science, files.task.exposure.readout_time
+    times = [
+        read_exposure_time(file.get_header(hdu), readout_time, file.keywords) for hdu in file.science_hdus
+    ]
+    problems = [Problem(DetectorStatus.OK, times[0].problem)] if times[0].problem else []
+    for name, time in zip(files.extension_names, times, strict=True):
+        difference_days = abs(time.midpoint_mjd_tai - times[0].midpoint_mjd_tai)
+        if time.is_from_header and difference_days > _MAX_TIME_DIFFERENCE_DAYS:
+            reason = f"midpointMjdTai is the first extension's; this one's is {time.midpoint_mjd_tai:.6f}"
+            problems.append(Problem(DetectorStatus.OK, reason, name))
+    return times[0], problems
+
+
 def run_pipeline(files: FilePair, pipeline: Pipeline, parameters: Parameters) -> DetectorResult:
     rows, total_count, problems = _process_extensions(files, pipeline, parameters)
     is_truncated = total_count > len(rows)
     counts = np.bincount(rows["extension_index"], minlength=files.extension_count).tolist()
     header, exposure = files.science.get_header(files.science.science_hdus[0]), files.task.exposure
-    time = read_exposure_time(header, exposure.readout_time, files.science.keywords)
-    if time.problem:
-        problems.append(Problem(DetectorStatus.OK, time.problem))
+    time, time_problems = _read_file_time(files)
+    problems += time_problems
     return DetectorResult(
         detector=files.task.detector,
         status=DetectorStatus.TRUNCATED if is_truncated else DetectorStatus.OK,
