@@ -91,7 +91,7 @@ def database():
         connection.execute("PRAGMA case_sensitive_like = ON")
         connection.execute(f"CREATE TABLE alerts ({', '.join(Alert.__struct_encode_fields__)})")
         connection.executemany(
-            f"INSERT INTO alerts VALUES ({', '.join('?' * 12)})",
+            f"INSERT INTO alerts VALUES ({', '.join('?' * len(Alert.__struct_fields__))})",
             map(msgspec.structs.astuple, list_alerts(BATCH)),
         )
         yield connection
@@ -131,7 +131,7 @@ def test_functions_are_null_outside_their_domain():
 @pytest.mark.parametrize(
     ("text", "message"),
     [
-        ("snr > 5 AND magnitude < 20", "position 13: unknown field 'magnitude'"),
+        ("snr > 5 AND color < 20", "position 13: unknown field 'color'"),
         ('band = "r"', "position 8: unknown field 'r'.*single quotes"),
         ("band = 'r", "position 8: unterminated"),
         ("snr > 5)", "position 8: syntax error"),
@@ -149,7 +149,6 @@ def test_functions_are_null_outside_their_domain():
         ("cone(1, 2)", r"cone\(RA, DEC, RADIUS\)"),
         pytest.param("(" * 17 + "TRUE" + ")" * 17, "nest at most 16", id="nested"),
         pytest.param("NOT " * 1000 + "TRUE", "invalid filter at position", id="negated"),
-        pytest.param("x" + "+x" * 300 + ">0", "at most 256 operators", id="chained"),
         pytest.param("x" + "+x" * 600 + ">0", "at most 1024 tokens", id="tokens"),
         pytest.param("x" * 4097, "at most 4096 characters", id="long"),
     ],

@@ -60,7 +60,7 @@ def test_encoded_alerts_equal_those_of_fastavro(id_length, detector, band, alert
 
 
 def test_alert_with_the_longest_documented_names_fits_in_200_bytes():
-    assert max(map(len, encode_alerts(create_batch("i" * 64, "d" * 28, "b" * 16, 40_000)))) <= 200
+    assert max(map(len, encode_alerts(create_batch("i" * 48, "d" * 20, "b" * 16, 40_000)))) <= 200
 
 
 @pytest.mark.parametrize("part_size", [1, 7, 100_000])

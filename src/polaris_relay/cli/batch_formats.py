@@ -11,9 +11,12 @@ from typing import TYPE_CHECKING, BinaryIO
 import msgspec
 
 from polaris_relay.cli.output import format_cell, format_table
+from polaris_relay.model.alert_fields import ALERT_FIELDS, Alert
+from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.durable import write_atomically
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import validate_identifier
+from polaris_relay.model.stream import DetectorProblem
 
 if TYPE_CHECKING:
     from polaris_relay.client.alert_batch import AlertBatch
@@ -74,10 +77,29 @@ def save_batch(batch: "AlertBatch", batch_format: BatchFormat, output_directory:
     return path
 
 
+def _format_problem(problem: DetectorProblem) -> str:
+    extension = "" if problem.extension is None else f" extension {problem.extension}"
+    status = "warning" if problem.status is DetectorStatus.OK else problem.status
+    return format_cell(f"detector {problem.detector}{extension}: {status}: {problem.reason or 'no details'}")
+
+
+def _format_alerts(alerts: list[Alert]) -> list[str]:
+    """Return the lines of a table. It omits each field that is null in all of `alerts`."""
+    columns = {}
+    for field in ALERT_FIELDS:
+        values = [getattr(alert, field.attribute) for alert in alerts]
+        if field.table_format is not None and any(value is not None for value in values):
+            columns[field.name] = [
+                None if value is None else format(value, field.table_format) for value in values
+            ]
+    return list(format_table(list(columns), zip(*columns.values(), strict=True)))
+
+
 def format_batch_table(batch: "AlertBatch", max_rows: int) -> str:
     """Return a summary line, the detectors with problems, and the `max_rows` most significant alerts."""
     summary = [
         batch.image_id,
+        batch.parent_image_id and f"supplements {batch.parent_image_id}",
         f"{batch.alert_count:,} of {batch.total_alert_count:,} alerts",
         f"readout {batch.readout_time}",
         f"lag {batch.lag_s:.1f} s{' (late)' * batch.late}",
@@ -86,27 +108,11 @@ def format_batch_table(batch: "AlertBatch", max_rows: int) -> str:
         batch.empty_reason,
     ]
     problems = batch.detector_problems
-    lines = [
-        format_cell(f"detector {problem.detector}: {problem.status}: {problem.reason or 'no details'}")
-        for problem in problems[:max_rows]
-    ]
+    lines = [_format_problem(problem) for problem in problems[:max_rows]]
     if len(problems) > max_rows:
         lines.append(f"detectors with problems: {len(problems)} in all")
     if max_rows and batch.alert_count:
-        rows = (
-            (
-                alert.alert_id,
-                None if alert.ra is None else f"{alert.ra:.6f}",
-                None if alert.dec is None else f"{alert.dec:+.6f}",
-                f"{alert.x:.1f}",
-                f"{alert.y:.1f}",
-                alert.band,
-                f"{alert.psf_flux:+.5g}",
-                f"{alert.snr:.1f}",
-            )
-            for alert in sorted(batch.alerts, key=lambda alert: -alert.snr)[:max_rows]
-        )
-        lines += format_table(["alertId", "ra", "dec", "x", "y", "band", "psfFlux", "snr"], rows)
+        lines += _format_alerts(sorted(batch.alerts, key=lambda alert: -alert.snr)[:max_rows])
         if batch.alert_count > max_rows:
             lines.append(f"... and {batch.alert_count - max_rows:,} more (--max-rows, or --format jsonl)")
     return "\n  ".join([format_cell("  ".join(filter(None, summary))), *lines])

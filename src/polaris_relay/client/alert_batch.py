@@ -1,28 +1,22 @@
 """The batch that subscribers receive, and the forms in which it gives its alerts."""
 
 import functools
-import io
 import time
 from typing import TYPE_CHECKING, Self
 
-import fastavro
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
-from polaris_relay.model.alerts import ALERT_SCHEMA, Alert, decode_alerts
+from polaris_relay.model.alert_fields import ALERT_FIELDS, DTYPES, SCHEMA_VERSION
+from polaris_relay.model.alerts import Alert, decode_alerts, split_records
 from polaris_relay.model.stream import BatchDelivery, BatchEnvelope
 from polaris_relay.model.times import parse_time
 
 if TYPE_CHECKING:
     from astropy.table import Table
 
-_PARSED_ALERT_SCHEMA = fastavro.parse_schema(ALERT_SCHEMA)
-_DTYPES_BY_AVRO_TYPE = {"string": np.str_, "float": np.float32, "double": np.float64, "boolean": np.bool_}
-_UNITS_BY_COLUMN = {"x": "pix", "y": "pix", "ra": "deg", "dec": "deg", "midpointMjdTai": "d"}
 
-
-class AlertBatch(BatchEnvelope, frozen=True, dict=True):
+class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
     """The envelope and the verified alerts of one image. Alerts are decoded on first use."""
 
     records: bytes
@@ -33,6 +27,8 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True):
     """Batches that the gateway has yet to send on this stream."""
     received_time: float
     """Unix time, on the subscriber's clock."""
+    schema_version: int = SCHEMA_VERSION
+    """The version of `records`. It is lower if the gateway runs an earlier release."""
 
     @classmethod
     def from_delivery(cls, delivery: BatchDelivery) -> Self:
@@ -42,6 +38,7 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True):
             cursor=delivery.cursor,
             pending_count=delivery.pending_count,
             received_time=time.time(),
+            schema_version=delivery.schema_version,
         )
 
     def __repr__(self) -> str:
@@ -54,18 +51,11 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True):
 
     @functools.cached_property
     def alerts(self) -> list[Alert]:
-        return decode_alerts(self.records, self.alert_count)
+        return decode_alerts(self.records, self.alert_count, self.schema_version)
 
     def split_records(self) -> list[tuple[str, bytes]]:
-        """Return the alert ID and the Avro record of each alert."""
-        source = io.BytesIO(self.records)
-        records = []
-        for _ in range(self.alert_count):
-            offset = source.tell()
-            fields = fastavro.schemaless_reader(source, _PARSED_ALERT_SCHEMA, None)
-            assert isinstance(fields, dict)
-            records.append((fields["alertId"], self.records[offset : source.tell()]))
-        return records
+        """Return the alert ID and the ALERT_SCHEMA record of each alert."""
+        return split_records(self.records, self.alert_count, self.schema_version)
 
     def to_dict(self) -> dict[str, object]:
         """Return the envelope fields, `cursor` and `alerts` as JSON-compatible values."""
@@ -80,16 +70,13 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True):
         from astropy.table import Column, MaskedColumn, Table
 
         table = Table(meta={"image_id": self.image_id, "readout_time": self.readout_time, "late": self.late})
-        for attribute, field in zip(Alert.__struct_fields__, ALERT_SCHEMA["fields"], strict=True):
-            name, avro_type = field["name"], field["type"]
-            values = [getattr(alert, attribute) for alert in self.alerts]
-            if isinstance(avro_type, list):
-                dtype = _DTYPES_BY_AVRO_TYPE[avro_type[1]]
-                data: NDArray[np.generic] = np.array(
-                    [dtype() if value is None else value for value in values], dtype
-                )
-                table[name] = MaskedColumn(data, mask=[value is None for value in values])
+        for field in ALERT_FIELDS:
+            values = [getattr(alert, field.attribute) for alert in self.alerts]
+            fill_value = np.zeros((), DTYPES[field.type]).item()
+            data = np.array([fill_value if value is None else value for value in values], DTYPES[field.type])
+            if field.is_nullable:
+                table[field.name] = MaskedColumn(data, mask=[value is None for value in values])
             else:
-                table[name] = Column(np.array(values, _DTYPES_BY_AVRO_TYPE[avro_type]))
-            table[name].unit = _UNITS_BY_COLUMN.get(name)
+                table[field.name] = Column(data)
+            table[field.name].unit = field.unit
         return table

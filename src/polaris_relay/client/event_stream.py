@@ -17,6 +17,7 @@ from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 
 import aiohttp
 
+from polaris_relay.client.gateway_clock import GatewayClock
 from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.model.alerts import Packet
 from polaris_relay.model.errors import CorruptDataError, ProtocolError, RetryableError
@@ -89,7 +90,7 @@ class EventStream:
 
     async def _read_connection(self, response: aiohttp.ClientResponse) -> AsyncGenerator[Event, None]:
         """Yield the events of `response`. Returns when a better gateway has been found and promoted."""
-        decoder = self._create_decoder()
+        decoder, clock = self._create_decoder(), GatewayClock()
         failback = asyncio.create_task(self._gateways.wait_for_failback(self.gateway_url))
         standby: asyncio.Task[None] | None = None
         silence_s = 0.0
@@ -105,7 +106,7 @@ class EventStream:
                         standby = asyncio.create_task(
                             self._gateways.maintain_standby(self.gateway_url, event.standby_urls)
                         )
-                    yield self._record_event(event)
+                    yield self._record_event(event, clock)
                     if failback.done() and isinstance(event, Heartbeat) and not event.pending_count:
                         self._gateways.promote_url(failback.result())
                         return
@@ -153,15 +154,17 @@ class EventStream:
             raise RetryableError(f"{self.gateway_url}: the stream ended")
         return data
 
-    def _record_event(self, event: Event | StreamFailure) -> Event:
+    def _record_event(self, event: Event | StreamFailure, clock: GatewayClock) -> Event:
         if isinstance(event, StreamFailure):
             raise get_error_type(event.status)(f"{self.gateway_url}: {event.error}")
         if isinstance(event, Heartbeat):
             self.is_current, self._standby_urls = event.is_current, event.standby_urls
             self._gateways.add_urls(event.gateway_urls)
+            if event.monotonic_time is not None:
+                clock.add_sample(event.monotonic_time)
         if not isinstance(event, Packet):
             self._cursor = event.cursor or self._cursor
-        return event
+        return clock.update_late_flag(event) if isinstance(event, BatchDelivery) else event
 
     def _log_warning(self, template: str, argument: object) -> None:
         now = time.monotonic()

@@ -12,9 +12,10 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from polaris_relay.model.alert_fields import SCHEMA_VERSION
 from polaris_relay.model.errors import AuthenticationError, InvalidInputError, PolarisError, RetryableError
 from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_error
-from polaris_relay.model.stream import STATUS_PATH, Heartbeat
+from polaris_relay.model.stream import SCHEMA_VERSION_HEADER, STATUS_PATH, Heartbeat
 
 _REQUEST_STAGGER_S = 1.0
 """Time that a gateway has to answer before the next one is tried in parallel (as in RFC 8305)."""
@@ -75,7 +76,10 @@ class GatewayPool:
         self._preferred_url = parse_gateway_url(urls[0])
         self.urls = [self._preferred_url]
         self.add_urls([parse_gateway_url(url) for url in urls])
-        self._headers = {"Authorization": f"Bearer {parse_header_value(token, 'token')}"}
+        self._headers = {
+            "Authorization": f"Bearer {parse_header_value(token, 'token')}",
+            SCHEMA_VERSION_HEADER: str(SCHEMA_VERSION),
+        }
         self._context = _create_tls_context(ca_certificate)
         self._session: aiohttp.ClientSession | None = None
         self._connected_urls: set[str] = set()

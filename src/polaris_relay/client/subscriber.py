@@ -19,6 +19,7 @@ import msgspec
 from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.blocking import AsyncClient, BlockingClient, create_blocking_method
 from polaris_relay.client.event_stream import EventStream
+from polaris_relay.client.gateway_clock import GatewayClock
 from polaris_relay.client.gateways import GatewayPool, parse_header_value
 from polaris_relay.model import stream
 from polaris_relay.model.alerts import Packet, parse_alert_id
@@ -146,10 +147,12 @@ class AsyncSubscriber(AsyncClient):
     async def fetch_batch(self, image_id: str) -> AlertBatch:
         """Return the batch of `image_id`, with this subscriber's filter. Raises NotFoundError if none."""
         validate_identifier(image_id, "image ID")
+        clock = GatewayClock()
+        clock.add_sample(0.0)
         body = await self._gateways.fetch_body(stream.BATCH_PATH.format(image_id=image_id), self._query)
         for event in StreamDecoder().decode_events(body):
             if isinstance(event, BatchDelivery):
-                return AlertBatch.from_delivery(event)
+                return AlertBatch.from_delivery(clock.update_late_flag(event))
         raise ProtocolError(f"the gateway's reply holds no batch: image_id={image_id} size={len(body)}")
 
     async def fetch_cutout(

@@ -4,9 +4,12 @@ import time
 from collections import Counter
 from collections.abc import Callable
 
+from prometheus_client.core import Metric
+
 from polaris_relay.gateway.cutouts import CutoutFetcher, CutoutSpans
 from polaris_relay.gateway.limits import TokenLimiter
 from polaris_relay.gateway.listing import ImageLister
+from polaris_relay.gateway.process_metrics import ProcessTotals
 from polaris_relay.gateway.replica import BatchReplica
 from polaris_relay.gateway.revocations import RevocationSet
 from polaris_relay.gateway.state import ServedBatch
@@ -28,6 +31,7 @@ class GatewayBackend:
         self.replica = BatchReplica(config, node_name)
         self.revocations = RevocationSet(config, node_name, send)
         self.counters: Counter[str] = Counter()
+        self.processes = ProcessTotals()
         self.cutouts = CutoutFetcher(config, node_name, send)
         self._lister = ImageLister(config, node_name, self.replica)
         self._limiter = TokenLimiter()
@@ -65,19 +69,24 @@ class GatewayBackend:
     async def get_counters(self) -> dict[str, int]:
         return dict(self.counters) | await self.replica.query_store(lambda store: dict(store.counters))
 
+    async def collect_process_metrics(self) -> list[Metric]:
+        return self.processes.collect_metrics()
+
     async def find_sequence(self, image_id: str) -> SequenceNumber:
         sequence = await self.replica.query_store(lambda store: store.find_sequence(image_id))
         if sequence is None:
             raise NotFoundError(f"this gateway has no batch for image {image_id[:140]!r}")
         return sequence
 
-    async def find_sequences_before(self, readout_time: float) -> SequenceSet:
-        return await self.replica.find_sequences_before(readout_time)
+    async def find_sequences_before(self, claims: TokenClaims, readout_time: float) -> SequenceSet:
+        async with self._limiter.acquire_query_turn(claims):
+            return await self.replica.find_sequences_before(readout_time)
 
     async def list_images(
-        self, since: float | None, until: float | None, limit: int
+        self, claims: TokenClaims, since: float | None, until: float | None, limit: int
     ) -> tuple[list[ImageListing], bool]:
-        return await self._lister.list_images(since, until, limit)
+        async with self._limiter.acquire_query_turn(claims):
+            return await self._lister.list_images(since, until, limit)
 
     async def get_batch(self, sequence: SequenceNumber) -> ServedBatch:
         return await self.replica.create_served_batch(await self._read_batch(sequence))

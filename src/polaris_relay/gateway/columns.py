@@ -1,58 +1,78 @@
-"""The alerts of a batch as one array per field, for filters."""
+"""The alerts of a batch as one column per field, for filters."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection
 from functools import cached_property
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.model.alerts import concatenate_detections, format_alert_id
-from polaris_relay.model.batch import DETECTION_FIELDS, Batch
-
-NUMBER_FIELDS = (*(name for name, _ in DETECTION_FIELDS), "midpointMjdTai")
-TEXT_FIELDS = ("alertId", "detector", "band")
+from polaris_relay.gateway.scheduler import Steps
+from polaris_relay.model.alert_fields import ALERT_FIELDS, FieldType
+from polaris_relay.model.alerts import TextValues, collect_values
+from polaris_relay.model.batch import Batch
 
 Truth = NDArray[np.int8]
 """SQL's three truth values, ordered so that AND is the minimum and OR the maximum."""
 FALSE, UNKNOWN, TRUE = np.int8(0), np.int8(1), np.int8(2)
+_TEXTS_PER_STEP = 1024
+
+
+class TextColumn:
+    """A string field in dictionary encoding, so that a predicate runs once for each distinct value."""
+
+    def __init__(self, values: TextValues) -> None:
+        self._values = values
+
+    @cached_property
+    def _codes_by_text(self) -> dict[str, int]:
+        texts = (text for text in dict.fromkeys(self._values.texts) if text is not None)
+        return {text: code for code, text in enumerate(texts)}
+
+    @cached_property
+    def codes(self) -> NDArray[np.intp]:
+        """The code of each alert's value, or -1 for null."""
+        codes = [self._codes_by_text.get(text, -1) for text in self._values.texts]
+        return np.repeat(np.array(codes, np.intp), self._values.counts)
+
+    def _create_truth_table(self) -> Truth:
+        return np.append(np.full(len(self._codes_by_text), FALSE), UNKNOWN)
+
+    def match_set(self, texts: Collection[str]) -> Truth:
+        table = self._create_truth_table()
+        table[[self._codes_by_text[text] for text in texts if text in self._codes_by_text]] = TRUE
+        return table[self.codes]
+
+    def match_predicate(self, predicate: Callable[[str], object]) -> Steps[Truth]:
+        table, texts = self._create_truth_table(), list(self._codes_by_text)
+        for start in range(0, len(texts), _TEXTS_PER_STEP):
+            matches = np.fromiter(map(predicate, texts[start : start + _TEXTS_PER_STEP]), bool)
+            table[start : start + len(matches)] = TRUE * matches
+            yield
+        return table[self.codes]
 
 
 class AlertColumns:
     def __init__(self, batch: Batch) -> None:
-        self._batch = batch
-        self._alert_counts = np.array([result.alert_count for result in batch.results], np.intp)
-        detections = concatenate_detections(batch)
-        midpoints = [result.midpoint_mjd_tai for result in batch.results]
-        self.alert_count = len(detections)
-        self.numbers = {name: detections[name].astype(np.float64) for name, _ in DETECTION_FIELDS}
+        self.alert_count = batch.alert_count
+        self.values = collect_values(batch)
+        self.numbers: dict[str, NDArray[np.float64]] = {}
         """NaN is NULL. Filters compare in double precision, as a subscriber does with delivered values."""
-        self.numbers["midpointMjdTai"] = np.repeat(midpoints, self._alert_counts)
+        self.operands: dict[str, Any] = {}
+        """By field name, a TextColumn, a Truth or one of `numbers`."""
+        for field in ALERT_FIELDS:
+            values = self.values[field.name]
+            if field.type is FieldType.STRING:
+                self.operands[field.name] = TextColumn(values)
+            elif field.type is FieldType.BOOLEAN:
+                self.operands[field.name] = TRUE * values
+            else:
+                self.operands[field.name] = self.numbers[field.name] = values.astype(np.float64)
 
     @cached_property
     def unit_vectors(self) -> NDArray[np.float64]:
         """Shape (3, alert_count)."""
         return compute_unit_vectors(self.numbers["ra"], self.numbers["dec"])
-
-    @cached_property
-    def _alert_ids(self) -> list[str]:
-        return [
-            format_alert_id(self._batch.image_id, result.detector, index)
-            for result in self._batch.results
-            for index in range(result.alert_count)
-        ]
-
-    def evaluate_text(self, field: str, predicate: Callable[[str], bool]) -> Truth:
-        """Apply `predicate` to one of TEXT_FIELDS. Per-detector fields cost one call per detector."""
-        if field == "alertId":
-            return _evaluate_values(self._alert_ids, predicate)
-        values = [getattr(result, field) for result in self._batch.results]
-        return np.repeat(_evaluate_values(values, predicate), self._alert_counts)
-
-
-def _evaluate_values(values: Sequence[str | None], predicate: Callable[[str], bool]) -> Truth:
-    return np.array(
-        [UNKNOWN if value is None else TRUE if predicate(value) else FALSE for value in values], np.int8
-    )
 
 
 def compute_unit_vectors(ra: NDArray[np.float64], dec: NDArray[np.float64]) -> NDArray[np.float64]:

@@ -1,8 +1,8 @@
 """Encodes a batch once for each format, and assembles the bytes of each stream from that."""
 
 import zlib
-from collections.abc import Hashable
-from functools import cached_property, lru_cache
+from collections.abc import Hashable, Iterator
+from functools import cache, cached_property, lru_cache
 from typing import Protocol
 
 import msgspec
@@ -11,18 +11,20 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from polaris_relay.gateway.columns import AlertColumns
-from polaris_relay.gateway.filters import AlertFilter
+from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.state import ServedBatch
 from polaris_relay.model import stream_codec
-from polaris_relay.model.alerts import encode_alerts, list_alerts
+from polaris_relay.model.alert_fields import LEGACY_SCHEMA_VERSION
+from polaris_relay.model.alerts import create_alerts, encode_records
 from polaris_relay.model.avro import Codec
-from polaris_relay.model.batch import Batch, DetectorStatus
+from polaris_relay.model.batch import Batch, TimeSource
 from polaris_relay.model.records import decode_record
 from polaris_relay.model.stream import BatchEnvelope, Checkpoint, DetectorProblem, Heartbeat, StreamFailure
 from polaris_relay.model.times import format_time
 
 ControlEvent = Checkpoint | Heartbeat | StreamFailure
-_ALERT_MEMORY_BYTES = 600
+_DEFLATE_STEP_BYTES = 128 * 1024
+_ALERT_MEMORY_BYTES = 1000
 """The memory of one alert's columns, Avro record and JSON object."""
 _GZIP_HEADER = b"\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
 """RFC 1952, section 2.3: deflate, with no optional field."""
@@ -35,21 +37,32 @@ class EncodedBatch:
         self.served = served
         self.batch = decode_record(served.data, Batch)
         self.size_bytes = _ALERT_MEMORY_BYTES * (self.batch.alert_count + len(self.batch.results) + 10)
+        self._avro_records: dict[int, NDArray[np.object_]] = {}
 
     @cached_property
     def columns(self) -> AlertColumns:
         return AlertColumns(self.batch)
 
-    @cached_property
-    def avro_records(self) -> NDArray[np.object_]:
-        return np.array(encode_alerts(self.batch), object)
+    def get_avro_records(self, schema_version: int) -> NDArray[np.object_]:
+        if schema_version not in self._avro_records:
+            records = encode_records(self.columns.values, schema_version)
+            self._avro_records[schema_version] = np.array(records, object)
+        return self._avro_records[schema_version]
 
     @cached_property
     def _json_objects(self) -> NDArray[np.object_]:
-        return np.array(list(map(msgspec.json.encode, list_alerts(self.batch))), object)
+        return np.array(list(map(msgspec.json.encode, create_alerts(self.columns.values))), object)
+
+    @cached_property
+    def _is_legacy(self) -> bool:
+        """Whether the batch holds nothing that release 0.3.0 could not have committed."""
+        return not any(
+            result.time_source or result.columns or result.extension_names for result in self.batch.results
+        )
 
     @cached_property
     def _envelope_template(self) -> BatchEnvelope:
+        time_sources = {result.time_source for result in self.batch.results}
         return BatchEnvelope(
             image_id=self.batch.image_id,
             batch_digest=self.served.digest,
@@ -61,28 +74,48 @@ class EncodedBatch:
             total_alert_count=self.batch.alert_count,
             alerts_digest="",
             detector_problems=[
-                DetectorProblem(result.detector, result.status, result.reason)
+                DetectorProblem(result.detector, problem.status, problem.reason, problem.extension)
                 for result in self.batch.results
-                if result.status is not DetectorStatus.OK
+                for problem in result.list_problems()
             ],
             empty_reason=self.batch.empty_reason,
+            parent_image_id=self.batch.parent_image_id,
+            time_source=next(
+                (source for source in (TimeSource.READOUT, TimeSource.HEADER) if source in time_sources), None
+            ),
         )
 
-    def select_records(self, indexes: NDArray[np.intp], is_late: bool) -> tuple[BatchEnvelope, bytes]:
+    def select_records(
+        self, indexes: NDArray[np.intp], is_late: bool, schema_version: int
+    ) -> tuple[BatchEnvelope, bytes]:
         """Return the envelope and the concatenated Avro records of the alerts at `indexes`."""
-        records = b"".join(self.avro_records[indexes].tolist())
+        records = b"".join(self.get_avro_records(schema_version)[indexes].tolist())
         digest = blake3(records).hexdigest()
         envelope = msgspec.structs.replace(
             self._envelope_template, late=is_late, alert_count=len(indexes), alerts_digest=digest
         )
         return envelope, records
 
-    def encode_json(self, alert_filter: AlertFilter, is_late: bool) -> bytes:
-        """Return one line: the envelope's fields and `alerts`."""
-        indexes = alert_filter.select_indexes(self.columns)
-        envelope, _ = self.select_records(indexes, is_late)
+    def encode_json(self, indexes: NDArray[np.intp], is_late: bool, schema_version: int) -> Steps[bytes]:
+        """Return one line: the envelope's fields and `alerts`. A legacy batch keeps its `alerts_digest`."""
+        envelope, _ = self.select_records(
+            indexes, is_late, LEGACY_SCHEMA_VERSION if self._is_legacy else schema_version
+        )
+        yield
         alerts = msgspec.Raw(b"[%b]" % b",".join(self._json_objects[indexes].tolist()))
+        yield
         return msgspec.json.encode(msgspec.structs.asdict(envelope) | {"alerts": alerts})
+
+
+def _name_extensions_in_reasons(envelope: BatchEnvelope) -> BatchEnvelope:
+    """Return `envelope` for LEGACY_SCHEMA_VERSION, whose DetectorProblem has no `extension`."""
+    problems = [
+        problem
+        if problem.extension is None
+        else msgspec.structs.replace(problem, reason=f"extension {problem.extension}: {problem.reason}")
+        for problem in envelope.detector_problems
+    ]
+    return msgspec.structs.replace(envelope, detector_problems=problems)
 
 
 class StreamFormat(Hashable, Protocol):
@@ -90,29 +123,34 @@ class StreamFormat(Hashable, Protocol):
 
     headers: dict[str, str]
     preamble: bytes
+    schema_version: int
     is_checkpoint_first: bool
     """Whether a Checkpoint precedes its batch. An SSE `id:` takes effect only when its event is complete."""
 
-    def encode_batch(self, batch: EncodedBatch, alert_filter: AlertFilter, is_late: bool) -> bytes:
-        """Return the bytes of a batch, without its Checkpoint."""
+    def encode_batch(self, batch: EncodedBatch, indexes: NDArray[np.intp], is_late: bool) -> Steps[bytes]:
+        """Return the bytes of a batch with the alerts at `indexes`, without its Checkpoint."""
 
     def encode_event(self, event: ControlEvent) -> bytes: ...
 
 
-class _AvroFormat:
+class AvroFormat:
     is_checkpoint_first = False
 
-    def __init__(self, codec: Codec) -> None:
-        self._codec = codec
+    def __init__(self, codec: Codec, schema_version: int) -> None:
+        self.codec = codec
+        self.schema_version = schema_version
         self.headers = {"Content-Type": "application/avro"}
-        self.preamble = stream_codec.encode_header(codec)
+        self.preamble = stream_codec.encode_header(codec, schema_version)
 
-    def encode_batch(self, batch: EncodedBatch, alert_filter: AlertFilter, is_late: bool) -> bytes:
-        envelope, records = batch.select_records(alert_filter.select_indexes(batch.columns), is_late)
-        return stream_codec.encode_batch(envelope, records, self._codec)
+    def encode_batch(self, batch: EncodedBatch, indexes: NDArray[np.intp], is_late: bool) -> Steps[bytes]:
+        envelope, records = batch.select_records(indexes, is_late, self.schema_version)
+        if self.schema_version == LEGACY_SCHEMA_VERSION:
+            envelope = _name_extensions_in_reasons(envelope)
+        yield
+        return stream_codec.encode_batch(envelope, records, self.codec, self.schema_version)
 
     def encode_event(self, event: ControlEvent) -> bytes:
-        return stream_codec.encode_event(event, self._codec)
+        return stream_codec.encode_event(event, self.codec, self.schema_version)
 
 
 class _EventStreamFormat:
@@ -120,15 +158,17 @@ class _EventStreamFormat:
 
     is_checkpoint_first = True
 
-    def __init__(self) -> None:
+    def __init__(self, schema_version: int) -> None:
+        self.schema_version = schema_version
         self.headers = {"Content-Type": "text/event-stream; charset=utf-8"}
         self.preamble = b""
 
-    def encode_batch(self, batch: EncodedBatch, alert_filter: AlertFilter, is_late: bool) -> bytes:
-        return b"data: %b\n\n" % batch.encode_json(alert_filter, is_late)
+    def encode_batch(self, batch: EncodedBatch, indexes: NDArray[np.intp], is_late: bool) -> Steps[bytes]:
+        return b"data: %b\n\n" % (yield from batch.encode_json(indexes, is_late, self.schema_version))
 
     def encode_event(self, event: ControlEvent) -> bytes:
         fields = msgspec.structs.asdict(event)
+        fields.pop("monotonic_time", None)
         cursor = fields.pop("cursor", None)
         id_line = f"id: {cursor}\n".encode() if cursor else b""
         if isinstance(event, Checkpoint):
@@ -140,28 +180,40 @@ class _EventStreamFormat:
 class _GzipEventStreamFormat(_EventStreamFormat):
     """One unbounded gzip member, made of deflate segments that refer to no earlier segment."""
 
-    def __init__(self) -> None:
-        super().__init__()
+    def __init__(self, schema_version: int) -> None:
+        super().__init__(schema_version)
         self.headers["Content-Encoding"] = "gzip"
         self.preamble = _GZIP_HEADER
 
-    def encode_batch(self, batch: EncodedBatch, alert_filter: AlertFilter, is_late: bool) -> bytes:
-        return _deflate_segment(super().encode_batch(batch, alert_filter, is_late))
+    def encode_batch(self, batch: EncodedBatch, indexes: NDArray[np.intp], is_late: bool) -> Steps[bytes]:
+        data = yield from super().encode_batch(batch, indexes, is_late)
+        parts = []
+        for part in _deflate_segment(data):
+            parts.append(part)
+            yield
+        return b"".join(parts)
 
     def encode_event(self, event: ControlEvent) -> bytes:
-        return _deflate_segment(super().encode_event(event))
+        return b"".join(_deflate_segment(super().encode_event(event)))
 
 
-def _deflate_segment(data: bytes) -> bytes:
+def _deflate_segment(data: bytes) -> Iterator[bytes]:
     compressor = zlib.compressobj(1, wbits=-zlib.MAX_WBITS)
-    return compressor.compress(data) + compressor.flush(zlib.Z_SYNC_FLUSH)
+    for offset in range(0, len(data), _DEFLATE_STEP_BYTES):
+        yield compressor.compress(data[offset : offset + _DEFLATE_STEP_BYTES])
+    yield compressor.flush(zlib.Z_SYNC_FLUSH)
 
 
-AVRO_FORMATS: dict[str, StreamFormat] = {codec: _AvroFormat(codec) for codec in Codec}
-EVENT_STREAM_FORMAT: StreamFormat = _EventStreamFormat()
-GZIP_EVENT_STREAM_FORMAT: StreamFormat = _GzipEventStreamFormat()
+@cache
+def get_avro_format(codec: Codec, schema_version: int) -> AvroFormat:
+    return AvroFormat(codec, schema_version)
+
+
+@cache
+def get_event_stream_format(is_compressed: bool, schema_version: int) -> StreamFormat:
+    return _GzipEventStreamFormat(schema_version) if is_compressed else _EventStreamFormat(schema_version)
 
 
 @lru_cache(maxsize=256)
-def encode_checkpoint(stream_format: StreamFormat, cursor: str, pending_count: int) -> bytes:
-    return stream_format.encode_event(Checkpoint(cursor, pending_count))
+def encode_checkpoint(stream_format: StreamFormat, checkpoint: Checkpoint) -> bytes:
+    return stream_format.encode_event(checkpoint)

@@ -5,13 +5,16 @@ import time
 from collections import Counter
 from functools import lru_cache, partial
 from typing import NamedTuple, Protocol
+from weakref import WeakValueDictionary
+
+from cachetools import LRUCache
 
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.cache import LoadingCache
 from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
 from polaris_relay.gateway.filters import AlertFilter
-from polaris_relay.gateway.pacing import BulkPacer
 from polaris_relay.gateway.positions import PositionTable
+from polaris_relay.gateway.scheduler import Account, Computation, Steps, WorkScheduler
 from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole
@@ -22,7 +25,7 @@ from polaris_relay.model.times import format_time
 from polaris_relay.model.tokens import TOKEN_AUDIENCE, TokenClaims, read_public_key, verify_claims
 from polaris_relay.runtime.rpc import RpcChannel
 
-BATCH_CACHE_BYTES = 48 * 1024**2
+BATCH_CACHE_BYTES = 80 * 1024**2
 PAYLOAD_CACHE_BYTES = 16 * 1024**2
 _MAX_MISSED_UPDATES = 8
 """Ticks without an update after which the gateway is not current. A busy worker delays both alike."""
@@ -33,7 +36,7 @@ class PayloadKey(NamedTuple):
 
     sequence: SequenceNumber
     stream_format: StreamFormat
-    alert_filter: AlertFilter
+    filter_text: str
     is_late: bool
 
 
@@ -53,7 +56,7 @@ class Feed:
         self.state = GatewayState()
         self.is_current = False
         self.positions = PositionTable()
-        self.pacer = BulkPacer()
+        self.scheduler = WorkScheduler()
         self.listeners: set[FeedListener] = set()
         self.counters: Counter[str] = Counter()
         self.encode_heartbeat = lru_cache(maxsize=256)(self._encode_heartbeat)
@@ -72,7 +75,10 @@ class Feed:
         self._batches = LoadingCache[SequenceNumber, EncodedBatch](
             BATCH_CACHE_BYTES, lambda batch: batch.size_bytes
         )
-        self._payloads = LoadingCache[PayloadKey, bytes](PAYLOAD_CACHE_BYTES, len)
+        self._payloads = LRUCache[PayloadKey, bytes](
+            PAYLOAD_CACHE_BYTES, lambda payload: min(len(payload), PAYLOAD_CACHE_BYTES)
+        )
+        self._encodings: WeakValueDictionary[PayloadKey, Computation[bytes]] = WeakValueDictionary()
 
     async def apply_update(
         self, state: GatewayState | None, fresh_batches: list[ServedBatch]
@@ -80,11 +86,15 @@ class Feed:
         self._missed_update_count = 0
         for batch in fresh_batches:
             self._batches.values[batch.sequence] = EncodedBatch(batch)
-            self.pacer.pause_bulk_work()
+            self.scheduler.pause_deferrable_work()
         if state is not None:
             self._set_state(state)
         if self.state.is_current != self.is_current:
             self._tick_listeners()
+        self.counters["over_budget_slices"], self.scheduler.over_budget_count = (
+            self.scheduler.over_budget_count,
+            0,
+        )
         counters, self.counters = self.counters, Counter()
         return counters
 
@@ -118,18 +128,29 @@ class Feed:
         if time.time() >= claims.expiry_time:
             raise AuthenticationError(f"token {claims.token_id} expired at {format_time(claims.expiry_time)}")
 
-    def create_heartbeat(self, cursor: str | None, pending_count: int, is_current: bool) -> Heartbeat:
+    def create_heartbeat(
+        self, cursor: str | None, pending_count: int, is_current: bool, now: float | None = None
+    ) -> Heartbeat:
         return Heartbeat(
-            cursor, pending_count, self._node_name, is_current, self._gateway_urls, self._standby_urls
+            cursor, pending_count, self._node_name, is_current, self._gateway_urls, self._standby_urls, now
         )
 
     def _encode_heartbeat(
-        self, stream_format: StreamFormat, cursor: str | None, pending_count: int, is_current: bool
+        self,
+        stream_format: StreamFormat,
+        cursor: str | None,
+        pending_count: int,
+        is_current: bool,
+        now: float,
     ) -> bytes:
-        return stream_format.encode_event(self.create_heartbeat(cursor, pending_count, is_current))
+        return stream_format.encode_event(self.create_heartbeat(cursor, pending_count, is_current, now))
+
+    def get_remaining_s(self, batch: EncodedBatch) -> float:
+        """Return the time until the deadline of `batch`, which is negative if the batch is late."""
+        return self._deadline_s - batch.served.age_s
 
     def is_late(self, batch: EncodedBatch) -> bool:
-        return batch.served.age_s > self._deadline_s
+        return self.get_remaining_s(batch) < 0
 
     async def get_batch(self, sequence: SequenceNumber) -> EncodedBatch:
         return await self._batches.get_value(sequence, partial(self._load_batch, sequence))
@@ -137,12 +158,18 @@ class Feed:
     async def _load_batch(self, sequence: SequenceNumber) -> EncodedBatch:
         return EncodedBatch(await self.backend.call_method(GatewayBackend.get_batch, sequence))
 
-    async def get_payload(self, key: PayloadKey) -> bytes:
-        payload = self._payloads.values.get(key)
-        if payload is None:
-            batch = await self.get_batch(key.sequence)
-            payload = self._payloads.values.get(key) or key.stream_format.encode_batch(
-                batch, key.alert_filter, key.is_late
-            )
-            self._payloads.values[key] = payload
+    async def get_payload(self, key: PayloadKey, alert_filter: AlertFilter, account: Account) -> bytes:
+        """Return the bytes for `key`, whose `filter_text` is that of `alert_filter`."""
+        if (payload := self._payloads.get(key)) is not None:
+            return payload
+        batch = await self.get_batch(key.sequence)
+        if (encoding := self._encodings.get(key)) is None:
+            encoding = self._encodings[key] = Computation(self._encode_payload(key, alert_filter, batch))
+        return await account.run_computation(encoding)
+
+    def _encode_payload(
+        self, key: PayloadKey, alert_filter: AlertFilter, batch: EncodedBatch
+    ) -> Steps[bytes]:
+        indexes = yield from alert_filter.evaluate_in_steps(batch.columns)
+        payload = self._payloads[key] = yield from key.stream_format.encode_batch(batch, indexes, key.is_late)
         return payload

@@ -1,111 +1,210 @@
-"""Parses a filter with sqlglot, after limiting its length, vocabulary and nesting."""
+"""Parses a filter into postfix order, in one pass, with the operator precedence of SQLite."""
 
-from typing import ClassVar, NoReturn
+import enum
+import re
+from typing import NamedTuple, NoReturn
 
-from sqlglot import Dialect, exp
-from sqlglot.errors import ParseError, TokenError
-from sqlglot.tokenizer_core import Token, TokenType
-from sqlglot.tokens import Tokenizer
-
-from polaris_relay.gateway.columns import NUMBER_FIELDS, TEXT_FIELDS
+from polaris_relay.model.alert_fields import ALERT_FIELDS
 from polaris_relay.model.errors import InvalidInputError
 
 MAX_FILTER_LENGTH = 4096
 MAX_FILTER_TOKENS = 1024
 MAX_FILTER_DEPTH = 16
-FIELDS = {name.lower(): name for name in (*TEXT_FIELDS, *NUMBER_FIELDS, "isNegative")}
+_MAX_RECURSION_DEPTH = 200
+"""Bounds a run of prefix operators, which needs no parentheses."""
+FIELDS = {field.name.lower(): field for field in ALERT_FIELDS}
 """By lower-case name: SQL identifiers are case-insensitive."""
 
-_MAX_TREE_DEPTH = 256
-"""Keeps compilation and evaluation, which recurse, within Python's recursion limit."""
 _FUNCTIONS = ("abs", "cone", "log10", "sqrt")
-_KEYWORDS = (
-    "AND",
-    "OR",
-    "NOT",
-    "IN",
-    "BETWEEN",
-    "LIKE",
-    "IS",
-    "NULL",
-    "TRUE",
-    "FALSE",
-    "<=",
-    ">=",
-    "<>",
-    "!=",
-    "==",
+_CONSTANTS = ("NULL", "TRUE", "FALSE")
+_KEYWORDS = {"AND", "OR", "NOT", "IN", "BETWEEN", "LIKE", "IS", *_CONSTANTS}
+_SYNONYMS = {"==": "=", "!=": "<>"}
+_NOT_PRECEDENCE, _EQUALITY_PRECEDENCE, _SIGN_PRECEDENCE = 3, 4, 8
+_PRECEDENCES = {
+    "OR": 1,
+    "AND": 2,
+    **dict.fromkeys(("=", "<>", "IS", "IN", "LIKE", "BETWEEN", "NOT"), _EQUALITY_PRECEDENCE),
+    **dict.fromkeys(("<", "<=", ">", ">="), 5),
+    **dict.fromkeys("+-", 6),
+    **dict.fromkeys("*/", 7),
+}
+"""Of the operators that follow their first operand. Here, NOT begins NOT IN and its like."""
+_TOKEN_PATTERN = re.compile(
+    r"""(?P<space> \s+ | --[^\n]* | /\*.*?\*/ )
+    | (?P<number> (?> (?:[0-9]+\.?[0-9]* | \.[0-9]+) (?:[eE][-+]?[0-9]+)? ) (?![\w.]) )
+    | (?P<text> '(?:[^']|'')*+' )
+    | (?P<name> [^\W\d]\w* | "[^"]*" )
+    | (?P<unterminated> ['"] | /\* )
+    | (?P<operator> [<>=!]= | <> | [-+*/<>=(),] )
+    | (?P<unexpected> [\w.]+ | . )""",
+    re.VERBOSE | re.DOTALL,
 )
-_SYMBOLS = {*_KEYWORDS, *"<>=+-*/(),."}
 
 
-class _FilterTokenizer(Tokenizer):
-    """Knows only the filter's keywords, so that `dec` is a field and not the type DECIMAL."""
+class TokenKind(enum.StrEnum):
+    NUMBER = "number"
+    TEXT = "text"
+    NAME = "name"
+    OPERATOR = "operator"
+    END = "end"
 
-    KEYWORDS: ClassVar[dict[str, TokenType]] = {keyword: Tokenizer.KEYWORDS[keyword] for keyword in _KEYWORDS}
+
+class Token(NamedTuple):
+    """A token of the input, or an item of the postfix output.
+
+    In the output, a NAME is a field. An OPERATOR applies to the preceding `operand_count` values.
+    `a IN (b, c)` becomes `a`, `IN (`, `b`, `IN ,`, `c`, `IN ,`, `IN )`, which evaluates each operand once.
+    """
+
+    kind: TokenKind
+    value: str
+    offset: int
+    operand_count: int = 0
 
 
 def reject_filter(offset: int, problem: str) -> NoReturn:
     raise InvalidInputError(f"invalid filter at position {offset + 1}: {problem}")
 
 
-def parse_filter(text: str) -> exp.Expr:
-    """Return the syntax tree of `text`. Raises InvalidInputError with the one-based position of a mistake."""
+def parse_filter(text: str) -> list[Token]:
+    """Return `text` in postfix order. Raises InvalidInputError with the one-based position of a mistake."""
     if len(text) > MAX_FILTER_LENGTH:
         reject_filter(MAX_FILTER_LENGTH, f"a filter has at most {MAX_FILTER_LENGTH} characters")
-    tokens = _tokenize_filter(text)
-    _check_tokens(tokens)
-    try:
-        (tree,) = Dialect().parser().parse_into(exp.Condition, tokens, text)
-    except ParseError as error:
-        location = (error.errors[0]["line"], error.errors[0]["col"])
-        token = next((token for token in tokens if (token.line, token.col) == location), tokens[-1])
-        reject_filter(token.start, f"syntax error near {token.text!r}")
-    if tree is None:
-        reject_filter(0, "expected a condition")
-    *_, deepest_node = tree.bfs()
-    if deepest_node.depth > _MAX_TREE_DEPTH:
-        reject_filter(0, f"a filter chains at most {_MAX_TREE_DEPTH} operators")
-    return tree
+    return _Parser(_tokenize_filter(text)).parse_filter()
 
 
 def _tokenize_filter(text: str) -> list[Token]:
-    tokenizer = _FilterTokenizer()
-    try:
-        tokens = tokenizer.tokenize(text)
-    except TokenError:
-        remainder = text[tokenizer.tokens[-1].end + 1 :] if tokenizer.tokens else text
-        reject_filter(len(text) - len(remainder.lstrip()), "unterminated quotation or comment")
-    if not tokens:
-        reject_filter(0, "expected a condition")
-    if len(tokens) > MAX_FILTER_TOKENS:
-        reject_filter(tokens[MAX_FILTER_TOKENS].start, f"a filter has at most {MAX_FILTER_TOKENS} tokens")
-    return tokens
-
-
-def _check_tokens(tokens: list[Token]) -> None:
+    tokens: list[Token] = []
     depth = 0
-    for token, next_type in zip(tokens, [*(token.token_type for token in tokens[1:]), None], strict=True):
-        if token.token_type in (TokenType.VAR, TokenType.IDENTIFIER):
-            _check_name(token, is_call=next_type is TokenType.L_PAREN)
-        elif (
-            token.token_type not in (TokenType.NUMBER, TokenType.STRING)
-            and token.text.upper() not in _SYMBOLS
-        ):
-            reject_filter(token.start, f"unexpected {token.text!r}")
-        depth += (token.token_type is TokenType.L_PAREN) - (token.token_type is TokenType.R_PAREN)
+    for match in _TOKEN_PATTERN.finditer(text):
+        group, value, offset = str(match.lastgroup), match[0], match.start()
+        if group == "space":
+            continue
+        if group == "unterminated":
+            reject_filter(offset, "unterminated quotation or comment")
+        if group == "unexpected":
+            reject_filter(offset, f"unexpected {value[:80]!r}")
+        if len(tokens) == MAX_FILTER_TOKENS:
+            reject_filter(offset, f"a filter has at most {MAX_FILTER_TOKENS} tokens")
+        depth += (value == "(") - (value == ")")
         if depth > MAX_FILTER_DEPTH:
-            reject_filter(token.start, f"parentheses nest at most {MAX_FILTER_DEPTH} deep")
+            reject_filter(offset, f"parentheses nest at most {MAX_FILTER_DEPTH} deep")
+        if group == TokenKind.OPERATOR or value.upper() in _KEYWORDS:
+            tokens.append(Token(TokenKind.OPERATOR, _SYNONYMS.get(value, value.upper()), offset))
+        elif group == TokenKind.TEXT:
+            tokens.append(Token(TokenKind.TEXT, value[1:-1].replace("''", "'"), offset))
+        else:
+            tokens.append(Token(TokenKind(group), value.strip('"'), offset))
+    return [*tokens, Token(TokenKind.END, "", len(text))]
 
 
-def _check_name(token: Token, *, is_call: bool) -> None:
-    if is_call and token.text.lower() not in _FUNCTIONS:
-        reject_filter(
-            token.start, f"unknown function {token.text!r}: expected one of {', '.join(_FUNCTIONS)}"
-        )
-    if not is_call and token.text.lower() not in FIELDS:
-        reject_filter(
-            token.start,
-            f"unknown field {token.text!r}: expected one of {', '.join(FIELDS.values())}, "
-            "or 'text' in single quotes",
-        )
+class _Parser:
+    def __init__(self, tokens: list[Token]) -> None:
+        self._remaining = tokens[::-1]
+        self._output: list[Token] = []
+        self._recursion_depth = 0
+
+    def parse_filter(self) -> list[Token]:
+        self._parse_expression(0)
+        if self._remaining[-1].kind is not TokenKind.END:
+            self._reject_token("an operator")
+        return self._output
+
+    def _reject_token(self, expected: str) -> NoReturn:
+        token = self._remaining[-1]
+        location = "at the end" if token.kind is TokenKind.END else f"near {token.value[:80]!r}"
+        reject_filter(token.offset, f"syntax error {location}: expected {expected}")
+
+    def _peek_operator(self) -> str:
+        token = self._remaining[-1]
+        return token.value if token.kind is TokenKind.OPERATOR else ""
+
+    def _accept_operator(self, *choices: str) -> str:
+        """Consume and return the next token if it is one of `choices`. Otherwise, return ""."""
+        return self._remaining.pop().value if self._peek_operator() in choices else ""
+
+    def _expect_operator(self, *choices: str) -> str:
+        return self._accept_operator(*choices) or self._reject_token(" or ".join(map(repr, choices)))
+
+    def _emit_operator(self, name: str, offset: int, operand_count: int) -> None:
+        self._output.append(Token(TokenKind.OPERATOR, name, offset, operand_count))
+
+    def _parse_expression(self, outer_precedence: int) -> None:
+        """Parse an operand and every following operator that binds tighter than `outer_precedence`."""
+        self._recursion_depth += 1
+        if self._recursion_depth > _MAX_RECURSION_DEPTH:
+            reject_filter(self._remaining[-1].offset, f"operators nest at most {_MAX_RECURSION_DEPTH} deep")
+        self._parse_operand()
+        while _PRECEDENCES.get(self._peek_operator(), 0) > outer_precedence:
+            token = self._remaining.pop()
+            self._parse_operation(token.value, token.offset)
+        self._recursion_depth -= 1
+
+    def _parse_operand(self) -> None:
+        token = self._remaining[-1]
+        if token.kind in (TokenKind.NUMBER, TokenKind.TEXT) or self._peek_operator() in _CONSTANTS:
+            self._output.append(self._remaining.pop())
+        elif token.kind is TokenKind.NAME:
+            self._parse_name(self._remaining.pop())
+        elif self._accept_operator("("):
+            self._parse_expression(0)
+            self._expect_operator(")")
+        elif self._accept_operator("NOT", "+", "-"):
+            self._parse_expression(_NOT_PRECEDENCE if token.value == "NOT" else _SIGN_PRECEDENCE)
+            self._emit_operator(token.value, token.offset, 1)
+        else:
+            self._reject_token("a condition, a number, text or a field")
+
+    def _parse_name(self, token: Token) -> None:
+        name = token.value.lower()
+        if not self._accept_operator("("):
+            if name not in FIELDS:
+                reject_filter(
+                    token.offset,
+                    f"unknown field {token.value[:80]!r}: expected one of "
+                    f"{', '.join(field.name for field in ALERT_FIELDS)}, or 'text' in single quotes",
+                )
+            self._output.append(token._replace(value=name))
+            return
+        if name not in _FUNCTIONS:
+            reject_filter(
+                token.offset,
+                f"unknown function {token.value[:80]!r}: expected one of {', '.join(_FUNCTIONS)}",
+            )
+        argument_count, separator = 0, self._accept_operator(")")
+        while separator != ")":
+            self._parse_expression(0)
+            argument_count, separator = argument_count + 1, self._expect_operator(",", ")")
+        self._emit_operator(name, token.offset, argument_count)
+
+    def _parse_operation(self, operator: str, offset: int) -> None:
+        """Parse what follows `operator`, whose first operand is already in the output."""
+        is_negated = operator == "NOT"
+        if is_negated:
+            operator = self._expect_operator("IN", "BETWEEN", "LIKE", "NULL")
+        if operator == "NULL":
+            self._emit_operator("IS NULL", offset, 1)
+        elif operator == "IS":
+            is_negated = bool(self._accept_operator("NOT"))
+            self._emit_operator(f"IS {self._expect_operator(*_CONSTANTS)}", offset, 1)
+        elif operator == "IN":
+            self._parse_list(offset)
+        elif operator == "BETWEEN":
+            self._parse_expression(_EQUALITY_PRECEDENCE)
+            self._expect_operator("AND")
+            self._parse_expression(_EQUALITY_PRECEDENCE)
+            self._emit_operator(operator, offset, 3)
+        else:
+            self._parse_expression(_PRECEDENCES[operator])
+            self._emit_operator(operator, offset, 2)
+        if is_negated:
+            self._emit_operator("NOT", offset, 1)
+
+    def _parse_list(self, offset: int) -> None:
+        separator = self._expect_operator("(")
+        self._emit_operator("IN (", offset, 1)
+        while separator != ")":
+            self._parse_expression(0)
+            self._emit_operator("IN ,", offset, 2)
+            separator = self._expect_operator(",", ")")
+        self._emit_operator("IN )", offset, 1)

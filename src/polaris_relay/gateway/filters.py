@@ -1,58 +1,91 @@
-"""Compiles a filter's syntax tree into numpy operations, with SQL's three-valued logic.
+"""Compiles a filter into a stack program of numpy operations, and runs that program in short steps.
 
-A subscriber's text is never executed: each supported node type maps to one fixed function, and every other
-node is rejected. Types are checked here, so a filter that compiles evaluates on any batch.
+Invariants:
+- A subscriber's text is never executed: each operator maps to one fixed function.
+- Types are checked here, so a filter that compiles evaluates on any batch.
+- Each token yields at most two instructions, and each instruction runs once.
 """
 
-import fnmatch
+import enum
 import functools
-import math
 import operator
-import re
-from collections.abc import Callable, Iterable
-from typing import Any, NoReturn
+from collections.abc import Callable
+from types import GeneratorType
+from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 from numpy.typing import NDArray
-from sqlglot import exp
 
-from polaris_relay.gateway.columns import (
-    FALSE,
-    NUMBER_FIELDS,
-    TEXT_FIELDS,
-    TRUE,
-    UNKNOWN,
-    AlertColumns,
-    Truth,
-    compute_unit_vectors,
-)
-from polaris_relay.gateway.filter_syntax import FIELDS, parse_filter, reject_filter
-from polaris_relay.model.batch import Batch
+from polaris_relay.gateway import filter_operations as operations
+from polaris_relay.gateway.columns import FALSE, TRUE, UNKNOWN, AlertColumns, compute_unit_vectors
+from polaris_relay.gateway.filter_syntax import FIELDS, Token, TokenKind, parse_filter, reject_filter
+from polaris_relay.gateway.scheduler import Steps, run_steps
+from polaris_relay.model.alert_fields import FieldType
 
-_Evaluator = Callable[[AlertColumns], Any]
-"""Returns numbers or truth values: one per alert, or a scalar if no field is involved."""
-_Operator = Callable[..., Any]
 
-_COMPARISONS: dict[type, _Operator] = {
-    exp.EQ: operator.eq,
-    exp.NEQ: operator.ne,
-    exp.LT: operator.lt,
-    exp.LTE: operator.le,
-    exp.GT: operator.gt,
-    exp.GTE: operator.ge,
+class _Type(enum.StrEnum):
+    """The values are the terms of error messages."""
+
+    NUMBER = "a number"
+    CONDITION = "a condition"
+    TEXT = "text in single quotes"
+    TEXT_FIELD = "a text field"
+    NULL = "NULL"
+
+
+class _Instruction(NamedTuple):
+    """Replaces the top `operand_count` values of the stack with `function(*arguments, *values)`."""
+
+    function: Callable[..., Any]
+    operand_count: int
+    arguments: tuple[Any, ...] = ()
+    reads_columns: bool = False
+    """Whether the function takes the AlertColumns instead of values."""
+
+
+class _Operand(NamedTuple):
+    """What the compiler knows of a value."""
+
+    type: _Type
+    offset: int
+    constant_index: int | None = None
+    """If no field is involved, the index of the one instruction that returns the value."""
+
+
+_NUMBER, _CONDITION = _Type.NUMBER, _Type.CONDITION
+_COMPARISONS = {
+    "=": operator.eq,
+    "<>": operator.ne,
+    "<": operator.lt,
+    "<=": operator.le,
+    ">": operator.gt,
+    ">=": operator.ge,
 }
-_CONNECTIVES: dict[type, _Operator] = {exp.And: np.minimum, exp.Or: np.maximum}
-_ARITHMETIC: dict[type, _Operator] = {
-    exp.Add: np.add,
-    exp.Sub: np.subtract,
-    exp.Mul: np.multiply,
-    exp.Div: lambda dividend, divisor: np.where(divisor == 0, np.nan, dividend / divisor),
-    exp.Neg: np.negative,
-    exp.Abs: np.abs,
-    exp.Sqrt: np.sqrt,
-    exp.Log: lambda _base, value: np.where(value > 0, np.log10(value), np.nan),
+_SIGNATURES: dict[tuple[str, int], tuple[Callable[..., Any], _Type, _Type]] = {
+    ("AND", 2): (np.minimum, _CONDITION, _CONDITION),
+    ("OR", 2): (np.maximum, _CONDITION, _CONDITION),
+    ("NOT", 1): (operations.negate_truth, _CONDITION, _CONDITION),
+    ("IS TRUE", 1): (functools.partial(operations.match_truth, TRUE), _CONDITION, _CONDITION),
+    ("IS FALSE", 1): (functools.partial(operations.match_truth, FALSE), _CONDITION, _CONDITION),
+    ("BETWEEN", 3): (operations.match_range, _NUMBER, _CONDITION),
+    ("+", 2): (np.add, _NUMBER, _NUMBER),
+    ("-", 2): (np.subtract, _NUMBER, _NUMBER),
+    ("*", 2): (np.multiply, _NUMBER, _NUMBER),
+    ("/", 2): (operations.divide_numbers, _NUMBER, _NUMBER),
+    ("+", 1): (np.positive, _NUMBER, _NUMBER),
+    ("-", 1): (np.negative, _NUMBER, _NUMBER),
+    ("abs", 1): (np.abs, _NUMBER, _NUMBER),
+    ("sqrt", 1): (np.sqrt, _NUMBER, _NUMBER),
+    ("log10", 1): (operations.compute_log10, _NUMBER, _NUMBER),
 }
-_NO_ALERTS = AlertColumns(Batch(image_id="", results=()))
+"""By operator and operand count: the function, the type of its operands and the type of its result."""
+_FIELD_TYPES = {FieldType.STRING: _Type.TEXT_FIELD, FieldType.BOOLEAN: _CONDITION}
+_KEYWORD_CONSTANTS = {
+    "TRUE": (_CONDITION, TRUE),
+    "FALSE": (_CONDITION, FALSE),
+    "NULL": (_Type.NULL, np.float64("nan")),
+}
+_CONE_RANGES = {"right ascension": (-360, 360), "declination": (-90, 90), "radius": (0, 180)}
 
 
 class AlertFilter:
@@ -60,14 +93,22 @@ class AlertFilter:
 
     def __init__(self, text: str) -> None:
         self.text = text
-        try:
-            self._evaluate = _compile_condition(parse_filter(text if text.strip() else "TRUE"))
-        except RecursionError:
-            reject_filter(0, "too many consecutive operators")
+        with np.errstate(all="ignore"):
+            self.instructions = _Compiler().compile_tokens(parse_filter(text if text.strip() else "TRUE"))
+
+    def evaluate_in_steps(self, columns: AlertColumns) -> Steps[NDArray[np.intp]]:
+        """Return the indexes of the alerts that pass."""
+        stack: list[Any] = []
+        for function, operand_count, arguments, reads_columns in self.instructions:
+            operands = [columns] if reads_columns else _pop_items(stack, operand_count)
+            with np.errstate(all="ignore"):
+                result = function(*arguments, *operands)
+            stack.append((yield from result) if isinstance(result, GeneratorType) else result)
+            yield
+        return np.flatnonzero(np.broadcast_to(stack.pop() == TRUE, columns.alert_count))
 
     def select_indexes(self, columns: AlertColumns) -> NDArray[np.intp]:
-        with np.errstate(all="ignore"):
-            return np.flatnonzero(np.broadcast_to(self._evaluate(columns) == TRUE, columns.alert_count))
+        return run_steps(self.evaluate_in_steps(columns))
 
 
 @functools.lru_cache(maxsize=4096)
@@ -76,158 +117,146 @@ def compile_filter(text: str) -> AlertFilter:
     return AlertFilter(text)
 
 
-def _reject_node(node: exp.Expr, expected: str) -> NoReturn:
-    offset = min((child.meta["start"] for child in node.walk() if "start" in child.meta), default=0)
-    reject_filter(offset, f"expected {expected}, found {node.sql()[:80]}")
+def _pop_items(stack: list[Any], count: int) -> list[Any]:
+    return [stack.pop() for _ in range(count)][::-1]
 
 
-def _get_field(node: exp.Expr) -> str | None:
-    return FIELDS.get(node.name.lower()) if isinstance(node, exp.Column) and not node.table else None
+def _reject_operand(operand: _Operand, expected: str) -> NoReturn:
+    reject_filter(operand.offset, f"expected {expected}, found {operand.type}")
 
 
-def _is_condition(node: exp.Expr) -> bool:
-    condition_types = (exp.Predicate, exp.Connector, exp.Not, exp.Boolean, exp.Anonymous)
-    return isinstance(node, condition_types) or _get_field(node) == "isNegative"
+class _Compiler:
+    def __init__(self) -> None:
+        self._instructions: list[_Instruction] = []
+        self._open_lists: list[tuple[_Operand, operations.ConstantSet]] = []
+        """The left operand and the constant items of each IN list whose end is still to come."""
 
+    def compile_tokens(self, tokens: list[Token]) -> list[_Instruction]:
+        stack: list[_Operand] = []
+        for token in tokens:
+            operands = _pop_items(stack, token.operand_count)
+            offset = min([token.offset, *(operand.offset for operand in operands)])
+            stack.append(self._compile_token(token, operands)._replace(offset=offset))
+        self._require_type(stack.pop(), _CONDITION)
+        return self._instructions
 
-def _combine_conditions(connective: _Operator, conditions: Iterable[_Evaluator]) -> _Evaluator:
-    operands = list(conditions)
-    return lambda columns: functools.reduce(connective, (operand(columns) for operand in operands))
-
-
-def _negate_condition(condition: _Evaluator) -> _Evaluator:
-    return lambda columns: TRUE - condition(columns)
-
-
-def _compile_condition(node: exp.Expr) -> _Evaluator:
-    node = node.unnest()
-    condition = _compile_predicate(node)
-    return _negate_condition(condition) if node.args.get("negate") else condition
-
-
-def _compile_predicate(node: exp.Expr) -> _Evaluator:
-    if type(node) in _CONNECTIVES:
-        return _combine_conditions(_CONNECTIVES[type(node)], map(_compile_condition, node.flatten()))
-    if type(node) in _COMPARISONS:
-        return _compile_comparison(_COMPARISONS[type(node)], node.this, node.expression)
-    match node:
-        case exp.Not():
-            return _negate_condition(_compile_condition(node.this))
-        case exp.Between():
-            bounds = ((operator.ge, node.args["low"]), (operator.le, node.args["high"]))
-            return _combine_conditions(
-                np.minimum, (_compile_comparison(compare, node.this, bound) for compare, bound in bounds)
+    def _compile_token(self, token: Token, operands: list[_Operand]) -> _Operand:
+        match token.kind, token.value:
+            case TokenKind.NUMBER, _:
+                return self._emit_constant(_NUMBER, np.float64(token.value))
+            case TokenKind.TEXT, _:
+                return self._emit_constant(_Type.TEXT, token.value)
+            case TokenKind.NAME, _:
+                field = FIELDS[token.value]
+                self._instructions.append(_Instruction(operations.get_field, 0, (field.name,), True))
+                return _Operand(_FIELD_TYPES.get(field.type, _NUMBER), 0)
+            case _, "TRUE" | "FALSE" | "NULL":
+                return self._emit_constant(*_KEYWORD_CONSTANTS[token.value])
+            case _, "=" | "<>" | "<" | "<=" | ">" | ">=" | "LIKE":
+                return self._compile_comparison(token.value, *operands)
+            case _, "IS NULL":
+                if operands[0].type is _Type.TEXT:
+                    _reject_operand(operands[0], "a field before IS NULL")
+                return self._emit_operation(_CONDITION, operands, operations.match_null)
+            case _, "IN (" | "IN ," | "IN )":
+                self._compile_list_part(token.value, operands[-1])
+                return _Operand(_CONDITION, 0)
+            case _, "cone":
+                return self._compile_cone(token, operands)
+        if (token.value, len(operands)) not in _SIGNATURES:
+            reject_filter(
+                token.offset, f"expected a number as the one argument of {token.value}, found {len(operands)}"
             )
-        case exp.In() if node.expressions:
-            return _combine_conditions(
-                np.maximum, (_compile_comparison(operator.eq, node.this, item) for item in node.expressions)
+        function, operand_type, result_type = _SIGNATURES[token.value, len(operands)]
+        for operand in operands:
+            self._require_type(operand, operand_type)
+        return self._emit_operation(result_type, operands, function)
+
+    def _require_type(self, operand: _Operand, expected: _Type) -> None:
+        if operand.type is _Type.NULL and expected is _CONDITION and operand.constant_index is not None:
+            self._instructions[operand.constant_index] = _Instruction(
+                operations.return_constant, 0, (UNKNOWN,)
             )
-        case exp.Like():
-            return _compile_text_comparison(_matches_pattern, node.this.unnest(), node.expression.unnest())
-        case exp.Is(expression=exp.Null()):
-            return _compile_null_test(node.this.unnest())
-        case exp.Is(expression=exp.Boolean()):
-            operand, expected = _compile_condition(node.this), TRUE * node.expression.this
-            return lambda columns: TRUE * (operand(columns) == expected)
-        case exp.Boolean():
-            return lambda columns: TRUE if node.this else FALSE
-        case exp.Anonymous() if node.name.lower() == "cone":
-            return _compile_cone(node)
-        case exp.Column() if _get_field(node) == "isNegative":
-            return lambda columns: TRUE * (columns.numbers["psfFlux"] < 0)
-    _reject_node(node, "a condition")
+        elif operand.type not in (expected, _Type.NULL):
+            _reject_operand(operand, expected)
 
+    def _emit_constant(self, value_type: _Type, value: Any) -> _Operand:
+        self._instructions.append(_Instruction(operations.return_constant, 0, (value,)))
+        return _Operand(value_type, 0, len(self._instructions) - 1)
 
-def _compare_numbers(compare: _Operator, left: Any, right: Any) -> Truth:
-    truth: Truth = TRUE * compare(left, right)
-    if np.isnan(left).any() or np.isnan(right).any():
-        return np.where(np.isnan(left) | np.isnan(right), UNKNOWN, truth)
-    return truth
+    def _take_constants(self, count: int) -> list[Any]:
+        """Remove the last `count` instructions, which return constants, and return their values."""
+        return [instruction.arguments[0] for instruction in _pop_items(self._instructions, count)]
 
+    def _emit_operation(
+        self, result_type: _Type, operands: list[_Operand], function: Callable[..., Any], *arguments: Any
+    ) -> _Operand:
+        if all(operand.constant_index is not None for operand in operands):
+            return self._emit_constant(
+                result_type, function(*arguments, *self._take_constants(len(operands)))
+            )
+        self._instructions.append(_Instruction(function, len(operands), arguments))
+        return _Operand(result_type, 0)
 
-def _compile_comparison(compare: _Operator, left: exp.Expr, right: exp.Expr) -> _Evaluator:
-    left, right = left.unnest(), right.unnest()
-    if _get_field(left) in TEXT_FIELDS:
-        return _compile_text_comparison(compare, left, right)
-    if _get_field(right) in TEXT_FIELDS:
-        return _compile_text_comparison(lambda value, text: compare(text, value), right, left)
-    is_boolean = _is_condition(left) and compare in (operator.eq, operator.ne)
-    first, second = map(_compile_boolean_operand if is_boolean else _compile_number, (left, right))
-    return lambda columns: _compare_numbers(compare, first(columns), second(columns))
+    def _check_comparison(self, name: str, left: _Operand, right: _Operand) -> None:
+        if name == "LIKE" and left.type is not _Type.TEXT_FIELD:
+            _reject_operand(left, _Type.TEXT_FIELD)
+        if left.type is _Type.TEXT_FIELD:
+            self._require_type(right, _Type.TEXT)
+        elif right.type is _Type.TEXT_FIELD:
+            self._require_type(left, _Type.TEXT)
+        else:
+            first_type = right.type if left.type is _Type.NULL else left.type
+            expected = _CONDITION if first_type is _CONDITION and name in ("=", "<>") else _NUMBER
+            self._require_type(left, expected)
+            self._require_type(right, expected)
 
+    def _compile_comparison(self, name: str, left: _Operand, right: _Operand) -> _Operand:
+        self._check_comparison(name, left, right)
+        operands, types = [left, right], (left.type, right.type)
+        if _Type.NULL in types:
+            return self._emit_operation(_CONDITION, operands, operations.return_constant, UNKNOWN)
+        if name == "LIKE":
+            return self._emit_operation(_CONDITION, operands, operations.match_pattern)
+        function = operations.compare_texts if _Type.TEXT in types else operations.compare_values
+        return self._emit_operation(_CONDITION, operands, function, _COMPARISONS[name])
 
-def _compile_boolean_operand(node: exp.Expr) -> _Evaluator:
-    condition = _compile_condition(node)
-    return lambda columns: np.array([0.0, np.nan, 1.0])[condition(columns)]
+    def _compile_list_part(self, name: str, operand: _Operand) -> None:
+        if name == "IN (":
+            if operand.type in (_Type.TEXT, _Type.NULL):
+                _reject_operand(operand, "a field, a number or a condition before IN")
+            self._open_lists.append((operand, operations.ConstantSet()))
+            self._instructions.append(_Instruction(operations.start_list, 1, (self._open_lists[-1][1],)))
+        elif name == "IN )":
+            self._open_lists.pop()
+            self._instructions.append(_Instruction(operations.finish_list, 1))
+        else:
+            self._compile_list_item(*self._open_lists[-1], operand)
 
+    def _compile_list_item(self, left: _Operand, constants: operations.ConstantSet, item: _Operand) -> None:
+        self._check_comparison("=", left, item)
+        if item.constant_index is None:
+            self._instructions.append(_Instruction(operations.match_list_item, 2))
+            return
+        (value,) = self._take_constants(1)
+        if item.type is _Type.TEXT:
+            constants.items.add(value)
+        elif np.isnan(number := operations.convert_to_number(value)):
+            constants.has_null = True
+        else:
+            constants.items.add(float(number))
 
-def _compile_text_comparison(compare: _Operator, column: exp.Expr, literal: exp.Expr) -> _Evaluator:
-    field, text = _get_field(column), literal.name
-    if field is None or field not in TEXT_FIELDS:
-        _reject_node(column, f"one of {', '.join(TEXT_FIELDS)}")
-    if not literal.is_string:
-        _reject_node(literal, f"text in single quotes to compare with {field}")
-    return lambda columns: columns.evaluate_text(field, lambda value: compare(value, text))
-
-
-@functools.lru_cache(maxsize=1024)
-def _compile_pattern(pattern: str) -> re.Pattern[str]:
-    """Translate a LIKE pattern by way of fnmatch, whose expressions never backtrack exponentially."""
-    glob = pattern.translate(str.maketrans({"%": "*", "_": "?", "*": "[*]", "?": "[?]", "[": "[[]"}))
-    return re.compile(fnmatch.translate(glob))
-
-
-def _matches_pattern(value: str, pattern: str) -> bool:
-    return _compile_pattern(pattern).match(value) is not None
-
-
-def _compile_null_test(node: exp.Expr) -> _Evaluator:
-    if _get_field(node) in TEXT_FIELDS:
-        comparison = _compile_text_comparison(operator.eq, node, exp.Literal.string(""))
-        return lambda columns: TRUE * (comparison(columns) == UNKNOWN)
-    operand = _compile_boolean_operand(node) if _is_condition(node) else _compile_number(node)
-    return lambda columns: TRUE * np.isnan(operand(columns))
-
-
-def _compile_number(node: exp.Expr) -> _Evaluator:
-    node = node.unnest()
-    if type(node) in _ARITHMETIC and not (isinstance(node, exp.Log) and node.expression is None):
-        function, operands = (
-            _ARITHMETIC[type(node)],
-            [_compile_number(child) for child in node.iter_expressions()],
-        )
-        return lambda columns: function(*[operand(columns) for operand in operands])
-    if (field := _get_field(node)) is not None and field in NUMBER_FIELDS:
-        return lambda columns: columns.numbers[field]
-    if not isinstance(node, exp.Literal) or node.is_string:
-        _reject_node(node, "a number")
-    try:
-        value = np.float64(node.name)
-    except ValueError:
-        _reject_node(node, "a number")
-    return lambda columns: value
-
-
-def _evaluate_constant(node: exp.Expr, name: str, minimum: float, maximum: float) -> float:
-    with np.errstate(all="ignore"):
-        value = _compile_number(node)(_NO_ALERTS)
-    if np.ndim(value) or not minimum <= value <= maximum:
-        _reject_node(node, f"a constant {name} from {minimum} to {maximum} degrees")
-    return float(value)
-
-
-def _compile_cone(node: exp.Expr) -> _Evaluator:
-    """Compare chord lengths, which have no seam at RA 0, no pole and no rounding loss at small radii."""
-    if len(node.expressions) != 3:
-        _reject_node(node, "cone(RA, DEC, RADIUS) in degrees")
-    ra = _evaluate_constant(node.expressions[0], "right ascension", -360, 360)
-    dec = _evaluate_constant(node.expressions[1], "declination", -90, 90)
-    radius = _evaluate_constant(node.expressions[2], "radius", 0, 180)
-    center = compute_unit_vectors(np.array([ra]), np.array([dec]))
-    squared_chord = (2 * math.sin(math.radians(radius) / 2) + 1e-15) ** 2  # Includes the boundary.
-
-    def evaluate_cone(columns: AlertColumns) -> Truth:
-        offsets = columns.unit_vectors - center
-        return _compare_numbers(operator.le, np.einsum("ij,ij->j", offsets, offsets), squared_chord)
-
-    return evaluate_cone
+    def _compile_cone(self, token: Token, operands: list[_Operand]) -> _Operand:
+        if len(operands) != len(_CONE_RANGES):
+            reject_filter(token.offset, "expected cone(RA, DEC, RADIUS) in degrees")
+        for operand, (name, (minimum, maximum)) in zip(operands, _CONE_RANGES.items(), strict=True):
+            index = operand.constant_index if operand.type is _NUMBER else None
+            if index is None or not minimum <= self._instructions[index].arguments[0] <= maximum:
+                reject_filter(
+                    operand.offset, f"expected a constant {name} from {minimum} to {maximum} degrees"
+                )
+        ra, dec, radius = self._take_constants(len(operands))
+        center = compute_unit_vectors(np.array([ra]), np.array([dec]))
+        squared_chord = (2 * np.sin(np.radians(radius) / 2) + 1e-15) ** 2  # It includes the boundary.
+        self._instructions.append(_Instruction(operations.match_cone, 0, (center, squared_chord), True))
+        return _Operand(_CONDITION, 0)

@@ -1,4 +1,4 @@
-"""The OpenAPI description of gateway.routes. Body schemas are generated from the model types."""
+"""The OpenAPI description of the gateway, from which gateway.routes also takes each route's parameters."""
 
 from functools import cache
 from typing import Any
@@ -7,15 +7,17 @@ import msgspec
 
 from polaris_relay.gateway.filter_syntax import MAX_FILTER_LENGTH
 from polaris_relay.model import stream
-from polaris_relay.model.alerts import ALERT_SCHEMA, PACKET_SCHEMA, Alert
+from polaris_relay.model.alert_fields import SCHEMA_VERSION
+from polaris_relay.model.alerts import Alert, define_alert_schema, define_packet_schema
 from polaris_relay.model.api import ErrorBody
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.gateway_messages import CUTOUT_KINDS
-from polaris_relay.model.stream_codec import STREAM_SCHEMA
+from polaris_relay.model.stream_codec import define_stream_schema
 
 MAX_LISTED_IMAGES = 10_000
 PENDING_HEADER = "Polaris-Includes-Pending"
-SCHEMAS = {"alert": ALERT_SCHEMA, "packet": PACKET_SCHEMA, "stream": STREAM_SCHEMA}
+SCHEMAS = {"alert": define_alert_schema, "packet": define_packet_schema, "stream": define_stream_schema}
+"""By name, the function that returns the Avro schema of a version."""
 
 _Json = dict[str, Any]
 _REFERENCE_TEMPLATE = "#/components/schemas/{name}"
@@ -56,8 +58,18 @@ _ALERTS = {
     "properties": {"alerts": {"type": "array", "items": _refer_to_type(Alert)}},
     "required": ["alerts"],
 }
+_VERSION_PARAMETER = _describe_parameter(
+    "header",
+    stream.SCHEMA_VERSION_HEADER,
+    f"The latest schema version that the client reads. The default is {SCHEMA_VERSION}, or 1 with zstandard.",
+    type="integer",
+    minimum=1,
+)
 _BATCH_PARAMETERS = (
-    _describe_parameter("query", "filter", "SQL condition on alert fields.", maxLength=MAX_FILTER_LENGTH),
+    _VERSION_PARAMETER,
+    _describe_parameter(
+        "query", "filter", "SQL condition on alert fields.", maxLength=MAX_FILTER_LENGTH, default=""
+    ),
     _describe_parameter("query", "codec", "Avro block codec.", enum=list(Codec), default=Codec.DEFLATE),
 )
 _STREAM_PARAMETERS = (
@@ -77,6 +89,7 @@ _PATHS = {
         "streamPackets",
         "The batch stream with every alert's cutouts, for broker tokens.",
         _AVRO,
+        _describe_format("avro"),
         *_STREAM_PARAMETERS,
     ),
     stream.BATCH_PATH: _describe_get(
@@ -96,7 +109,13 @@ _PATHS = {
         _describe_parameter("query", "since", "Earliest readout time, ISO 8601."),
         _describe_parameter("query", "until", "Exclusive latest readout time, ISO 8601."),
         _describe_parameter(
-            "query", "limit", "Row count.", type="integer", minimum=1, maximum=MAX_LISTED_IMAGES
+            "query",
+            "limit",
+            "Row count.",
+            type="integer",
+            minimum=1,
+            maximum=MAX_LISTED_IMAGES,
+            default=MAX_LISTED_IMAGES,
         ),
     ),
     stream.CUTOUT_PATH: _describe_get(
@@ -117,6 +136,7 @@ _PATHS = {
         "An Avro schema.",
         _describe_json({}),
         _describe_parameter("path", "name", "Record type.", enum=list(SCHEMAS)),
+        _VERSION_PARAMETER,
         security=[],
     ),
     stream.OPENAPI_PATH: _describe_get("getOpenApi", "This description.", _describe_json({}), security=[]),
@@ -130,6 +150,13 @@ _PATHS = {
         }
     },
 }
+
+
+@cache
+def get_query_schemas(path: str) -> dict[str, _Json]:
+    """Return the JSON schema of each query parameter of the GET route `path`, by name."""
+    parameters = _PATHS[path]["get"]["parameters"]
+    return {parameter["name"]: parameter["schema"] for parameter in parameters if parameter["in"] == "query"}
 
 
 @cache

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.encoding import EncodedBatch
 from polaris_relay.gateway.feed import Feed
-from polaris_relay.gateway.filters import AlertFilter
+from polaris_relay.gateway.scheduler import Account
 from polaris_relay.model.alerts import get_detections, parse_alert_id
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.errors import NotFoundError, RetryableError
@@ -38,12 +38,13 @@ def _list_positions(result: DetectorResult, indexes: list[int]) -> tuple[AlertPo
     )
 
 
-async def fetch_alert_cutouts(feed: Feed, alert_id: str) -> list[bytes]:
+async def fetch_alert_cutouts(feed: Feed, alert_id: str, account: Account) -> list[bytes]:
     image_id, detector, index = parse_alert_id(alert_id)
-    sequence = await feed.backend.call_method(GatewayBackend.find_sequence, image_id)
-    results = (await feed.get_batch(sequence)).batch.results
+    async with account.acquire_turn():
+        sequence = await feed.backend.call_method(GatewayBackend.find_sequence, image_id)
+        results = (await feed.get_batch(sequence)).batch.results
+        task = (await feed.backend.call_method(GatewayBackend.get_tasks, sequence)).get(detector)
     result = next((result for result in results if result.detector == detector), None)
-    task = (await feed.backend.call_method(GatewayBackend.get_tasks, sequence)).get(detector)
     if result is None or task is None or index >= result.alert_count:
         raise NotFoundError(f"the batch of image {image_id} has no alert {alert_id[:350]!r}")
     (spans,) = await feed.backend.call_method(
@@ -53,7 +54,7 @@ async def fetch_alert_cutouts(feed: Feed, alert_id: str) -> list[bytes]:
 
 
 def _group_alerts(
-    batch: EncodedBatch, indexes: NDArray[np.intp]
+    batch: EncodedBatch, indexes: NDArray[np.intp], schema_version: int
 ) -> Iterator[tuple[str, tuple[AlertPosition, ...], list[bytes]]]:
     """Yield the detector, positions and Avro records of each request for the alerts at `indexes`."""
     offset = 0
@@ -62,7 +63,7 @@ def _group_alerts(
         for first in range(start, stop, _ALERTS_PER_REQUEST):
             group = indexes[first : min(first + _ALERTS_PER_REQUEST, stop)]
             positions = _list_positions(result, (group - offset).tolist())
-            yield result.detector, positions, batch.avro_records[group].tolist()
+            yield result.detector, positions, batch.get_avro_records(schema_version)[group].tolist()
         offset += result.alert_count
 
 
@@ -91,11 +92,11 @@ async def _generate_cutouts(
 
 
 async def generate_packets(
-    feed: Feed, batch: EncodedBatch, alert_filter: AlertFilter
+    feed: Feed, batch: EncodedBatch, indexes: NDArray[np.intp], schema_version: int
 ) -> AsyncGenerator[PacketFields, None]:
-    """Yield each alert that passes `alert_filter` with its cutouts, in batch order."""
+    """Yield each alert at `indexes` with its cutouts, in batch order."""
     tasks = await feed.backend.call_method(GatewayBackend.get_tasks, batch.served.sequence)
-    groups = list(_group_alerts(batch, alert_filter.select_indexes(batch.columns)))
+    groups = list(_group_alerts(batch, indexes, schema_version))
     unrequested_groups, prefetches = iter(groups), TaskSet()
     try:
         for index, (detector, positions, records) in enumerate(groups):

@@ -2,25 +2,30 @@
 
 import contextlib
 import os
+import time
 from collections.abc import Collection
+from functools import partial
+from typing import NamedTuple
 
 from aiohttp import web
 
 from polaris_relay.gateway.backend import GatewayBackend
-from polaris_relay.gateway.encoding import (
-    AVRO_FORMATS,
-    EVENT_STREAM_FORMAT,
-    GZIP_EVENT_STREAM_FORMAT,
-    StreamFormat,
-    encode_checkpoint,
-)
+from polaris_relay.gateway.encoding import AvroFormat, StreamFormat, get_avro_format, get_event_stream_format
 from polaris_relay.gateway.feed import Feed
-from polaris_relay.gateway.filters import compile_filter
-from polaris_relay.gateway.openapi import MAX_LISTED_IMAGES, PENDING_HEADER, SCHEMAS, create_description
+from polaris_relay.gateway.filters import AlertFilter, compile_filter
+from polaris_relay.gateway.openapi import (
+    MAX_LISTED_IMAGES,
+    PENDING_HEADER,
+    SCHEMAS,
+    create_description,
+    get_query_schemas,
+)
 from polaris_relay.gateway.packets import fetch_alert_cutouts
 from polaris_relay.gateway.positions import Position
+from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.subscription import Subscription
 from polaris_relay.model import stream
+from polaris_relay.model.alert_fields import LEGACY_SCHEMA_VERSION, SCHEMA_VERSION
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.cursor import Cursor
 from polaris_relay.model.errors import (
@@ -37,6 +42,7 @@ from polaris_relay.pipeline.cutout_format import render_png
 from polaris_relay.runtime.http import create_error_middleware, create_json_response
 
 _MAX_BODY_BYTES = 4096
+_MAX_REQUESTED_VERSION = 999
 _DEFAULT_ERROR_STATUS = 503
 """A corrupt record is a fault of this gateway, so the subscriber tries another."""
 _FEED = web.AppKey("feed", Feed)
@@ -52,8 +58,20 @@ def create_application(feed: Feed) -> web.Application:
     return app
 
 
-async def _admit_request(request: web.Request, *parameters: str) -> tuple[Feed, TokenClaims]:
-    """Check the token and its rate, and that the query has only `parameters`, each at most once."""
+class _Admission(NamedTuple):
+    """A request whose token, rate and parameters are valid."""
+
+    feed: Feed
+    claims: TokenClaims
+    query: dict[str, str]
+    """The query parameters, with their defaults."""
+
+    def get_account(self, *, is_bulk: bool) -> Account:
+        return self.feed.scheduler.get_account(self.claims, is_bulk=is_bulk)
+
+
+async def _admit_request(request: web.Request, path: str) -> _Admission:
+    """Check the token and its rate, and check the query against the description of the route `path`."""
     feed = request.app[_FEED]
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
     if scheme.lower() != "bearer":
@@ -62,11 +80,15 @@ async def _admit_request(request: web.Request, *parameters: str) -> tuple[Feed, 
     if not feed.state.is_ready:
         raise RetryableError("the gateway is starting")
     await feed.backend.call_method(GatewayBackend.admit_request, claims)
-    for name in request.query:
-        _check_choice("query parameter", name, parameters)
+    feed.scheduler.admit_request(claims)
+    schemas = get_query_schemas(path)
+    query = {name: str(schema["default"]) for name, schema in schemas.items() if "default" in schema}
+    for name, value in request.query.items():
+        schema = schemas[_check_choice("query parameter", name, schemas)]
         if len(request.query.getall(name)) > 1:
             raise InvalidInputError(f"query parameter {name!r} is repeated")
-    return feed, claims
+        query[name] = _check_choice(name, value, schema.get("enum", [value]))
+    return _Admission(feed, claims, query)
 
 
 def _check_choice(name: str, value: str, choices: Collection[str]) -> str:
@@ -75,15 +97,30 @@ def _check_choice(name: str, value: str, choices: Collection[str]) -> str:
     return value
 
 
-def _get_choice(request: web.Request, name: str, *choices: str) -> str:
-    """Return the query parameter `name`, which defaults to the first of `choices`."""
-    return _check_choice(name, request.query.get(name, choices[0]), choices)
+def _parse_count(name: str, text: str, maximum: int) -> int:
+    if not (text.isdecimal() and len(text) < 10 and 1 <= int(text) <= maximum):
+        raise InvalidInputError(f"invalid {name} {text[:80]!r}: expected 1 to {maximum}")
+    return int(text)
 
 
-async def _find_start_position(request: web.Request, feed: Feed) -> Position:
+def _get_schema_version(request: web.Request, default: int = SCHEMA_VERSION) -> int:
+    text = request.headers.get(stream.SCHEMA_VERSION_HEADER, str(default))
+    return min(_parse_count(stream.SCHEMA_VERSION_HEADER, text, _MAX_REQUESTED_VERSION), SCHEMA_VERSION)
+
+
+async def _compile_filter(admission: _Admission) -> AlertFilter:
+    return await admission.get_account(is_bulk=False).run_call(
+        partial(compile_filter, admission.query["filter"])
+    )
+
+
+async def _find_start_position(request: web.Request, admission: _Admission) -> Position:
+    feed, claims, query = admission
     if cursor := request.headers.get(stream.CURSOR_HEADER, "").strip():
-        return feed.positions.parse_position(cursor)
-    start = request.query.get("start", "latest")
+        return await admission.get_account(is_bulk=False).run_call(
+            partial(feed.positions.parse_position, cursor)
+        )
+    start = query["start"]
     if not start[:1].isdigit():
         _check_choice("start", start, ("earliest", "latest"))
         return (
@@ -92,47 +129,45 @@ async def _find_start_position(request: web.Request, feed: Feed) -> Position:
             else feed.positions.intern_cursor(Cursor())
         )
     start_time_ms = max(0, round(parse_time(start, "start") * 1e6) // 1000)
-    earlier = await feed.backend.call_method(GatewayBackend.find_sequences_before, start_time_ms / 1000)
+    earlier = await feed.backend.call_method(
+        GatewayBackend.find_sequences_before, claims, start_time_ms / 1000
+    )
     return feed.positions.intern_cursor(Cursor(earlier, start_time_ms))
 
 
-def _choose_stream_format(request: web.Request, *format_names: str) -> StreamFormat:
-    avro_format = AVRO_FORMATS[_get_choice(request, "codec", *Codec)]
-    if _get_choice(request, "format", *format_names) == "avro":
-        return avro_format
-    codings = request.headers.get("Accept-Encoding", "").lower().replace(" ", "").split(",")
-    return GZIP_EVENT_STREAM_FORMAT if "gzip" in codings else EVENT_STREAM_FORMAT
+def _choose_avro_format(request: web.Request, query: dict[str, str]) -> AvroFormat:
+    """The client of release 0.3.0 asks for Zstandard, names no version, and ignores the stream's schema."""
+    codec = Codec(query["codec"])
+    default = LEGACY_SCHEMA_VERSION if codec is Codec.ZSTANDARD else SCHEMA_VERSION
+    return get_avro_format(codec, _get_schema_version(request, default))
 
 
 @_routes.get(stream.STREAM_PATH, allow_head=False)
 async def _handle_batch_stream(request: web.Request) -> web.StreamResponse:
-    _, claims = await _admit_request(request, "start", "filter", "format", "codec")
-    return await _serve_stream(request, claims, _choose_stream_format(request, "sse", "avro"), None)
+    admission = await _admit_request(request, stream.STREAM_PATH)
+    if admission.query["format"] == "avro":
+        return await _serve_stream(request, admission, _choose_avro_format(request, admission.query), None)
+    codings = request.headers.get("Accept-Encoding", "").lower().replace(" ", "").split(",")
+    stream_format = get_event_stream_format("gzip" in codings, _get_schema_version(request))
+    return await _serve_stream(request, admission, stream_format, None)
 
 
 @_routes.get(stream.PACKET_STREAM_PATH, allow_head=False)
 async def _handle_packet_stream(request: web.Request) -> web.StreamResponse:
-    _, claims = await _admit_request(request, "start", "filter", "format", "codec")
-    if not claims.is_broker:
-        raise web.HTTPForbidden(text=f"token {claims.token_id} is not a broker token")
-    codec = Codec(_get_choice(request, "codec", *Codec))
-    return await _serve_stream(request, claims, _choose_stream_format(request, "avro"), codec)
+    admission = await _admit_request(request, stream.PACKET_STREAM_PATH)
+    if not admission.claims.is_broker:
+        raise web.HTTPForbidden(text=f"token {admission.claims.token_id} is not a broker token")
+    avro_format = _choose_avro_format(request, admission.query)
+    return await _serve_stream(request, admission, avro_format, avro_format.codec)
 
 
 async def _serve_stream(
-    request: web.Request, claims: TokenClaims, stream_format: StreamFormat, packet_codec: Codec | None
+    request: web.Request, admission: _Admission, stream_format: StreamFormat, packet_codec: Codec | None
 ) -> web.StreamResponse:
-    feed = request.app[_FEED]
-    alert_filter = compile_filter(request.query.get("filter", ""))
-    subscription = Subscription(
-        feed,
-        request,
-        claims,
-        await _find_start_position(request, feed),
-        alert_filter,
-        stream_format,
-        packet_codec,
-    )
+    feed, claims, _ = admission
+    position = await _find_start_position(request, admission)
+    alert_filter = await _compile_filter(admission)
+    subscription = Subscription(feed, request, claims, position, alert_filter, stream_format, packet_codec)
     response = web.StreamResponse(headers=stream_format.headers | {"Cache-Control": "no-store"})
     try:
         await feed.backend.call_method(GatewayBackend.open_stream, os.getpid(), id(request), claims)
@@ -153,54 +188,60 @@ async def _serve_stream(
 
 @_routes.get(stream.BATCH_PATH)
 async def _handle_batch(request: web.Request) -> web.Response:
-    feed, _ = await _admit_request(request, "filter", "format", "codec")
-    format_name = _get_choice(request, "format", "json", "avro", "record")
-    avro_format = AVRO_FORMATS[_get_choice(request, "codec", *Codec)]
-    alert_filter = compile_filter(request.query.get("filter", ""))
-    if format_name == "record" and alert_filter.text:
+    request_time = time.monotonic()
+    feed, _, query = admission = await _admit_request(request, stream.BATCH_PATH)
+    alert_filter, account = await _compile_filter(admission), admission.get_account(is_bulk=True)
+    if query["format"] == "record" and alert_filter.text:
         raise InvalidInputError("format=record is the whole committed batch and takes no filter")
-    sequence = await feed.backend.call_method(GatewayBackend.find_sequence, request.match_info["image_id"])
-    async with feed.pacer.acquire_turn():
+    async with account.acquire_turn():
+        sequence = await feed.backend.call_method(
+            GatewayBackend.find_sequence, request.match_info["image_id"]
+        )
         batch = await feed.get_batch(sequence)
-        if format_name == "record":
+        if query["format"] == "record":
             return web.Response(body=batch.served.data)
-        if format_name == "json":
-            return web.json_response(body=batch.encode_json(alert_filter, feed.is_late(batch)))
-        payload = avro_format.encode_batch(batch, alert_filter, feed.is_late(batch))
-    body = avro_format.preamble + payload + encode_checkpoint(avro_format, "", 0)
+        columns = await account.run_call(lambda: batch.columns)
+        indexes = await account.run_steps(alert_filter.evaluate_in_steps(columns))
+        if query["format"] == "json":
+            steps = batch.encode_json(indexes, feed.is_late(batch), _get_schema_version(request))
+            return web.json_response(body=await account.run_steps(steps))
+        avro_format = _choose_avro_format(request, query)
+        payload = await account.run_steps(avro_format.encode_batch(batch, indexes, feed.is_late(batch)))
+    checkpoint = stream.Checkpoint("", 0, time.monotonic() - request_time + feed.get_remaining_s(batch))
+    body = avro_format.preamble + payload + avro_format.encode_event(checkpoint)
     return web.Response(body=body, headers=avro_format.headers)
 
 
 @_routes.get(stream.IMAGES_PATH)
 async def _handle_images(request: web.Request) -> web.Response:
-    feed, _ = await _admit_request(request, "since", "until", "limit")
-    since, until = (
-        parse_time(request.query[name], name) if name in request.query else None
-        for name in ("since", "until")
-    )
-    limit = request.query.get("limit", str(MAX_LISTED_IMAGES))
-    if not (limit.isdecimal() and len(limit) < 10 and 1 <= int(limit) <= MAX_LISTED_IMAGES):
-        raise InvalidInputError(f"invalid limit {limit[:80]!r}: expected 1 to {MAX_LISTED_IMAGES}")
+    feed, claims, query = admission = await _admit_request(request, stream.IMAGES_PATH)
+    since, until = (parse_time(query[name], name) if name in query else None for name in ("since", "until"))
+    limit = _parse_count("limit", query["limit"], MAX_LISTED_IMAGES)
     listings, has_pending = await feed.backend.call_method(
-        GatewayBackend.list_images, since, until, int(limit)
+        GatewayBackend.list_images, claims, since, until, limit
     )
-    return create_json_response(listings, headers={PENDING_HEADER: str(has_pending).lower()})
+    headers = {PENDING_HEADER: str(has_pending).lower()}
+    return await admission.get_account(is_bulk=True).run_call(
+        lambda: create_json_response(listings, headers=headers)
+    )
 
 
 @_routes.get(stream.CUTOUT_PATH.replace("{alert_id}", "{alert_id:.+}"))  # A detector name is arbitrary text.
 async def _handle_cutout(request: web.Request) -> web.Response:
-    feed, _ = await _admit_request(request, "format")
+    feed, _, query = admission = await _admit_request(request, stream.CUTOUT_PATH)
     kind = _check_choice("cutout kind", request.match_info["kind"], CUTOUT_KINDS)
-    format_name = _get_choice(request, "format", "fits", "png")
-    cutout = (await fetch_alert_cutouts(feed, request.match_info["alert_id"]))[CUTOUT_KINDS.index(kind)]
-    return web.Response(
-        body=render_png(cutout) if format_name == "png" else cutout, content_type=f"image/{format_name}"
-    )
+    account = admission.get_account(is_bulk=True)
+    cutout = (await fetch_alert_cutouts(feed, request.match_info["alert_id"], account))[
+        CUTOUT_KINDS.index(kind)
+    ]
+    if query["format"] == "png":
+        cutout = await account.run_call(partial(render_png, cutout))
+    return web.Response(body=cutout, content_type=f"image/{query['format']}")
 
 
 @_routes.get(stream.STATUS_PATH)
 async def _handle_status(request: web.Request) -> web.Response:
-    feed, _ = await _admit_request(request)
+    feed, _, _ = await _admit_request(request, stream.STATUS_PATH)
     return create_json_response(
         feed.create_heartbeat(feed.positions.get_latest_position().text, 0, feed.is_current)
     )
@@ -208,7 +249,8 @@ async def _handle_status(request: web.Request) -> web.Response:
 
 @_routes.get(stream.SCHEMA_PATH)
 async def _handle_schema(request: web.Request) -> web.Response:
-    return create_json_response(SCHEMAS[_check_choice("schema name", request.match_info["name"], SCHEMAS)])
+    define_schema = SCHEMAS[_check_choice("schema name", request.match_info["name"], SCHEMAS)]
+    return create_json_response(define_schema(_get_schema_version(request)))
 
 
 @_routes.get(stream.OPENAPI_PATH)

@@ -10,19 +10,23 @@ Invariants:
 import asyncio
 import contextlib
 import time
+from functools import partial
+from typing import NamedTuple
 
 from aiohttp import HttpVersion11, web
 
-from polaris_relay.gateway.encoding import StreamFormat, encode_checkpoint
+from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat, encode_checkpoint
 from polaris_relay.gateway.feed import Feed, PayloadKey
 from polaris_relay.gateway.filters import AlertFilter
 from polaris_relay.gateway.packets import generate_packets
 from polaris_relay.gateway.positions import Position
+from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S
 from polaris_relay.gateway.tls_transport import TlsTransport
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.stream import HEARTBEAT_INTERVAL_S, StreamFailure
+from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.stream import HEARTBEAT_INTERVAL_S, Checkpoint, StreamFailure
 from polaris_relay.model.stream_codec import encode_packet
 from polaris_relay.model.tokens import TokenClaims
 
@@ -30,6 +34,14 @@ _SLICE_BYTES = 32_760
 """With its 8 bytes of chunk framing, a slice fills two TLS records."""
 _STALL_TIMEOUT_S = 2.0
 """Time without progress after which a stream releases its payload."""
+_MAX_WRITE_INTERVAL_S = 0.005
+"""Time in writes after which a stream yields to the scheduler. A fast reader never blocks a write."""
+
+
+class _Delivery(NamedTuple):
+    key: PayloadKey
+    deadline_monotonic: float
+    account: Account
 
 
 class Subscription:
@@ -54,6 +66,10 @@ class Subscription:
         self._filter = alert_filter
         self._format = stream_format
         self._packet_codec = packet_codec
+        self._urgent_account = feed.scheduler.get_account(claims, is_bulk=False)
+        self._bulk_account = feed.scheduler.get_account(claims, is_bulk=True)
+        self._payload = b""
+        """The batch in delivery. It is empty between batches, and while the subscriber is stalled."""
         self._has_change = asyncio.Event()
         self._is_inside_batch = False
         self._write_time = 0.0
@@ -62,7 +78,7 @@ class Subscription:
 
     async def send_batches(self) -> None:
         """Run until cancelled. Raises AuthenticationError when the token expires or is revoked."""
-        self._write_chunk(self._format.preamble + self._encode_heartbeat())
+        self._write_chunk(self._format.preamble + self._encode_heartbeat(time.monotonic()))
         self._feed.listeners.add(self)
         try:
             while not self._transport.is_closing():
@@ -86,16 +102,16 @@ class Subscription:
         if not is_due and self._reported_is_current == self._feed.is_current:
             return
         if not self._is_inside_batch and not self._transport.get_write_buffer_size():
-            self._write_chunk(self._encode_heartbeat())
+            self._write_chunk(self._encode_heartbeat(now))
         if time.time() >= self._claims.expiry_time:
             self._has_change.set()
 
-    def _encode_heartbeat(self) -> bytes:
+    def _encode_heartbeat(self, now: float) -> bytes:
         feed, position = self._feed, self._position
         cursor = None if position is self._reported_position else position.text
         self._reported_position, self._reported_is_current = position, feed.is_current
         return feed.encode_heartbeat(
-            self._format, cursor, feed.positions.get_backlog(position).batch_count, feed.is_current
+            self._format, cursor, feed.positions.get_backlog(position).batch_count, feed.is_current, now
         )
 
     def _write_chunk(self, data: bytes) -> None:
@@ -107,19 +123,21 @@ class Subscription:
         if backlog.next_sequence is None:
             await self._has_change.wait()
             return
+        is_urgent = backlog.next_sequence in self._feed.state.fresh or not backlog.is_replay
+        account = self._urgent_account if is_urgent else self._bulk_account
         try:
-            async with self._feed.pacer.acquire_turn() if backlog.is_replay else contextlib.nullcontext():
-                key = await self._prepare_payload()
+            async with account.acquire_turn():
+                delivery = await self._prepare_delivery(account)
         except RetryableError:  # The batch was quarantined, and the next update removes it from the backlog.
             await asyncio.sleep(UPDATE_INTERVAL_S)
             return
-        if key is not None:
+        if delivery is not None:
             if self._packet_codec is not None:
-                key = await self._write_packets(key, self._packet_codec)
-            await self._write_batch(key, is_urgent=not backlog.is_replay)
+                delivery = await self._write_packets(delivery.key.sequence, self._packet_codec, account)
+            await self._write_batch(delivery)
             await self._transport.drain()
 
-    async def _prepare_payload(self) -> PayloadKey | None:
+    async def _prepare_delivery(self, account: Account) -> _Delivery | None:
         """Choose the next batch and encode it. Returns None if there is none, or if the cursor skips it."""
         feed = self._feed
         sequence = feed.positions.get_backlog(self._position).next_sequence
@@ -129,54 +147,75 @@ class Subscription:
         if batch.served.readout_time < self._position.cursor.start_time_ms / 1000:
             self._position = feed.positions.advance_position(self._position, sequence)
             return None
-        key = PayloadKey(sequence, self._format, self._filter, feed.is_late(batch))
-        await feed.get_payload(key)
-        return key._replace(is_late=feed.is_late(batch))  # The deadline can pass during the encoding.
+        return await self._load_payload(batch, account)
 
-    async def _write_packets(self, key: PayloadKey, codec: Codec) -> PayloadKey:
-        """Return `key` with the late flag as of the last packet."""
-        batch = await self._feed.get_batch(key.sequence)
-        async with contextlib.aclosing(generate_packets(self._feed, batch, self._filter)) as packets:
-            async for alert_record, cutouts in packets:
+    async def _load_payload(self, batch: EncodedBatch, account: Account) -> _Delivery:
+        feed = self._feed
+        key = PayloadKey(batch.served.sequence, self._format, self._filter.text, feed.is_late(batch))
+        self._payload = await feed.get_payload(key, self._filter, account)
+        if feed.is_late(batch) and not key.is_late:  # The deadline has passed during the encoding.
+            key = key._replace(is_late=True)
+            self._payload = await feed.get_payload(key, self._filter, account)
+        # The rounding lets streams share the encoded Checkpoint.
+        return _Delivery(key, round(time.monotonic() + feed.get_remaining_s(batch), 2), account)
+
+    async def _write_packets(self, sequence: SequenceNumber, codec: Codec, account: Account) -> _Delivery:
+        """Return the delivery of the batch, with the late flag as of the last packet."""
+        batch, self._payload = await self._feed.get_batch(sequence), b""
+        indexes = await account.run_steps(self._filter.evaluate_in_steps(batch.columns))
+        packets = generate_packets(self._feed, batch, indexes, self._format.schema_version)
+        async with contextlib.aclosing(packets):
+            async for record, cutouts in packets:
                 self._feed.check_claims(self._claims)
-                async with self._feed.pacer.acquire_turn():
-                    self._write_chunk(encode_packet(alert_record, cutouts, codec))
+                self._write_chunk(
+                    await self._bulk_account.run_call(partial(encode_packet, record, cutouts, codec))
+                )
                 self._feed.counters["delivered_packets"] += 1
                 await self._transport.drain()
-        return key._replace(is_late=self._feed.is_late(batch))
+        return await self._load_payload(batch, account)
 
-    async def _write_batch(self, key: PayloadKey, *, is_urgent: bool) -> None:
+    async def _write_batch(self, delivery: _Delivery) -> None:
         positions = self._feed.positions
-        position = positions.advance_position(self._position, key.sequence)
+        position = positions.advance_position(self._position, delivery.key.sequence)
+        pending_count = positions.get_backlog(position).batch_count
         checkpoint = encode_checkpoint(
-            self._format, position.text, positions.get_backlog(position).batch_count
+            self._format, Checkpoint(position.text, pending_count, delivery.deadline_monotonic)
         )
         self._is_inside_batch = True
         if self._format.is_checkpoint_first:
-            await self._write_payload(key, checkpoint, b"", is_urgent)
+            await self._write_payload(delivery, checkpoint, b"")
         else:
-            await self._write_payload(key, b"", checkpoint, is_urgent)
-        self._is_inside_batch = False
+            await self._write_payload(delivery, b"", checkpoint)
+        self._is_inside_batch, self._payload = False, b""
         self._position = self._reported_position = position
         self._feed.counters["delivered_batches"] += 1
-        self._feed.counters["late_deliveries"] += key.is_late
+        self._feed.counters["late_deliveries"] += delivery.key.is_late
 
-    async def _write_payload(self, key: PayloadKey, prefix: bytes, suffix: bytes, is_urgent: bool) -> None:
-        payload = await self._feed.get_payload(key)
-        size = len(payload)
+    async def _write_payload(self, delivery: _Delivery, prefix: bytes, suffix: bytes) -> None:
+        size, account, uninterrupted_s = len(self._payload), delivery.account, 0.0
         for offset in range(0, size, _SLICE_BYTES):
             if self._transport.get_write_buffer_size() and not await self._drain_before_stall():
-                del payload
-                await self._transport.drain()
-                async with self._feed.pacer.acquire_turn():
-                    payload = await self._feed.get_payload(key)
-            stop = offset + _SLICE_BYTES
+                await self._wait_for_reader(delivery.key)
+            elif uninterrupted_s > _MAX_WRITE_INTERVAL_S:
+                await account.run_call(lambda: None)
+                uninterrupted_s = 0.0
+            start_time, stop = time.monotonic(), offset + _SLICE_BYTES
             self._write_chunk(
-                (b"" if offset else prefix) + payload[offset:stop] + (b"" if stop < size else suffix)
+                (b"" if offset else prefix) + self._payload[offset:stop] + (b"" if stop < size else suffix)
             )
-            if is_urgent:
-                self._feed.pacer.extend_pause(self._write_time)
+            uninterrupted_s += self._write_time - start_time
+            account.budget.charge_time(self._write_time - start_time, self._write_time)
+            if not account.is_bulk and not account.budget.get_delay_s(self._write_time):
+                self._feed.scheduler.extend_pause(self._write_time)
         self._feed.counters["delivered_bytes"] += size
+
+    async def _wait_for_reader(self, key: PayloadKey) -> None:
+        """Release the payload, wait until the subscriber reads again, and restore the payload."""
+        self._payload = b""
+        self._feed.counters["stalled_deliveries"] += 1
+        await self._transport.drain()
+        async with self._bulk_account.acquire_turn():
+            self._payload = await self._feed.get_payload(key, self._filter, self._bulk_account)
 
     async def _drain_before_stall(self) -> bool:
         try:

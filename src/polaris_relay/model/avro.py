@@ -79,25 +79,27 @@ def encode_block(record: bytes, codec: Codec, deflate_level: int = 1) -> bytes:
 
 
 class BlockSplitter:
-    """Splits a container into one-record blocks. It skips the header, whose schema the route fixes."""
+    """Splits a container into one-record blocks."""
 
     def __init__(self) -> None:
         self._buffer = bytearray()
-        self._has_header = False
+        self.header = b""
+        """The container header without its sync marker. It is empty until it is complete."""
 
     def split_blocks(self, data: bytes | memoryview) -> list[bytes]:
         """Return the compressed body of each block that `data` completes."""
         self._buffer += data
-        self._has_header = self._has_header or self._skip_header()
-        return list(iter(self._take_block, None)) if self._has_header else []
+        if not self.header:
+            self._take_header()
+        return list(iter(self._take_block, None)) if self.header else []
 
-    def _skip_header(self) -> bool:
+    def _take_header(self) -> None:
         marker_offset = self._buffer.find(SYNC_MARKER)
         if not b"Obj\x01".startswith(self._buffer[:4]) or (marker_offset < 0 and len(self._buffer) > 2**16):
             raise ProtocolError(f"expected an Avro container: first_bytes={bytes(self._buffer[:16])!r}")
         if marker_offset >= 0:
+            self.header = bytes(self._buffer[:marker_offset])
             del self._buffer[: marker_offset + len(SYNC_MARKER)]
-        return marker_offset >= 0
 
     def _take_block(self) -> bytes | None:
         try:

@@ -12,7 +12,8 @@ import enum
 
 import msgspec
 
-from polaris_relay.model.batch import DetectorStatus
+from polaris_relay.model.alert_fields import SCHEMA_VERSION
+from polaris_relay.model.batch import DetectorStatus, TimeSource
 
 STREAM_PATH = "/v1/batches/stream"
 """Query: start=earliest|latest|ISO_TIME, filter=EXPR, format=sse|avro, codec=deflate|zstandard."""
@@ -33,6 +34,8 @@ REVOCATIONS_PATH = "/v1/revocations"
 
 CURSOR_HEADER = "Last-Event-ID"
 """Resumes either form of the stream, and overrides `start`. A cursor is opaque ASCII."""
+SCHEMA_VERSION_HEADER = "Polaris-Schema-Version"
+"""The latest schema version that the client reads. It is a header because gateways ignore unknown headers."""
 BINARY_QUERY = {"format": "avro", "codec": "zstandard"}
 """Selects the form that model.stream_codec.StreamDecoder reads."""
 HEARTBEAT_INTERVAL_S = 1.0
@@ -41,10 +44,13 @@ SILENCE_TIMEOUT_S = 2.0
 """Time without a byte after which a client tries another gateway."""
 
 
-class DetectorProblem(msgspec.Struct, frozen=True):
+class DetectorProblem(msgspec.Struct, frozen=True, omit_defaults=True):
     detector: str
     status: DetectorStatus
+    """OK if the alerts are complete, and `reason` explains a null or substituted value."""
     reason: str | None
+    extension: str | None = None
+    """Set if the problem concerns only this image extension."""
 
 
 class BatchEnvelope(msgspec.Struct, frozen=True):
@@ -62,8 +68,12 @@ class BatchEnvelope(msgspec.Struct, frozen=True):
     alerts_digest: str
     """BLAKE3 of the concatenated Avro records of the alerts that passed the filter."""
     detector_problems: list[DetectorProblem]
-    """Every detector that is failed, truncated, missing or without a reference."""
+    """Every detector or extension that lacks alerts or values."""
     empty_reason: str | None
+    parent_image_id: str | None = None
+    """Set for a supplementary image, whose alerts the batch of that image lacks."""
+    time_source: TimeSource | None = None
+    """READOUT if the time of any detector did not come from its header. None if the batch does not say."""
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
@@ -72,9 +82,14 @@ class Checkpoint(msgspec.Struct, frozen=True):
     cursor: str
     pending_count: int
     """Committed batches that the gateway has yet to send on this stream, or to fetch first."""
+    deadline_monotonic: float | None = None
+    """The deadline of the batch on the clock of `Heartbeat.monotonic_time`.
+
+    A response with one batch has no Heartbeat, and its clock is 0 at the request.
+    """
 
 
-class Heartbeat(msgspec.Struct, frozen=True):
+class Heartbeat(msgspec.Struct, frozen=True, omit_defaults=True):
     cursor: str | None
     """None if it equals the previous cursor on this stream."""
     pending_count: int
@@ -85,6 +100,8 @@ class Heartbeat(msgspec.Struct, frozen=True):
     """The other gateways of every site."""
     standby_urls: list[str]
     """Those of `gateway_urls` that are at other sites, and so do not fail together with this gateway."""
+    monotonic_time: float | None = None
+    """The gateway's monotonic clock in seconds. Only the binary form has it."""
 
 
 class StreamFailure(msgspec.Struct, frozen=True):
@@ -103,6 +120,9 @@ class BatchDelivery(msgspec.Struct, frozen=True):
     """Input of `model.alerts.decode_alerts`, with `envelope.alert_count`."""
     cursor: str
     pending_count: int
+    deadline_monotonic: float | None = None
+    schema_version: int = SCHEMA_VERSION
+    """The version of `records`."""
 
 
 class BatchState(enum.StrEnum):

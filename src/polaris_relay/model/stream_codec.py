@@ -1,5 +1,6 @@
 """The binary form of the stream: an unbounded Avro container of STREAM_SCHEMA records."""
 
+import functools
 import io
 from collections.abc import Callable, Iterable
 from typing import Any
@@ -9,7 +10,8 @@ import msgspec
 import zstandard
 from blake3 import blake3
 
-from polaris_relay.model.alerts import ALERT_SCHEMA, PACKET_SCHEMA, SCHEMA_NAMESPACE, Packet
+from polaris_relay.model.alert_fields import LEGACY_SCHEMA_VERSION, SCHEMA_VERSION, SCHEMA_VERSIONS
+from polaris_relay.model.alerts import SCHEMA_NAMESPACE, Packet, define_alert_schema, define_packet_schema
 from polaris_relay.model.avro import (
     MAX_BLOCK_BYTES,
     SYNC_MARKER,
@@ -23,9 +25,26 @@ from polaris_relay.model.avro import (
 from polaris_relay.model.errors import CorruptDataError, ProtocolError
 from polaris_relay.model.stream import BatchDelivery, BatchEnvelope, Checkpoint, Heartbeat, StreamFailure
 
+_MAGIC = b"Obj\x01"
+_METADATA_SCHEMA = {"type": "map", "values": "bytes"}
+_VERSION_KEY = "polaris.schema_version"
+"""A key of the container's metadata. Gateways of release 0.3.0 omit it."""
+_ADDED_FIELDS = {
+    "BatchEnvelope": {"parent_image_id": "string", "time_source": "string"},
+    "DetectorProblem": {"extension": "string"},
+    "Checkpoint": {"deadline_monotonic": "double"},
+    "Heartbeat": {"monotonic_time": "double"},
+}
+"""By record name, the nullable fields that LEGACY_SCHEMA_VERSION lacks."""
 
-def _define_record(name: str, **field_types: object) -> dict[str, Any]:
+
+def _define_record(schema_version: int, name: str, **field_types: object) -> dict[str, Any]:
     fields = [{"name": field_name, "type": field_type} for field_name, field_type in field_types.items()]
+    if schema_version > LEGACY_SCHEMA_VERSION:
+        fields += [
+            {"name": field_name, "type": ["null", field_type], "default": None}
+            for field_name, field_type in _ADDED_FIELDS.get(name, {}).items()
+        ]
     return {"type": "record", "name": f"{SCHEMA_NAMESPACE}.{name}", "fields": fields}
 
 
@@ -33,64 +52,97 @@ def _define_array(item_type: object) -> dict[str, Any]:
     return {"type": "array", "items": item_type}
 
 
-_ENVELOPE_SCHEMA = _define_record(
-    "BatchEnvelope",
-    image_id="string",
-    batch_digest="string",
-    readout_time="string",
-    publication_time="string",
-    late="boolean",
-    processing_site="string",
-    alert_count="long",
-    total_alert_count="long",
-    alerts_digest="string",
-    detector_problems=_define_array(
-        _define_record("DetectorProblem", detector="string", status="string", reason=["null", "string"])
-    ),
-    empty_reason=["null", "string"],
-)
-_EVENT_SCHEMAS: dict[type[Checkpoint | Heartbeat | StreamFailure | Packet], dict[str, Any]] = {
-    Checkpoint: _define_record("Checkpoint", cursor="string", pending_count="long"),
-    Heartbeat: _define_record(
-        "Heartbeat",
-        cursor=["null", "string"],
-        pending_count="long",
-        gateway="string",
-        is_current="boolean",
-        gateway_urls=_define_array("string"),
-        standby_urls=_define_array("string"),
-    ),
-    StreamFailure: _define_record("StreamFailure", status="int", error="string"),
-    Packet: PACKET_SCHEMA,
-}
-STREAM_SCHEMA = [
-    *_EVENT_SCHEMAS.values(),
-    _define_record("Batch", envelope=_ENVELOPE_SCHEMA, alerts=_define_array(ALERT_SCHEMA)),
+def define_stream_schema(schema_version: int) -> list[dict[str, Any]]:
+    """Return a union of the records of _EVENT_TYPES and of Batch."""
+    define_record = functools.partial(_define_record, schema_version)
+    envelope = define_record(
+        "BatchEnvelope",
+        image_id="string",
+        batch_digest="string",
+        readout_time="string",
+        publication_time="string",
+        late="boolean",
+        processing_site="string",
+        alert_count="long",
+        total_alert_count="long",
+        alerts_digest="string",
+        detector_problems=_define_array(
+            define_record("DetectorProblem", detector="string", status="string", reason=["null", "string"])
+        ),
+        empty_reason=["null", "string"],
+    )
+    return [
+        define_record("Checkpoint", cursor="string", pending_count="long"),
+        define_record(
+            "Heartbeat",
+            cursor=["null", "string"],
+            pending_count="long",
+            gateway="string",
+            is_current="boolean",
+            gateway_urls=_define_array("string"),
+            standby_urls=_define_array("string"),
+        ),
+        define_record("StreamFailure", status="int", error="string"),
+        define_packet_schema(schema_version),
+        define_record("Batch", envelope=envelope, alerts=_define_array(define_alert_schema(schema_version))),
+    ]
+
+
+@functools.cache
+def _parse_branch_schema(branch: int, schema_version: int) -> Any:
+    """Of a Batch, only the envelope passes through fastavro."""
+    schema = define_stream_schema(schema_version)[branch]
+    return fastavro.parse_schema(schema["fields"][0]["type"] if branch == _BATCH_BRANCH else schema)
+
+
+STREAM_SCHEMA = define_stream_schema(SCHEMA_VERSION)
+_EVENT_TYPES: list[type[Checkpoint | Heartbeat | StreamFailure | Packet]] = [
+    Checkpoint,
+    Heartbeat,
+    StreamFailure,
+    Packet,
 ]
-_EVENT_TYPES = list(_EVENT_SCHEMAS)
 _BATCH_BRANCH = len(_EVENT_TYPES)
-_PARSED_SCHEMAS = [fastavro.parse_schema(schema) for schema in (*_EVENT_SCHEMAS.values(), _ENVELOPE_SCHEMA)]
-"""By union branch. Of a Batch, only the envelope passes through fastavro."""
 
 StreamEvent = BatchDelivery | Heartbeat | StreamFailure | Packet
 StreamRecord = tuple[BatchEnvelope, bytes] | Checkpoint | Heartbeat | StreamFailure | Packet
 
 
-def encode_header(codec: Codec) -> bytes:
+def encode_header(codec: Codec, schema_version: int = SCHEMA_VERSION) -> bytes:
     output = io.BytesIO()
-    metadata = {"avro.schema": msgspec.json.encode(STREAM_SCHEMA), "avro.codec": codec.encode()}
-    fastavro.schemaless_writer(output, {"type": "map", "values": "bytes"}, metadata)
-    return b"Obj\x01" + output.getvalue() + SYNC_MARKER
+    metadata = {
+        "avro.schema": msgspec.json.encode(define_stream_schema(schema_version)),
+        "avro.codec": codec.encode(),
+        _VERSION_KEY: b"%d" % schema_version,
+    }
+    fastavro.schemaless_writer(output, _METADATA_SCHEMA, metadata)
+    return _MAGIC + output.getvalue() + SYNC_MARKER
 
 
-def _encode_branch(branch: int, value: msgspec.Struct) -> bytes:
+def _decode_schema_version(header: bytes) -> int:
+    try:
+        metadata = fastavro.schemaless_reader(io.BytesIO(header[len(_MAGIC) :]), _METADATA_SCHEMA, None)
+        assert isinstance(metadata, dict)
+        schema_version = int(metadata.get(_VERSION_KEY, LEGACY_SCHEMA_VERSION))
+    except (EOFError, IndexError, ValueError) as error:
+        raise ProtocolError(f"undecodable Avro header: size={len(header)}: {error}") from error
+    if schema_version not in SCHEMA_VERSIONS:
+        raise ProtocolError(f"unsupported stream: {schema_version=} latest_version={SCHEMA_VERSION}")
+    return schema_version
+
+
+def _encode_branch(branch: int, value: msgspec.Struct, schema_version: int) -> bytes:
     output = io.BytesIO()
-    fastavro.schemaless_writer(output, _PARSED_SCHEMAS[branch], msgspec.to_builtins(value))
+    fastavro.schemaless_writer(
+        output, _parse_branch_schema(branch, schema_version), msgspec.to_builtins(value)
+    )
     return encode_long(branch) + output.getvalue()
 
 
-def encode_event(event: Checkpoint | Heartbeat | StreamFailure, codec: Codec) -> bytes:
-    return encode_block(_encode_branch(_EVENT_TYPES.index(type(event)), event), codec)
+def encode_event(
+    event: Checkpoint | Heartbeat | StreamFailure, codec: Codec, schema_version: int = SCHEMA_VERSION
+) -> bytes:
+    return encode_block(_encode_branch(_EVENT_TYPES.index(type(event)), event, schema_version), codec)
 
 
 def encode_packet(alert_record: bytes, cutouts: Iterable[bytes | None], codec: Codec) -> bytes:
@@ -99,19 +151,22 @@ def encode_packet(alert_record: bytes, cutouts: Iterable[bytes | None], codec: C
     return encode_block(b"".join(fields), codec, deflate_level=0)
 
 
-def encode_batch(envelope: BatchEnvelope, records: bytes, codec: Codec) -> bytes:
+def encode_batch(
+    envelope: BatchEnvelope, records: bytes, codec: Codec, schema_version: int = SCHEMA_VERSION
+) -> bytes:
     """Return the block of a Batch whose alerts are the concatenated Avro `records`."""
     count = encode_long(envelope.alert_count) if records else b""
     return encode_block(
-        b"".join((_encode_branch(_BATCH_BRANCH, envelope), count, records, encode_long(0))), codec
+        b"".join((_encode_branch(_BATCH_BRANCH, envelope, schema_version), count, records, encode_long(0))),
+        codec,
     )
 
 
-def _decode_record(data: bytes) -> StreamRecord:
+def _decode_record(data: bytes, schema_version: int) -> StreamRecord:
     branch, offset = decode_long(data, 0)
     source = io.BytesIO(data)
     source.seek(offset)
-    fields = fastavro.schemaless_reader(source, _PARSED_SCHEMAS[branch], None)
+    fields = fastavro.schemaless_reader(source, _parse_branch_schema(branch, schema_version), None)
     if branch != _BATCH_BRANCH:
         event: StreamRecord = msgspec.convert(fields, _EVENT_TYPES[branch])
         return event
@@ -127,12 +182,12 @@ def _decode_record(data: bytes) -> StreamRecord:
     return envelope, records
 
 
-def decode_block(body: bytes) -> StreamRecord:
+def decode_block(body: bytes, schema_version: int) -> StreamRecord:
     """Decode a Zstandard block. Raises CorruptDataError if it is damaged."""
     try:
         if not 0 <= (size := zstandard.frame_content_size(body)) <= MAX_BLOCK_BYTES:
             raise ProtocolError(f"invalid decompressed block size: size={size} limit={MAX_BLOCK_BYTES}")
-        return _decode_record(zstandard.decompress(body))
+        return _decode_record(zstandard.decompress(body), schema_version)
     except (zstandard.ZstdError, msgspec.ValidationError, EOFError, IndexError, ValueError) as error:
         raise CorruptDataError(f"undecodable stream block: size={len(body)}: {error}") from error
 
@@ -140,18 +195,29 @@ def decode_block(body: bytes) -> StreamRecord:
 class StreamDecoder:
     """Turns the body of one response to a request with BINARY_QUERY into verified events."""
 
-    def __init__(self, decode: Callable[[bytes], StreamRecord] = decode_block) -> None:
+    def __init__(self, decode: Callable[[bytes, int], StreamRecord] = decode_block) -> None:
         """A process with many streams can pass a caching wrapper of `decode_block` as `decode`."""
         self._decode_block = decode
         self._splitter = BlockSplitter()
+        self._schema_version = 0
         self._batch: tuple[BatchEnvelope, bytes] | None = None
 
     def decode_events(self, data: bytes) -> list[StreamEvent]:
         """Return the events that `data` completes. After ProtocolError or CorruptDataError, reconnect."""
         events: list[StreamEvent] = []
-        for record in map(self._decode_block, self._splitter.split_blocks(data)):
+        for block in self._splitter.split_blocks(data):
+            self._schema_version = self._schema_version or _decode_schema_version(self._splitter.header)
+            record = self._decode_block(block, self._schema_version)
             if isinstance(record, Checkpoint) and self._batch is not None:
-                events.append(BatchDelivery(*self._batch, record.cursor, record.pending_count))
+                events.append(
+                    BatchDelivery(
+                        *self._batch,
+                        record.cursor,
+                        record.pending_count,
+                        record.deadline_monotonic,
+                        self._schema_version,
+                    )
+                )
                 self._batch = None
             elif isinstance(record, Checkpoint) or self._batch is not None:
                 raise ProtocolError("expected exactly one Checkpoint directly after each Batch")

@@ -55,11 +55,13 @@ class WorkerSupervisor:
         channel = await RpcChannel.open(own_socket)
         with worker_socket:
             process = await self._start_process(worker_socket)
+        self._backend.processes.add_worker(process.pid)
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(channel.serve_object(self._backend))
                 await self._send_updates(channel)
         finally:
+            self._backend.processes.remove_worker(process.pid)
             with contextlib.suppress(ProcessLookupError):
                 process.kill()
             await process.wait()

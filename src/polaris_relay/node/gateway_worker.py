@@ -10,6 +10,7 @@ from aiohttp import web
 
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.feed import Feed
+from polaris_relay.gateway.process_metrics import TotalsCollector
 from polaris_relay.gateway.routes import create_application
 from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.gateway.tls_transport import accept_connections
@@ -32,9 +33,12 @@ async def serve_subscribers(
 ) -> None:
     backend = await RpcChannel.open(socket.socket(fileno=channel_fd))
     feed = Feed(config, node_name, backend, SharedRing(ring_fd))
+    totals = TotalsCollector()
+    totals.replace_default_collectors()
 
     async def collect_status() -> NodeStatus:
         counters = await backend.call_method(GatewayBackend.get_counters)
+        totals.metrics = await backend.call_method(GatewayBackend.collect_process_metrics)
         return NodeStatus(node_name, NodeRole.GATEWAY, is_up=True, counters=counters)
 
     app = create_application(feed)
@@ -56,7 +60,9 @@ async def serve_subscribers(
             accept_connections(socket.socket(fileno=listener_fd), context, runner.server)
         )
         ticker = tasks.create_task(feed.run_ticks())
+        scheduler = tasks.create_task(feed.scheduler.run_jobs())
         await backend.serve_object(feed)
+        scheduler.cancel()
         acceptor.cancel()
         ticker.cancel()
 

@@ -4,7 +4,15 @@ import time
 
 import numpy as np
 
-from polaris_relay.model.batch import DETECTION_FIELDS, Batch, CommittedBatch, DetectorResult, DetectorStatus
+from polaris_relay.model.alerts import pack_column
+from polaris_relay.model.batch import (
+    DETECTION_FIELDS,
+    Batch,
+    CommittedBatch,
+    DetectorResult,
+    DetectorStatus,
+    TimeSource,
+)
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, Manifest
 from polaris_relay.model.records import encode_record
@@ -22,9 +30,22 @@ def create_random_batch(image_id: str, alert_count: int, seed: int, detector_cou
     detections["psfFluxErr"] = rng.uniform(80, 120, alert_count)
     signs = rng.choice([-1, 1], alert_count, p=[0.2, 0.8])
     detections["psfFlux"] = signs * detections["snr"] * detections["psfFluxErr"]
+    columns = {
+        "magnitude": 30 - 2.5 * np.log10(np.abs(detections["psfFlux"])),
+        "magnitudeErr": 2.5 / np.log(10) / detections["snr"],
+        "reliability": rng.uniform(0, 1, alert_count),
+    }
     results = (
-        DetectorResult(f"D{index:03}", DetectorStatus.OK, None, 61_000 + seed / 2500, "r", share.tobytes())
-        for index, share in enumerate(np.array_split(detections, detector_count))
+        DetectorResult(
+            f"D{index:03}",
+            DetectorStatus.OK,
+            midpoint_mjd_tai=61_000 + seed / 2500,
+            band="r",
+            detections=detections[rows].tobytes(),
+            columns=tuple(pack_column(name, values[rows]) for name, values in columns.items()),
+            time_source=TimeSource.HEADER,
+        )
+        for index, rows in enumerate(np.array_split(np.arange(alert_count), detector_count))
     )
     return Batch(image_id=image_id, results=tuple(results))
 

@@ -22,7 +22,7 @@ _RECONNECT_DELAY_S = 0.2
 _SSE_TIMEOUT = aiohttp.ClientTimeout(connect=5, sock_read=5)
 
 
-class _JsonBatch(BatchEnvelope, frozen=True):
+class _JsonBatch(BatchEnvelope, frozen=True, kw_only=True):
     alerts: msgspec.Raw
 
 

@@ -101,11 +101,11 @@ class LoadWorker:
     async def get_logs(self) -> list[SubscriberLog]:
         return self._logs
 
-    def _decode_block(self, body: bytes) -> StreamRecord:
+    def _decode_block(self, body: bytes, schema_version: int) -> StreamRecord:
         key = len(body), body[-16:]  # A Zstandard frame ends with the checksum of its content.
         entry = self._blocks.get(key)
         if entry is None or entry[0] != body:
-            entry = self._blocks[key] = body, decode_block(body)
+            entry = self._blocks[key] = body, decode_block(body, schema_version)
         return entry[1]
 
     async def _run_subscriber(self, gateways: GatewayPool, stream: EventStream, log: SubscriberLog) -> None:

@@ -1,0 +1,129 @@
+"""The operations of a compiled filter, in SQL's three-valued logic.
+
+A number or truth value is an array with one element for each alert, or a scalar if no field is involved.
+Each operation takes time linear in the number of alerts.
+"""
+
+import fnmatch
+import functools
+import operator
+import re
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.gateway.columns import FALSE, TRUE, UNKNOWN, AlertColumns, TextColumn, Truth
+from polaris_relay.gateway.scheduler import Steps
+
+Comparison = Callable[[Any, Any], Any]
+_NUMBERS_BY_TRUTH = np.array([0.0, np.nan, 1.0])
+_GLOB_TRANSLATION = str.maketrans({"%": "*", "_": "?", "*": "[*]", "?": "[?]", "[": "[[]"})
+
+
+class ConstantSet:
+    """The constant items of an IN list."""
+
+    def __init__(self) -> None:
+        self.items: set[Any] = set()
+        self.has_null = False
+
+    @functools.cached_property
+    def sorted_numbers(self) -> NDArray[np.float64]:
+        """The items and a final NaN, so that every result of a binary search is a valid index."""
+        return np.array([*sorted(self.items), np.nan])
+
+
+def divide_numbers(dividend: Any, divisor: Any) -> Any:
+    return np.where(divisor == 0, np.nan, dividend / divisor)
+
+
+def compute_log10(value: Any) -> Any:
+    return np.where(value > 0, np.log10(value), np.nan)
+
+
+def negate_truth(truth: Truth) -> Truth:
+    return TRUE - truth
+
+
+def convert_to_number(value: Any) -> Any:
+    """Return a truth value as 0, NaN or 1, and a number unchanged."""
+    return _NUMBERS_BY_TRUTH[value] if value.dtype == np.int8 else value
+
+
+def compare_values(compare: Comparison, left: Any, right: Any) -> Truth:
+    """Compare two numbers or two truth values."""
+    left, right = convert_to_number(left), convert_to_number(right)
+    truth: Truth = TRUE * compare(left, right)
+    if np.isnan(left).any() or np.isnan(right).any():
+        return np.where(np.isnan(left) | np.isnan(right), UNKNOWN, truth)
+    return truth
+
+
+def match_range(value: Any, low: Any, high: Any) -> Truth:
+    return np.minimum(
+        compare_values(np.greater_equal, value, low), compare_values(np.less_equal, value, high)
+    )
+
+
+def match_truth(expected: np.int8, truth: Truth) -> Truth:
+    result: Truth = TRUE * (truth == expected)
+    return result
+
+
+def match_null(value: Any) -> Truth:
+    result: Truth = TRUE * (
+        value.codes < 0 if isinstance(value, TextColumn) else np.isnan(convert_to_number(value))
+    )
+    return result
+
+
+def start_list(constants: ConstantSet, value: Any) -> tuple[Any, Truth]:
+    """Return `value`, for the other items of the list, and whether it is one of `constants`."""
+    if isinstance(value, TextColumn):
+        truth = value.match_set(constants.items)
+    else:
+        number, items = convert_to_number(value), constants.sorted_numbers
+        truth = np.where(np.isnan(number), UNKNOWN, TRUE * (items[np.searchsorted(items, number)] == number))
+    return value, np.maximum(truth, UNKNOWN if constants.has_null else FALSE)
+
+
+def match_list_item(state: tuple[Any, Truth], item: Any) -> tuple[Any, Truth]:
+    value, truth = state
+    return value, np.maximum(truth, compare_values(np.equal, value, item))
+
+
+def finish_list(state: tuple[Any, Truth]) -> Truth:
+    return state[1]
+
+
+def compare_texts(compare: Comparison, left: TextColumn | str, right: TextColumn | str) -> Steps[Truth]:
+    """Compare a text field with constant text, in either order."""
+    column, text = (left, right) if isinstance(left, TextColumn) else (right, left)
+    assert isinstance(column, TextColumn)
+    if compare in (operator.eq, operator.ne):
+        truth = column.match_set([str(text)])
+        return truth if compare is operator.eq else negate_truth(truth)
+    if column is left:
+        return (yield from column.match_predicate(lambda value: compare(value, text)))
+    return (yield from column.match_predicate(functools.partial(compare, text)))
+
+
+def match_pattern(column: TextColumn, pattern: str) -> Steps[Truth]:
+    """Evaluate LIKE by way of fnmatch, whose expressions never backtrack exponentially."""
+    return column.match_predicate(re.compile(fnmatch.translate(pattern.translate(_GLOB_TRANSLATION))).match)
+
+
+def return_constant(value: Any, *ignored_operands: Any) -> Any:
+    return value
+
+
+def match_cone(center: NDArray[np.float64], squared_chord: np.float64, columns: AlertColumns) -> Truth:
+    """Compare chord lengths, which have no seam at RA 0, no pole and no rounding loss at small radii."""
+    offsets = columns.unit_vectors - center
+    return compare_values(np.less_equal, np.einsum("ij,ij->j", offsets, offsets), squared_chord)
+
+
+def get_field(name: str, columns: AlertColumns) -> Any:
+    return columns.operands[name]

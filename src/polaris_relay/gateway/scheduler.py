@@ -1,0 +1,214 @@
+"""Shares the CPU time of one stream worker between tokens.
+
+Work that a subscriber causes is a generator that yields between short steps. The scheduler runs the steps in
+time slices and charges each slice to an account of the subscriber's token.
+
+Invariants:
+- Urgent work within its token's budget waits for at most one slice of any other kind of work.
+- Otherwise, the account that has used the least of its budget goes next.
+- Deferrable work, which is bulk work and work beyond a budget, pauses while a fresh batch is delivered.
+"""
+
+import asyncio
+import contextlib
+import heapq
+import itertools
+import math
+import time
+from collections import deque
+from collections.abc import AsyncIterator, Callable, Generator
+from typing import Any, Generic, TypeVar
+
+from polaris_relay.gateway.limits import CpuBudget, check_queue_length
+from polaris_relay.model.tokens import TokenClaims
+
+T = TypeVar("T")
+Steps = Generator[None, None, T]
+
+_SLICE_S = 0.005
+_ITERATION_S = 0.02
+"""The time for which urgent slices follow each other before the event loop serves its sockets."""
+_QUIET_INTERVAL_S = 0.25
+"""Deferrable work resumes this long after the last urgent write, by when sibling workers have finished."""
+_MAX_PAUSE_S = 1.0
+"""The longest pause. Pauses are also _QUIET_INTERVAL_S apart, so they cannot starve deferrable work."""
+_MAX_BULK_TURNS = 8
+"""Bounds the batches in memory for bulk work, and its reads from the store. A token has one of them."""
+
+
+class Computation(Generic[T]):
+    """Steps and their result. Accounts can share it: each advances it in its own slices."""
+
+    def __init__(self, steps: Steps[T]) -> None:
+        self._steps = steps
+        self._error: Exception | None = None
+        self._result: T
+        self.is_done = False
+
+    def run_until(self, deadline: float) -> None:
+        """Run at least one step, and further ones until the monotonic time `deadline`."""
+        while not self.is_done:
+            try:
+                next(self._steps)
+            except StopIteration as stop:
+                self._result, self.is_done = stop.value, True
+            except Exception as error:
+                self._error, self.is_done = error, True
+            if time.monotonic() >= deadline:
+                return
+
+    def get_result(self) -> T:
+        if self._error is not None:
+            raise self._error
+        return self._result
+
+
+def run_steps(steps: Steps[T]) -> T:
+    """Run `steps` to completion without a scheduler."""
+    computation = Computation(steps)
+    computation.run_until(math.inf)
+    return computation.get_result()
+
+
+def _call_in_one_step(function: Callable[[], T]) -> Steps[T]:
+    yield from ()
+    return function()
+
+
+class Account:
+    """The budget and the queue of one token's urgent work, or of its bulk work."""
+
+    def __init__(self, scheduler: "WorkScheduler", claims: TokenClaims, is_bulk: bool) -> None:
+        self.budget = CpuBudget(claims)
+        self.is_bulk = is_bulk
+        self.waiting_count = 0
+        self._scheduler = scheduler
+        self._turn_lock = asyncio.Lock()
+        self._new_jobs: deque[tuple[Computation[Any], asyncio.Future[None]]] = deque()
+        """They precede `_started_jobs`, so a costly filter does not delay cheap ones of the same token."""
+        self._started_jobs: deque[tuple[Computation[Any], asyncio.Future[None]]] = deque()
+
+    @property
+    def has_jobs(self) -> bool:
+        return bool(self._new_jobs or self._started_jobs)
+
+    async def run_computation(self, computation: Computation[T]) -> T:
+        if not self.has_jobs:
+            self._scheduler.enqueue_account(self)
+        completion = asyncio.get_running_loop().create_future()
+        self._new_jobs.append((computation, completion))
+        with self._count_waiter():
+            await completion
+        return computation.get_result()
+
+    async def run_steps(self, steps: Steps[T]) -> T:
+        return await self.run_computation(Computation(steps))
+
+    async def run_call(self, function: Callable[[], T]) -> T:
+        return await self.run_steps(_call_in_one_step(function))
+
+    @contextlib.asynccontextmanager
+    async def acquire_turn(self) -> AsyncIterator[None]:
+        """Admit one unit of bulk work that loads a batch. For an urgent account, this does nothing."""
+        async with contextlib.AsyncExitStack() as stack:
+            if self.is_bulk:
+                with self._count_waiter():
+                    await stack.enter_async_context(self._turn_lock)
+                await stack.enter_async_context(self._scheduler.bulk_turns)
+                await self.run_call(lambda: None)
+            yield
+
+    @contextlib.contextmanager
+    def _count_waiter(self) -> Generator[None]:
+        self.waiting_count += 1
+        try:
+            yield
+        finally:
+            self.waiting_count -= 1
+
+    def run_slice(self) -> None:
+        jobs = self._new_jobs or self._started_jobs
+        computation, completion = jobs[0]
+        if not completion.cancelled():
+            start_cpu_s = time.thread_time()
+            computation.run_until(time.monotonic() + _SLICE_S)
+            self.budget.charge_time(time.thread_time() - start_cpu_s, time.monotonic())
+            if computation.is_done:
+                completion.set_result(None)
+        if completion.done():
+            jobs.popleft()
+        elif jobs is self._new_jobs:
+            self._started_jobs.append(jobs.popleft())
+
+
+class WorkScheduler:
+    def __init__(self) -> None:
+        self.bulk_turns = asyncio.Semaphore(_MAX_BULK_TURNS)
+        self.over_budget_count = 0
+        """Slices of urgent work that were deferred because their token had used its budget."""
+        self._accounts: dict[tuple[str, bool], Account] = {}
+        self._queue: list[tuple[bool, float, int, Account]] = []
+        """A heap of the accounts with jobs, by whether they are deferrable and then by budget use."""
+        self._serial_numbers = itertools.count()
+        self._has_change = asyncio.Event()
+        self._pause_limit_time = -math.inf
+        self._resume_time = -math.inf
+
+    def get_account(self, claims: TokenClaims, *, is_bulk: bool) -> Account:
+        key = claims.token_id, is_bulk
+        if key not in self._accounts:
+            self._accounts[key] = Account(self, claims, is_bulk)
+        return self._accounts[key]
+
+    def admit_request(self, claims: TokenClaims) -> None:
+        """Raises LimitExceededError if the token's requests arrive faster than its share serves them."""
+        for is_bulk in (False, True):
+            check_queue_length(claims, self.get_account(claims, is_bulk=is_bulk).waiting_count)
+
+    def pause_deferrable_work(self) -> None:
+        """Call when a fresh batch arrives."""
+        now = time.monotonic()
+        if now > self._resume_time + _QUIET_INTERVAL_S:
+            self._pause_limit_time = now + _MAX_PAUSE_S
+        self.extend_pause(now)
+
+    def extend_pause(self, now: float) -> None:
+        """Call on each urgent write."""
+        self._resume_time = min(now + _QUIET_INTERVAL_S, self._pause_limit_time)
+
+    def enqueue_account(self, account: Account) -> None:
+        now = time.monotonic()
+        is_deferrable = account.is_bulk or account.budget.get_delay_s(now) > 0
+        self.over_budget_count += is_deferrable and not account.is_bulk
+        priority = is_deferrable, max(account.budget.refill_time, now)
+        heapq.heappush(self._queue, (*priority, next(self._serial_numbers), account))
+        self._has_change.set()
+
+    async def run_jobs(self) -> None:
+        """Run until cancelled."""
+        while True:
+            delay_s = self._run_slices()
+            self._has_change.clear()
+            if delay_s == 0:
+                await asyncio.sleep(0)
+                continue
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(delay_s):
+                    await self._has_change.wait()
+
+    def _run_slices(self) -> float | None:
+        """Run the slices of one iteration of the event loop. Return the time until the next one is due."""
+        start_time = time.monotonic()
+        for slice_count in itertools.count():
+            if not self._queue:
+                return None
+            is_deferrable, *_, account = self._queue[0]
+            if is_deferrable and (slice_count or start_time < self._resume_time):
+                return max(0.0, self._resume_time - time.monotonic())
+            heapq.heappop(self._queue)
+            account.run_slice()
+            if account.has_jobs:
+                self.enqueue_account(account)
+            if time.monotonic() - start_time > _ITERATION_S:
+                break
+        return 0.0
