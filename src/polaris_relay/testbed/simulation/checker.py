@@ -3,11 +3,14 @@
 P1: a custody signal names only synced blocks. Each file of a saved image is at two sites, and so is each file
     of which a site has deleted its last copy.
 P3: every node stores the same complete batch for an image, its bytes are at two sites, and a sequence number
-    names one manifest.
+    names one manifest, apart from the reference that the proposer resolves. No detector has alerts in two
+    batches among those of an image and its supplementary images.
 
 A copy that a fault destroyed still counts until it is repaired, because no protocol can prevent that
 loss. The fault injector damages one site at a time, so at least one counted copy is real.
 """
+
+from msgspec.structs import replace
 
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.config import ClusterConfig
@@ -27,11 +30,24 @@ class PromiseViolationError(Exception):
     """The simulated system has broken a promise. The message starts with P1, P2, P3 or "progress"."""
 
 
+def _remove_pin(manifest: Manifest) -> Manifest:
+    entries, parent_entries = (
+        tuple(replace(entry, reference=None) for entry in entries)
+        for entries in (manifest.entries, manifest.parent_entries)
+    )
+    manifest = replace(manifest, reference_id=None, reference_problem=None, pipeline_id=None)
+    return replace(manifest, entries=entries, parent_entries=parent_entries)
+
+
 class SafetyChecker:
     def __init__(self, config: ClusterConfig) -> None:
         self.relay_disks: dict[str, RelayDisk] = {}
         self.ledger_disks: dict[str, LedgerDisk] = {}
         self.published: dict[str, BatchHeader] = {}
+        self.alert_images: dict[tuple[str, str], str] = {}
+        """By the camera's image ID and the detector, the image whose batch holds the alerts."""
+        self.failing_files: set[FileKey] = set()
+        """Files on which a script makes the pipeline fail."""
         self.saved_sequences: set[SequenceNumber] = set()
         self._destroyed_files: set[tuple[str, FileKey]] = set()
         """(relay, file) copies that a fault destroyed and that the relay has not stored again."""
@@ -99,16 +115,21 @@ class SafetyChecker:
             raise PromiseViolationError(f"P3: two batches for one image: first={first} {node}={header}")
         statuses = {result.detector: result.status for result in batch.decode_batch().results}
         for task in batch.manifest.list_tasks():
-            if statuses.get(task.detector) is not DetectorStatus.OK and task.science not in self._lost_files:
+            if statuses.get(task.detector) is DetectorStatus.OK:
+                key = task.science.object_key.object_id, task.detector
+                if (first_id := self.alert_images.setdefault(key, header.image_id)) != header.image_id:
+                    raise PromiseViolationError(
+                        f"P3: the alerts of {task.science} are in both {first_id} and {header.image_id}"
+                    )
+            elif task.science not in self._lost_files | self.failing_files:
                 raise PromiseViolationError(f"P3: the batch omits the alerts of {task.science}")
         self._check_batch_copies(header)
 
     def check_ledger_commit(self, ledger: str) -> None:
         disk = self.ledger_disks[ledger]
         for sequence, manifest in disk.manifests.items():
-            if (
-                first := self._manifests.setdefault(sequence, manifest)
-            ) is not manifest and first != manifest:
+            first = self._manifests.setdefault(sequence, manifest)
+            if first is not manifest and first != manifest and _remove_pin(first) != _remove_pin(manifest):
                 raise PromiseViolationError(
                     f"P3: sequence number {sequence} names both {first.object_key} and {manifest.object_key}"
                 )
