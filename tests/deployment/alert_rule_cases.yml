@@ -1,5 +1,5 @@
 # Input of `promtool test rules`: every rule fires for node "bad", and none fires for node "good".
-rule_files: [../../src/polaris_relay/deployment/alerts.yml]
+rule_files: [alerts.yml]
 tests:
   - interval: 1m
     input_series:
@@ -11,16 +11,8 @@ tests:
       - {series: 'polaris_commit_latency_seconds_bucket{node="good", le="+Inf"}', values: "0+2x40"}
       - {series: 'polaris_deadline_seconds{node="bad"}', values: "60x40"}
       - {series: 'polaris_deadline_seconds{node="good"}', values: "60x40"}
-      - {series: 'polaris_unprocessed_images{node="bad"}', values: "3x40"}
-      - {series: 'polaris_unprocessed_images{node="good"}', values: "1x40"}
-      - {series: 'polaris_batches{node="bad"}', values: "5x40"}
-      - {series: 'polaris_batches{node="good"}', values: "0+2x40"}
-      - {series: 'polaris_unreachable_sites{node="bad"}', values: "2x40"}
-      - {series: 'polaris_unreachable_sites{node="good"}', values: "0+0x40"}
-      - {series: 'polaris_ledger_recovered{node="bad"}', values: "0+0x40"}
-      - {series: 'polaris_ledger_recovered{node="good"}', values: "1x40"}
-      - {series: 'up{node="bad", job="polaris"}', values: "0+0x40"}
-      - {series: 'up{node="good", job="polaris"}', values: "1x40"}
+      - {series: 'up{node="bad", site="bad", job="polaris"}', values: "0+0x40"}
+      - {series: 'up{node="good", site="good", job="polaris"}', values: "1x40"}
       - {series: 'process_start_time_seconds{node="bad", job="polaris"}', values: "0+60x40"}
       - {series: 'process_start_time_seconds{node="good", job="polaris"}', values: "0+0.01x40"}
       - {series: 'polaris_link_up{node="bad", link="bad"}', values: "0+0x40"}
@@ -35,8 +27,30 @@ tests:
       - {series: 'polaris_quarantined_files_total{node="good"}', values: "1x40"}
       - {series: 'polaris_certificate_expiry_timestamp_seconds{node="bad"}', values: "86400x40"}
       - {series: 'polaris_certificate_expiry_timestamp_seconds{node="good"}', values: "8640000x40"}
+      - {series: 'polaris_problems{site="bad", kind="alerts_not_delivered"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="alerts_not_delivered"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="pipeline_broken"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="pipeline_broken"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="storage_failing"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="storage_failing"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="files_lost"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="files_lost"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="subtraction_failed"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="subtraction_failed"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="publication_stalled"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="publication_stalled"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="site_partitioned"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="site_partitioned"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="ledger_not_recovered"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="ledger_not_recovered"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="disk_full"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="disk_full"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="images_partial"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="images_partial"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="detectors_lost"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="detectors_lost"}', values: "0+0x40"}
     promql_expr_test:
-      - expr: ALERTS{alertstate="firing", node="good"} or ALERTS{alertstate="firing", link="good"}
+      - expr: ALERTS{alertstate="firing", node="good"} or ALERTS{alertstate="firing", link="good"} or ALERTS{alertstate="firing", site="good"}
         eval_time: 30m
         exp_samples: []
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -53,3 +67,12 @@ tests:
           - {labels: '{alertname="PolarisDiskFilling"}', value: 1}
           - {labels: '{alertname="PolarisCorruptFiles"}', value: 1}
           - {labels: '{alertname="PolarisCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="PolarisAlertsNotDelivered"}', value: 1}
+          - {labels: '{alertname="PolarisPipelineBroken"}', value: 1}
+          - {labels: '{alertname="PolarisStorageFailing"}', value: 1}
+          - {labels: '{alertname="PolarisFilesLost"}', value: 1}
+          - {labels: '{alertname="PolarisSubtractionFailed"}', value: 1}
+          - {labels: '{alertname="PolarisDiskFull"}', value: 1}
+          - {labels: '{alertname="PolarisImagesPartial"}', value: 1}
+          - {labels: '{alertname="PolarisDetectorsLost"}', value: 1}
+          - {labels: '{alertname="PolarisSiteDown"}', value: 1}

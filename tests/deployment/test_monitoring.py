@@ -48,8 +48,9 @@ def run_promtool(*arguments, text=None):
 
 
 @requires_prometheus
-def test_each_alert_rule_fires_only_on_its_condition():
-    run_promtool("test", "rules", Path(__file__).with_name("alert_rule_cases.yml"))
+def test_each_alert_rule_fires_only_on_its_condition(tmp_path):
+    (tmp_path / "alerts.yml").write_text(read_alert_rules())
+    run_promtool("test", "rules", shutil.copy(Path(__file__).with_name("alert_rule_cases.yml"), tmp_path))
 
 
 @contextlib.asynccontextmanager

@@ -32,7 +32,7 @@ def test_listings_name_the_reference_the_image_and_the_pipeline(cluster):
 def test_commands_answer_and_name_a_site_that_they_cannot_see(cluster):
     cluster.read_output("cluster", "pause", "archive")
     try:
-        assert "Cannot see site archive" in cluster.read_output("status")
+        assert "archive" in cluster.read_json("status")["unreachable_sites"]
         assert "no data from site archive" in cluster.read_error("verify")
     finally:
         cluster.read_output("cluster", "resume", "archive")

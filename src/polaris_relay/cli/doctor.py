@@ -23,8 +23,9 @@ def check_host(
     nodes: Annotated[list[str] | None, _NODES_ARGUMENT] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Check BBR, the open-file limit, disks, certificates, ports, link addresses and clocks.
+    """Check BBR, the open-file limit, disks, certificates, pipelines, ports, links and clocks.
 
+    With the admin certificate, it also reports the problems of the running cluster.
     Run it as the user of the nodes. The exit status is 1 if a check reports an error.
     """
     config = load_config(config_path)

@@ -7,10 +7,13 @@ import typer
 
 from polaris_relay.cli.operator_session import run_operator_query, warn_of_unreachable_sites
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
-from polaris_relay.cli.output import format_bytes, format_names, print_json, print_table
+from polaris_relay.cli.output import format_bytes, format_cell, format_names, print_json, print_table
 from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption, parse_time_range
 from polaris_relay.client.report import NightReport, fetch_report
+from polaris_relay.health.publishing import describe_failover
+from polaris_relay.health.timeliness import describe_timeliness
 from polaris_relay.model.api import CopyState
+from polaris_relay.model.batch_outcome import format_problem_counts
 from polaris_relay.model.config_file import load_config
 from polaris_relay.model.times import format_time
 
@@ -19,17 +22,25 @@ app = create_app()
 
 def _print_totals(report: NightReport) -> None:
     publishers = "".join(f", {count:,} from {site}" for site, count in report.batch_counts_by_site.items())
-    share, size = report.on_time_share, format_bytes(report.total_bytes)
+    size = format_bytes(report.total_bytes)
+    failovers = (
+        f"{count:,} because {describe_failover(reason)}" for reason, count in report.failover_counts.items()
+    )
     lines = {
         "Readout": f"{format_time(report.since)} to {format_time(report.until)}",
         "Images": f"{report.image_count:,} ({size}), {report.saved_count:,} saved",
         "Batches": f"{report.batch_count:,} with {report.alert_count:,} alerts{publishers}",
-        "On time": None if share is None else f"{share:.2%} published within {report.deadline_s:g} s",
+        "Failovers": ", ".join(failovers),
+        "On time": describe_timeliness(report.timeliness),
         "Latency": ", ".join(f"{name} {latency_s:.2f} s" for name, latency_s in report.latency_s.items()),
         "Late": format_names(report.late_image_ids),
         "No batch": format_names(report.pending_image_ids),
+        "Undelivered": format_names(report.undelivered_image_ids),
+        "Failed": format_names(report.failed_image_ids),
+        "Partial": format_names(report.partial_image_ids),
+        "Detectors": format_problem_counts(report.timeliness.detector_problems),
     }
-    typer.echo("\n".join(f"{name:<10}{text}" for name, text in lines.items() if text))
+    typer.echo("\n".join(f"{name:<13}{format_cell(text)}" for name, text in lines.items() if text))
 
 
 def _print_completeness(report: NightReport) -> None:

@@ -1,158 +1,165 @@
 """`polaris status`."""
 
+import itertools
+import time
 from typing import Annotated
 
+import msgspec
 import typer
 
 from polaris_relay.cli.operator_session import run_operator_query
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
-from polaris_relay.cli.output import format_bytes, format_cell, print_json, print_table
-from polaris_relay.client.listing import merge_summaries
-from polaris_relay.client.operator import list_unreachable_sites, select_replies
-from polaris_relay.model.api import LinkStatus, ObjectStatus, ObjectSummary, SiteStatus
-from polaris_relay.model.config import ClusterConfig, SiteRole
+from polaris_relay.cli.output import format_bytes, format_cell, format_names, print_json, print_table
+from polaris_relay.client.object_details import ObjectDetails, fetch_object_details
+from polaris_relay.client.observer import fetch_health
+from polaris_relay.health.cluster import ClusterHealth, LinkHealth
+from polaris_relay.health.sites import Backlog, SiteHealth
+from polaris_relay.health.timeliness import describe_timeliness
+from polaris_relay.model.batch_outcome import format_problem_counts
+from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.config_file import load_config
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.times import format_time
 
 app = create_app()
 
+_MAX_NAMED_FILES = 20
 
-def _describe_site(config: ClusterConfig, site: str, status: SiteStatus | None) -> list[object]:
-    if status is None:
-        return [site, "unreachable", *[None] * 7]
-    is_recovering = not status.is_recovered and config.sites[site].role is not SiteRole.ARCHIVE
-    up_count = sum(node.is_up for node in status.nodes)
-    free_sizes = [node.free_bytes for node in status.nodes if node.free_bytes is not None]
+
+def _format_backlog(backlog: Backlog) -> str:
+    prefix = "about " if backlog.is_estimate else ""
+    return f"{prefix}{backlog.image_count:,} ({format_bytes(backlog.size_bytes)})"
+
+
+def _describe_site(name: str, site: SiteHealth) -> list[object]:
+    status = site.status
+    free_sizes = [node.free_bytes for node in site.nodes if node.free_bytes is not None]
     return [
-        site,
-        "recovering" if is_recovering else "up" if up_count == len(status.nodes) else "degraded",
-        f"{up_count}/{len(status.nodes)}",
-        f"{status.held_count:,}/{status.image_count:,}",
-        f"{status.evicted_count:,}",
-        f"{status.backlog_count:,} ({format_bytes(status.backlog_bytes)})",
-        f"{status.batch_count:,}",
-        f"{status.unprocessed_count:,}",
+        name,
+        site.state,
+        f"{sum(node.is_up for node in site.nodes)}/{len(site.nodes)}",
+        status and f"{status.held_count:,}/{status.image_count:,}",
+        status and f"{status.evicted_count:,}",
+        site.backlog and _format_backlog(site.backlog),
+        status and f"{status.batch_count:,}",
+        status and f"{status.unprocessed_count:,}",
         format_bytes(min(free_sizes)) if free_sizes else None,
     ]
 
 
-def _describe_link(name: str, ends: list[LinkStatus]) -> list[object]:
-    live_ends = [end for end in ends if end.is_up]
-    rtt_s = max((end.rtt_s or 0.0 for end in live_ends), default=0.0)
-    capacity_bytes_per_s = max((end.capacity_bytes_per_s or 0.0 for end in live_ends), default=0.0)
+def _describe_link(link: LinkHealth) -> list[object]:
     return [
-        name,
-        "unknown" if not ends else "up" if live_ends == ends else "down",
-        f"{rtt_s * 1e3:.0f} ms" if rtt_s else None,
-        f"{capacity_bytes_per_s * 8 / 1e6:,.1f} Mb/s" if capacity_bytes_per_s else None,
-        format_bytes(sum(sum(end.sent_bytes.values()) for end in ends)) if ends else None,
+        link.name,
+        {True: "up", False: "down", None: "unknown"}[link.is_up],
+        f"{link.rtt_s * 1e3:.0f} ms" if link.rtt_s else None,
+        f"{link.capacity_bytes_per_s * 8 / 1e6:,.1f} Mb/s" if link.capacity_bytes_per_s else None,
+        None if link.is_up is None else format_bytes(sum(link.sent_bytes.values())),
     ]
 
 
-def _print_unreachable_sites(errors_by_site: dict[str, str]) -> None:
-    for site, message in errors_by_site.items():
-        typer.echo(f"Cannot see site {site}: {message}")
+def _print_properties(properties: dict[str, object]) -> None:
+    width = max(map(len, properties)) + 2
+    for name, value in properties.items():
+        if isinstance(value, bool):
+            value = "yes" if value else "no"
+        elif isinstance(value, list):
+            value = format_names(value, _MAX_NAMED_FILES)
+        if value not in (None, ""):
+            typer.echo(f"{name:<{width}}{format_cell(value)}")
+    typer.echo()
+
+
+def _print_health(health: ClusterHealth) -> None:
+    on_time = describe_timeliness(health.timeliness)
+    detector_problems = format_problem_counts(health.timeliness.detector_problems)
+    _print_properties(
+        {
+            "Health": health.state,
+            "Publishing": f"{health.publishing.site or 'no site'} ({health.publishing.reason})",
+            "On time, last 24 h": on_time,
+            "Detectors, last 24 h": detector_problems,
+        }
+    )
+    print_table(
+        ["SITE", "STATE", "NODES", "IMAGES HELD", "EVICTED", "BACKLOG", "BATCHES", "UNPROCESSED", "MIN FREE"],
+        (_describe_site(name, site) for name, site in health.sites.items()),
+    )
+    typer.echo()
+    print_table(["LINK", "STATE", "RTT", "MEASURED RATE", "SENT"], map(_describe_link, health.links))
+    for action, problems in itertools.groupby(health.problems, lambda problem: problem.action):
+        typer.echo()
+        for problem in problems:
+            typer.echo(f"{problem.severity.upper():<10}{format_cell(problem.message)}")
+        typer.echo(f"{'':<10}{action}")
 
 
 def _show_cluster(config: ClusterConfig, as_json: bool) -> None:
-    results = run_operator_query(config, lambda client: client.query_sites(client.get_site_status))
-    statuses, unreachable_sites = select_replies(results), list_unreachable_sites(results)
-    if as_json:
-        print_json({"sites": statuses, "unreachable_sites": unreachable_sites})
+    health = run_operator_query(config, fetch_health)
+    statuses = {name: site.status for name, site in health.sites.items() if site.status}
+    errors = {name: site.error or "" for name, site in health.sites.items() if site.status is None}
+    if not statuses:
+        raise RetryableError("; ".join(errors.values()))
+    if not as_json:
+        _print_health(health)
         return
+    sites = health.sites
+    print_json(
+        {
+            "health": health.state,
+            "problems": health.problems,
+            "publishing": health.publishing,
+            "timeliness": health.timeliness,
+            "site_health": {
+                name: {"state": site.state, "nodes": site.nodes, "backlog": site.backlog}
+                for name, site in sites.items()
+            },
+            "sites": statuses,
+            "unreachable_sites": {
+                name: error
+                for name, error in errors.items()
+                if not any(node.is_up for node in sites[name].nodes)
+            },
+        }
+    )
+
+
+def _print_object(details: ObjectDetails) -> None:
+    _print_properties(
+        details.properties | {"alerts": details.alert_state, "batch": details.batch_description}
+    )
+    copies = details.summary.copies
     print_table(
-        ["SITE", "STATE", "NODES", "IMAGES HELD", "EVICTED", "BACKLOG", "BATCHES", "UNPROCESSED", "MIN FREE"],
-        (_describe_site(config, site, statuses.get(site)) for site in config.sites),
+        ["SITE", "COPY", "WAITING"],
+        ((site, copies[site], details.waiting_reasons.get(site)) for site in copies),
     )
-    typer.echo()
-    link_ends = [link for status in statuses.values() for link in status.links]
-    link_names = [name for name, link in config.links.items() if link.role == "relay"]
-    print_table(
-        ["LINK", "STATE", "RTT", "MEASURED RATE", "SENT"],
-        (_describe_link(name, [end for end in link_ends if end.name == name]) for name in link_names),
-    )
-    publishing_site = max(statuses.values(), key=lambda status: status.batch_count).publishing_site
-    typer.echo(f"\nNewest batch processed at: {publishing_site or 'no batch yet'}")
-    for site, status in statuses.items():
-        if down_nodes := [node.name for node in status.nodes if not node.is_up]:
-            typer.echo(f"Down at {site}: {', '.join(down_nodes)}")
-        if status.unreachable_sites:
-            typer.echo(f"Site {site} has no contact with: {', '.join(status.unreachable_sites)}")
-    _print_unreachable_sites(unreachable_sites)
-
-
-def _collect_properties(summary: ObjectSummary, statuses: dict[str, ObjectStatus]) -> dict[str, object]:
-    manifests = [manifest for status in statuses.values() for manifest in status.manifests]
-    file_names = {entry.file.name for manifest in manifests for entry in manifest.entries}
-    first_manifest = next((manifest for manifest in manifests if not manifest.is_supplement), None)
-    return {
-        f"{summary.object_key.kind}_id": summary.object_key.object_id,
-        "readout_time": format_time(summary.exposure.readout_time),
-        "field": summary.exposure.field,
-        "band": summary.exposure.band,
-        "file_count": len(file_names),
-        "total_bytes": summary.total_bytes,
-        "missing_files": sorted(
-            {name for manifest in manifests for name in manifest.missing_files} - file_names
-        ),
-        "pinned_reference_id": first_manifest and first_manifest.reference_id,
-        "pipeline_id": first_manifest and first_manifest.pipeline_id,
-        "saved": summary.saved,
-    }
-
-
-def _describe_batch(summary: ObjectSummary) -> str:
-    if (batch := summary.batch) is None:
-        return "not published yet"
-    return (
-        f"{batch.alert_count:,} alerts, published by {batch.processing_site} "
-        f"{batch.availability_time - summary.exposure.readout_time:.2f} s after readout, "
-        f"digest {batch.digest[:16]}"
-    )
-
-
-def _print_timeline(statuses: dict[str, ObjectStatus]) -> None:
-    events = [(site, event) for site, status in statuses.items() for event in status.events]
-    previous_ages_s: dict[str, float] = {}
-    rows = []
-    for site, event in sorted(events, key=lambda pair: pair[1].age_s):
-        duration = f"{event.age_s - previous_ages_s[site]:.3f} s" if site in previous_ages_s else None
-        rows.append((f"{event.age_s:.3f} s", site, event.stage, duration))
-        previous_ages_s[site] = event.age_s
-    if rows:
+    if details.detector_problems:
         typer.echo()
-        print_table(["AFTER READOUT", "SITE", "STAGE", "DURATION"], rows)
+        rows = map(msgspec.structs.astuple, details.detector_problems)
+        print_table(["DETECTOR", "EXTENSION", "STATUS", "REASON"], rows)
+    if details.stages:
+        typer.echo()
+        stages = (
+            (
+                f"{row.age_s:.3f} s",
+                row.site,
+                row.stage,
+                None if row.duration_s is None else f"{row.duration_s:.3f} s",
+            )
+            for row in details.stages
+        )
+        print_table(["AFTER READOUT", "SITE", "STAGE", "DURATION"], stages)
+    for site, message in details.unreachable_sites.items():
+        typer.echo(f"No ledger of site {site} answers: {message}")
 
 
 def _show_object(config: ClusterConfig, object_key: ObjectKey, as_json: bool) -> None:
-    results = run_operator_query(
-        config, lambda client: client.query_sites(lambda site: client.get_object_status(site, object_key))
-    )
-    statuses, unreachable_sites = select_replies(results), list_unreachable_sites(results)
-    summaries = {site: status.summary for site, status in statuses.items()}
-    summary = merge_summaries(summaries, list(config.sites), unreachable_sites)
-    properties = _collect_properties(summary, statuses)
-    waiting_reasons = {
-        site: statuses[site].waiting_reason if site in statuses else "the manifest has not arrived"
-        for site in config.sites
-        if site not in unreachable_sites
-    }
-    if as_json:
-        properties |= {"copies": summary.copies, "batch": summary.batch, "waiting_reasons": waiting_reasons}
-        events = {site: status.events for site, status in statuses.items()}
-        print_json(properties | {"events": events, "unreachable_sites": unreachable_sites})
+    details = run_operator_query(config, lambda client: fetch_object_details(client, object_key, time.time()))
+    if not as_json:
+        _print_object(details)
         return
-    properties["saved"] = "yes" if summary.saved else "no"
-    properties["batch"] = _describe_batch(summary) if object_key.kind is ObjectKind.IMAGE else None
-    for name, value in properties.items():
-        if value not in (None, []):
-            typer.echo(f"{name:<21}{format_cell(value)}")
-    typer.echo()
-    rows = ((site, state, waiting_reasons.get(site)) for site, state in summary.copies.items())
-    print_table(["SITE", "COPY", "WAITING"], rows)
-    _print_timeline(statuses)
-    _print_unreachable_sites(unreachable_sites)
+    names = ("alert_state", "waiting_reasons", "detector_problems", "events", "unreachable_sites")
+    summary = {"copies": details.summary.copies, "batch": details.summary.batch}
+    print_json(details.properties | summary | {name: getattr(details, name) for name in names})
 
 
 @app.command()
@@ -164,7 +171,7 @@ def show_status(
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Show the sites and links, or one image's chain of custody. Sites that do not answer are named."""
+    """Show the cluster's health, sites, links and problems, or one image's copies, detectors and stages."""
     config = load_config(config_path)
     if image_id is None:
         _show_cluster(config, as_json)

@@ -1,6 +1,7 @@
 """Merges the ledgers' views of images and references into one listing."""
 
 import math
+from collections.abc import Container
 
 import msgspec
 
@@ -26,7 +27,7 @@ class Listing(msgspec.Struct):
 
 
 def merge_summaries(
-    summaries: dict[str, ObjectSummary], sites: list[str], unreachable_sites: dict[str, str]
+    summaries: dict[str, ObjectSummary], sites: list[str], unreachable_sites: Container[str]
 ) -> ObjectSummary:
     """Combine the `summaries` of one object, by site. Only a site's own report counts for its copy."""
 
@@ -49,21 +50,25 @@ async def list_cluster_objects(
     client: AsyncOperatorClient, kind: ObjectKind, since: float | None = None, until: float | None = None
 ) -> Listing:
     """List every object that a reachable ledger knows, read out between `since` and `until`."""
-    results = await client.query_sites(lambda site: _list_all_pages(client, site, kind, since, until))
-    unreachable_sites = list_unreachable_sites(results)
+    results = await client.query_sites(lambda site: list_site_objects(client, site, kind, since, until))
+    return Listing(merge_listings(select_replies(results), list(results)), list_unreachable_sites(results))
+
+
+def merge_listings(listings: dict[str, list[ObjectSummary]], sites: list[str]) -> list[ObjectSummary]:
+    """Combine the `listings` of the `sites` that answered. Oldest readout first."""
+    unreachable_sites = set(sites) - listings.keys()
     summaries_by_key: dict[ObjectKey, dict[str, ObjectSummary]] = {}
-    for site, summaries in select_replies(results).items():
+    for site, summaries in listings.items():
         for summary in summaries:
             summaries_by_key.setdefault(summary.object_key, {}).setdefault(site, summary)
     objects = [
-        merge_summaries(summaries_by_site, list(results), unreachable_sites)
+        merge_summaries(summaries_by_site, sites, unreachable_sites)
         for summaries_by_site in summaries_by_key.values()
     ]
-    objects.sort(key=lambda summary: (summary.exposure.readout_time, summary.object_key))
-    return Listing(objects, unreachable_sites)
+    return sorted(objects, key=lambda summary: (summary.exposure.readout_time, summary.object_key))
 
 
-async def _list_all_pages(
+async def list_site_objects(
     client: AsyncOperatorClient, site: str, kind: ObjectKind, since: float | None, until: float | None
 ) -> list[ObjectSummary]:
     summaries: list[ObjectSummary] = []

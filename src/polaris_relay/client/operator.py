@@ -64,7 +64,7 @@ class AsyncOperatorClient(AsyncClient):
         """Run `query(site)` on `sites` (by default all) in parallel. Returns each result or error."""
         site_names = list(dict.fromkeys(sites or self.config.sites))
         for site in site_names:
-            self._get_ledger(site)
+            self._list_ledgers(site)
 
         async def query_site(site: str) -> T | PolarisError:
             try:
@@ -75,14 +75,40 @@ class AsyncOperatorClient(AsyncClient):
         return dict(zip(site_names, await asyncio.gather(*map(query_site, site_names)), strict=True))
 
     async def get_site_status(self, site: str) -> SiteStatus:
+        return await self.get_ledger_status(await self.select_ledger(site))
+
+    async def get_ledger_status(self, ledger: str) -> SiteStatus:
         request = Request("GET", "/v1/status", timeout_s=self.config.cluster.link_timeout_s)
-        return await self.connections.request_json(self._get_ledger(site), request, SiteStatus)
+        return await self.connections.request_json(ledger, request, SiteStatus)
+
+    async def select_ledger(self, site: str) -> str:
+        """Return a ledger of `site` that answers: the first to be ready, else one that is only alive."""
+        ledgers = self._list_ledgers(site)
+        if len(ledgers) == 1:
+            return ledgers[0]
+        timeout_s = self.config.cluster.link_timeout_s
+
+        async def probe_ledger(ledger: str, path: str) -> str | PolarisError:
+            try:
+                await self.connections.send_request(ledger, Request("GET", path, timeout_s=timeout_s))
+            except PolarisError as error:
+                return error
+            return ledger
+
+        for path in ("/readyz", "/healthz"):
+            errors = []
+            for probe in asyncio.as_completed([probe_ledger(ledger, path) for ledger in ledgers]):
+                if isinstance(result := await probe, str):
+                    return result
+                errors.append(result)
+        raise type(errors[0])("; ".join(map(str, errors)))
 
     async def get_object_status(
         self, site: str, object_key: ObjectKey, wait: Milestone | None = None, wait_s: float = 0.0
     ) -> ObjectStatus:
         """Return the site's view of `object_key` once it reaches `wait`, or after `wait_s` (at most 60)."""
-        return await self.connections.get_object_status(self._get_ledger(site), object_key, wait, wait_s)
+        ledger = await self.select_ledger(site)
+        return await self.connections.get_object_status(ledger, object_key, wait, wait_s)
 
     async def list_objects(
         self,
@@ -91,35 +117,41 @@ class AsyncOperatorClient(AsyncClient):
         since: float | None = None,
         until: float | None = None,
         limit: int = MAX_LISTED_OBJECTS,
+        *,
+        ledger: str | None = None,
     ) -> list[ObjectSummary]:
         """Return the objects read out between the Unix times `since` and `until`, newest first."""
         query = {"since": since, "until": until, "limit": limit}
         request = Request("GET", f"/v1/objects/{kind}", query, timeout_s=_LISTING_TIMEOUT_S)
-        return await self._send_slow_request(site, request, list[ObjectSummary])
+        return await self._send_slow_request(
+            ledger or await self.select_ledger(site), request, list[ObjectSummary]
+        )
 
-    async def list_outages(self, site: str) -> list[LinkOutage]:
+    async def list_outages(self, site: str, *, ledger: str | None = None) -> list[LinkOutage]:
         """Return the recorded outages of the links that end at `site`."""
         request = Request("GET", "/v1/outages")
-        return await self.connections.request_json(self._get_ledger(site), request, list[LinkOutage])
+        return await self.connections.request_json(
+            ledger or await self.select_ledger(site), request, list[LinkOutage]
+        )
 
     async def verify_site(
         self, site: str, since: float | None = None, image_id: str | None = None
     ) -> VerifyReport:
         """Have `site` read its copies again and start repairs. Waits as long as its ledger is healthy."""
         request = Request.with_json("POST", "/v1/verify", VerifyRequest(since, image_id), timeout_s=None)
-        return await self._send_slow_request(site, request, VerifyReport)
+        return await self._send_slow_request(await self.select_ledger(site), request, VerifyReport)
 
     async def activate_pipeline(self, pipeline_id: str) -> None:
         """Pin new images to `pipeline_id`. Raises ConflictError unless both processing sites have it."""
         request = Request.with_json("PUT", "/v1/pipeline", PipelineActivation(pipeline_id))
-        await self.connections.send_request(self._get_ledger(self.config.get_site(SiteRole.SOURCE)), request)
+        ledger = await self.select_ledger(self.config.get_site(SiteRole.SOURCE))
+        await self.connections.send_request(ledger, request)
 
-    async def _send_slow_request(self, site: str, request: Request, reply_type: type[T]) -> T:
-        ledger_name = self._get_ledger(site)
+    async def _send_slow_request(self, ledger_name: str, request: Request, reply_type: type[T]) -> T:
         task = asyncio.create_task(self.connections.request_json(ledger_name, request, reply_type))
         return await self.connections.wait_while_healthy(ledger_name, task, _HEALTH_CHECK_INTERVAL_S)
 
-    def _get_ledger(self, site: str) -> str:
+    def _list_ledgers(self, site: str) -> list[str]:
         if site not in self.config.sites:
             raise InvalidInputError(f"unknown site {site!r}; {suggest_choice(site, list(self.config.sites))}")
-        return self.config.get_ledger(site)
+        return self.config.list_ledgers(site)

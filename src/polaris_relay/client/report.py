@@ -9,7 +9,9 @@ import msgspec
 
 from polaris_relay.client.listing import Listing, list_cluster_objects
 from polaris_relay.client.operator import AsyncOperatorClient, select_replies
+from polaris_relay.health.timeliness import AlertState, Timeliness, compute_timeliness, evaluate_images
 from polaris_relay.model.api import CopyState
+from polaris_relay.model.batch_outcome import ProblemCount
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.outages import LinkOutage, merge_outages
@@ -26,14 +28,21 @@ class NightReport(msgspec.Struct, kw_only=True):
     batch_count: int
     alert_count: int
     batch_counts_by_site: dict[str, int]
+    failover_counts: dict[str, int]
+    """Batches of the standby site, by the reason of the failover."""
     deadline_s: float
     on_time_share: float | None
-    """Of the images that have a batch or are past the deadline, the share committed within it."""
+    timeliness: Timeliness
     latency_s: dict[str, float]
-    """p50, p99 and max of the time from readout to commit. Empty without a batch."""
+    """p50, p99 and max of the time from readout until a gateway could serve the batch, if any could."""
     late_image_ids: list[str]
     pending_image_ids: list[str]
     """Images without a batch."""
+    undelivered_image_ids: list[str]
+    failed_image_ids: list[str]
+    """Images of which no detector was subtracted."""
+    partial_image_ids: list[str]
+    detector_problems_by_image: dict[str, tuple[ProblemCount, ...]]
     outages: list[LinkOutage]
     copy_counts_by_site: dict[str, dict[CopyState, int]]
     unreachable_sites: dict[str, str]
@@ -56,41 +65,50 @@ def create_report(
     until: float,
     wall_time: float,
 ) -> NightReport:
-    images, deadline_s = listing.objects, config.cluster.deadline_s
-    batches = [image.batch for image in images if image.batch]
-    latencies_s = {
-        image.object_key.object_id: image.batch.availability_time - image.exposure.readout_time
-        for image in images
-        if image.batch
-    }
-    late_image_ids = [image_id for image_id, latency_s in latencies_s.items() if latency_s > deadline_s]
-    pending = [image for image in images if image.batch is None]
-    due_count = len(batches) + sum(wall_time - image.exposure.readout_time > deadline_s for image in pending)
+    images = evaluate_images(config, listing.objects, outages, listing.unreachable_sites, wall_time)
+    timeliness = compute_timeliness(images, config.cluster.deadline_s, since, until)
+    summaries = listing.objects
+    batches = {summary.object_key.object_id: summary.batch for summary in summaries if summary.batch}
+    latencies_s = [image.elapsed_s for image in images if image.is_available]
+
+    def list_image_ids(*states: AlertState) -> list[str]:
+        return [image.summary.object_key.object_id for image in images if image.state in states]
+
     return NightReport(
         since=since,
         until=until,
-        image_count=len(images),
-        total_bytes=sum(image.total_bytes for image in images),
-        saved_count=sum(image.saved for image in images),
+        image_count=len(summaries),
+        total_bytes=sum(summary.total_bytes for summary in summaries),
+        saved_count=sum(summary.saved for summary in summaries),
         batch_count=len(batches),
-        alert_count=sum(batch.alert_count for batch in batches),
-        batch_counts_by_site=dict(Counter(batch.processing_site for batch in batches)),
-        deadline_s=deadline_s,
-        on_time_share=(len(batches) - len(late_image_ids)) / due_count if due_count else None,
+        alert_count=timeliness.alert_count,
+        batch_counts_by_site=dict(Counter(batch.processing_site for batch in batches.values())),
+        failover_counts=dict(Counter(filter(None, (batch.failover_reason for batch in batches.values())))),
+        deadline_s=timeliness.deadline_s,
+        on_time_share=timeliness.on_time_share,
+        timeliness=timeliness,
         latency_s={
-            name: compute_percentile(latencies_s.values(), percent)
+            name: compute_percentile(latencies_s, percent)
             for name, percent in _REPORTED_PERCENTILES.items()
-            if batches
+            if latencies_s
         },
-        late_image_ids=late_image_ids,
-        pending_image_ids=[image.object_key.object_id for image in pending],
+        late_image_ids=list_image_ids(AlertState.LATE),
+        pending_image_ids=list_image_ids(AlertState.PENDING, AlertState.OVERDUE),
+        undelivered_image_ids=list_image_ids(AlertState.UNDELIVERED),
+        failed_image_ids=list_image_ids(AlertState.FAILED),
+        partial_image_ids=[summary.object_key.object_id for summary in summaries if summary.partial],
+        detector_problems_by_image={
+            image_id: batch.outcome.problems
+            for image_id, batch in batches.items()
+            if batch.outcome and batch.outcome.problems
+        },
         outages=merge_outages(
             outage
             for outage in outages
             if outage.start_time < until and (outage.end_time or wall_time) > since
         ),
         copy_counts_by_site={
-            site: dict.fromkeys(CopyState, 0) | dict(Counter(image.copies[site] for image in images))
+            site: dict.fromkeys(CopyState, 0) | dict(Counter(summary.copies[site] for summary in summaries))
             for site in config.sites
         },
         unreachable_sites=listing.unreachable_sites,

@@ -1,4 +1,5 @@
 # Alert rules for Polaris Relay. The scrape configuration supplies the site, node and role labels.
+# The rules on trends come first. One rule for each kind of problem that `polaris status` shows follows them.
 # critical: alerts or saved images are at risk. warning: redundancy is reduced.
 groups:
   - name: polaris
@@ -10,30 +11,6 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "More than 1% of recent batches reached {{ $labels.site }} after the deadline."
-      - alert: PolarisPublicationStalled
-        expr: polaris_unprocessed_images > 0 and changes(polaris_batches[2m]) == 0
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.site }} has {{ $value }} images without a batch and receives no new batches."
-      - alert: PolarisSitePartitioned
-        expr: polaris_unreachable_sites > 0
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.site }} has no contact with {{ $value }} other sites."
-      - alert: PolarisLedgerNotRecovered
-        expr: polaris_ledger_recovered == 0
-        for: 5m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.node }} restarted and has not reached both other voters. Restart no other ledger."
-      - alert: PolarisNodeDown
-        expr: up{job="polaris"} == 0
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.node }} does not answer Prometheus."
       - alert: PolarisNodeRestarting
         # Not changes(): any worker of a gateway may answer a scrape, and their start times differ.
         expr: time() - max_over_time(process_start_time_seconds{job="polaris"}[5m]) < 300
@@ -41,12 +18,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} restarts at least every 5 minutes."
-      - alert: PolarisLinkDown
-        expr: min by (link) (polaris_link_up) == 0
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: "Link {{ $labels.link }} is down."
       - alert: PolarisBacklogGrowing
         expr: polaris_backlog_objects > 10 and deriv(polaris_backlog_objects[15m]) > 0
         for: 15m

@@ -1,10 +1,19 @@
 """The Prometheus scrape configuration and alert rules of a cluster."""
 
+import json
 from importlib.resources import files
 
+from polaris_relay.health.problems import PROBLEM_DEFINITIONS, ProblemKind
 from polaris_relay.model.config import ClusterConfig
 
 RULES_FILE_NAME = "alerts.yml"
+
+_SCRAPE_RULES = {
+    ProblemKind.SITE_DOWN: ('max by (site) (up{job="polaris"}) == 0', "site"),
+    ProblemKind.NODE_DOWN: ('up{job="polaris"} == 0', "node"),
+    ProblemKind.LINK_DOWN: ("min by (link) (polaris_link_up) == 0", "link"),
+}
+"""The expression and the subject's label of each problem that Prometheus can attribute more precisely."""
 
 _HEADER = f"""\
 # Written by `polaris init`. Paths are relative to this file.
@@ -35,4 +44,25 @@ def format_scrape_config(config: ClusterConfig) -> str:
 
 
 def read_alert_rules() -> str:
-    return files("polaris_relay.deployment").joinpath(RULES_FILE_NAME).read_text()
+    trend_rules = files("polaris_relay.deployment").joinpath(RULES_FILE_NAME).read_text()
+    return trend_rules + "".join(map(_format_problem_rule, ProblemKind))
+
+
+def get_alert_name(kind: ProblemKind) -> str:
+    return "Polaris" + kind.title().replace("_", "")
+
+
+def _format_problem_rule(kind: ProblemKind) -> str:
+    definition = PROBLEM_DEFINITIONS[kind]
+    default_rule = f'max by (site) (polaris_problems{{kind="{kind}"}}) > 0', "site"
+    expression, label = _SCRAPE_RULES.get(kind, default_rule)
+    summary = f"{{{{ $labels.{label} }}}}: {kind.replace('_', ' ')}. `polaris status` gives the details."
+    return (
+        f"      - alert: {get_alert_name(kind)}\n"
+        f"        expr: {json.dumps(expression)}\n"
+        f"        for: {definition.alert_delay_s}s\n"
+        f"        labels: {{severity: {definition.severity}}}\n"
+        f"        annotations:\n"
+        f"          summary: {json.dumps(summary)}\n"
+        f"          description: {json.dumps(definition.action)}\n"
+    )

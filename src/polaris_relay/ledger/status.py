@@ -125,6 +125,10 @@ def get_site_status(core: LedgerCore) -> SiteStatus:
             state.images.without_known_batch - SequenceSet.from_numbers(state.images.fresh_manifests)
         ),
         lacking_image_counts=_count_lacking_images(state),
+        linked_sites=sorted(
+            {site for name in state.view.live_links for site in state.config.links[name].sites}
+        ),
+        is_full=inventory.is_full,
         has_live_gateway=core.deliveries.has_live_gateway,
         recent_batches={header.image_id: header.summary for header in newest_headers},
     )

@@ -238,6 +238,10 @@ class SiteStatus(msgspec.Struct):
     """Images past their deadline for which this ledger knows of no batch."""
     lacking_image_counts: dict[str, int] = {}
     """By site, the images known here that its last inventory lacks. Sites never heard from are omitted."""
+    linked_sites: list[str] = []
+    """Sites at an end of a live link. The relays of such a site work, even if its ledgers are silent."""
+    is_full: bool = False
+    """The site has no space for its backlog."""
     has_live_gateway: bool = True
     """False at a processing site that hears from no gateway of any site."""
     recent_batches: dict[str, BatchSummary] = {}

@@ -17,6 +17,10 @@ _STATUS_LABELS = LOSS_LABELS | {DetectorStatus.OK: "with warnings"}
 _SUBTRACTED_STATUSES = (DetectorStatus.OK, DetectorStatus.TRUNCATED)
 
 
+def get_status_label(status: DetectorStatus) -> str:
+    return _STATUS_LABELS[status]
+
+
 class ProblemCount(msgspec.Struct, frozen=True):
     """The detectors that have a problem of one `status`, with the first of them as an example."""
 
@@ -27,7 +31,7 @@ class ProblemCount(msgspec.Struct, frozen=True):
     reason: str
 
     def __str__(self) -> str:
-        return f"{self.count:,} {_STATUS_LABELS[self.status]} ({self.detector}: {self.reason})"
+        return f"{self.count:,} {get_status_label(self.status)} ({self.detector}: {self.reason})"
 
 
 class BatchOutcome(msgspec.Struct, frozen=True):

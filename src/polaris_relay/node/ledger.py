@@ -5,6 +5,7 @@ import contextlib
 from pathlib import Path
 
 from polaris_relay.gateway.revocations import RevocationSet
+from polaris_relay.health.site_problems import find_batch_problems, find_site_problems
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.api import LinkStatus, SiteStatus
 from polaris_relay.model.config import ClusterConfig
@@ -75,6 +76,7 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
         is_ready=lambda: ledger.driver.is_ready,
         collect=ledger.collect_status,
         list_channels=ledger.mesh.get_channel_statuses,
+        find_problems=lambda status: [*find_site_problems(config, status), *find_batch_problems(status)],
     )
     async with contextlib.AsyncExitStack() as stack:
         await ledger.mesh.start()

@@ -7,6 +7,7 @@ from cryptography import x509
 from prometheus_client import Gauge, Histogram, Info, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
+from polaris_relay.health.problems import HealthProblem, ProblemKind
 from polaris_relay.model.api import LinkStatus, NodeStatus, SiteStatus
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.credentials import CA_NAME, get_certificate_path
@@ -51,13 +52,21 @@ def record_commit_latency(latency_s: float) -> None:
     _COMMIT_LATENCY.observe(latency_s)
 
 
-def render_metrics(status: SiteStatus | NodeStatus, channels: Sequence[ChannelStatus] = ()) -> bytes:
-    """Return the process's metrics and those of `status` and `channels` in the Prometheus text format."""
-    return generate_latest() + generate_latest(_StatusCollector(status, channels))
+def render_metrics(
+    status: SiteStatus | NodeStatus, channels: Sequence[ChannelStatus], problems: Sequence[HealthProblem]
+) -> bytes:
+    """Return the process's metrics and those of the arguments in the Prometheus text format."""
+    return generate_latest() + generate_latest(_StatusCollector(status, channels, problems))
 
 
 class _StatusCollector:
-    def __init__(self, status: SiteStatus | NodeStatus, channels: Sequence[ChannelStatus]) -> None:
+    def __init__(
+        self,
+        status: SiteStatus | NodeStatus,
+        channels: Sequence[ChannelStatus],
+        problems: Sequence[HealthProblem],
+    ) -> None:
+        self._problems = problems
         self._status = status
         self._channels = channels
 
@@ -67,6 +76,7 @@ class _StatusCollector:
             yield from _collect_node(self._status)
             return
         yield from _collect_site(self._status)
+        yield from _collect_problems(self._problems)
         yield from _collect_links(self._status.links)
         # Relays and gateways export their own counters. Repeating them here would double every sum.
         for node in self._status.nodes:
@@ -103,6 +113,8 @@ def _collect_site(site: SiteStatus) -> Iterator[Metric]:
             ("backlog_bytes", "Size of the images and references that this site lacks.", site.backlog_bytes),
             ("batches", "Committed batches that this site holds.", site.batch_count),
             ("unprocessed_images", "Images without a committed batch.", site.unprocessed_count),
+            ("overdue_images", "Images past the deadline without a batch.", site.overdue_count),
+            ("partial_images", "Images with missing files.", site.partial_count),
             ("unreachable_sites", "Sites that this site has no contact with.", len(site.unreachable_sites)),
             ("ledger_recovered", "1 once this ledger has merged the other voters' state.", site.is_recovered),
             ("publishing", "1 if this site processed the newest batch.", site.publishing_site == site.site),
@@ -112,6 +124,13 @@ def _collect_site(site: SiteStatus) -> Iterator[Metric]:
     for node in site.nodes:
         peers.add_metric([node.name], node.is_up)
     yield peers
+
+
+def _collect_problems(problems: Sequence[HealthProblem]) -> Iterator[Metric]:
+    family = GaugeMetricFamily("polaris_problems", "Problems that this ledger sees now.", labels=["kind"])
+    for kind in ProblemKind:
+        family.add_metric([kind], sum(problem.kind is kind for problem in problems))
+    yield family
 
 
 def _collect_channels(channels: Sequence[ChannelStatus]) -> Iterator[Metric]:

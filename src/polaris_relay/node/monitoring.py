@@ -1,22 +1,27 @@
 """The liveness, readiness and metrics routes that every node serves."""
 
 from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from aiohttp import web
 
+from polaris_relay.health.problems import HealthProblem
 from polaris_relay.model.api import NodeStatus, SiteStatus
 from polaris_relay.node.metrics import render_metrics
 from polaris_relay.transport.channel_table import ChannelStatus
 
 _METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
+Status = TypeVar("Status", bound=SiteStatus | NodeStatus)
+
 
 def add_monitoring_routes(
     app: web.Application,
     *,
     is_ready: Callable[[], bool],
-    collect: Callable[[], Awaitable[SiteStatus | NodeStatus]],
+    collect: Callable[[], Awaitable[Status]],
     list_channels: Callable[[], list[ChannelStatus]] = list,
+    find_problems: Callable[[Status], list[HealthProblem]] = lambda status: [],
 ) -> None:
     """Add /healthz, /readyz and /metrics to `app`.
 
@@ -35,8 +40,9 @@ def add_monitoring_routes(
     async def handle_metrics(request: web.Request) -> web.Response:
         if not request.get_extra_info("peercert"):
             return web.json_response({"error": "/metrics requires a client certificate"}, status=403)
+        status = await collect()
         return web.Response(
-            body=render_metrics(await collect(), list_channels()),
+            body=render_metrics(status, list_channels(), find_problems(status)),
             headers={"Content-Type": _METRICS_CONTENT_TYPE},
         )
 

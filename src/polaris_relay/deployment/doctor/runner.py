@@ -5,7 +5,7 @@ import asyncio
 import aiohttp
 
 from polaris_relay.deployment.certificates import list_installed_names
-from polaris_relay.deployment.doctor import host_checks, network_checks
+from polaris_relay.deployment.doctor import health_checks, host_checks, network_checks
 from polaris_relay.deployment.doctor.results import CheckResult, Severity
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.credentials import CA_NAME, create_client_context
@@ -30,6 +30,7 @@ async def run_checks(config: ClusterConfig, local_nodes: list[str]) -> list[Chec
         host_checks.check_certificate(config, CA_NAME),
         *holder_results,
         *host_checks.check_key_permissions(config),
+        *await health_checks.check_pipelines(config, local_nodes),
         *network_checks.check_link_redundancy(config),
     ]
     usable_names = [result.subject for result in holder_results if result.severity is not Severity.ERROR]
@@ -38,7 +39,8 @@ async def run_checks(config: ClusterConfig, local_nodes: list[str]) -> list[Chec
             *results,
             CheckResult("ports", "host", Severity.ERROR, "not checked: no certificate is usable"),
         ]
-    return results + await _run_network_checks(config, local_nodes, usable_names[0])
+    results += await _run_network_checks(config, local_nodes, usable_names[0])
+    return results + (await health_checks.check_cluster(config) if "admin" in usable_names else [])
 
 
 async def _run_network_checks(

@@ -1,0 +1,143 @@
+"""Everything that the ledgers know about one image or reference, for `polaris status` and the dashboard."""
+
+import msgspec
+
+from polaris_relay.client.listing import merge_summaries
+from polaris_relay.client.operator import AsyncOperatorClient, list_unreachable_sites, select_replies
+from polaris_relay.health.publishing import describe_failover
+from polaris_relay.health.timeliness import AlertState, ImageHealth, evaluate_images
+from polaris_relay.model.api import ObjectStatus, ObjectSummary, Stage, StageEvent
+from polaris_relay.model.batch_outcome import format_problem_counts, get_status_label
+from polaris_relay.model.config import ClusterConfig, SiteRole
+from polaris_relay.model.errors import PolarisError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.outages import LinkOutage
+from polaris_relay.model.times import format_time
+
+
+class DetectorProblemRow(msgspec.Struct):
+    detector: str
+    extension: str | None
+    status: str
+    reason: str
+
+
+class StageRow(msgspec.Struct):
+    age_s: float
+    site: str
+    stage: Stage
+    duration_s: float | None
+    """Time since the site's previous stage."""
+
+
+class ObjectDetails(msgspec.Struct, kw_only=True):
+    summary: ObjectSummary
+    properties: dict[str, object]
+    alert_state: AlertState | None
+    """None for a reference."""
+    batch_description: str | None
+    waiting_reasons: dict[str, str | None]
+    """By site, for the sites that answered."""
+    detector_problems: list[DetectorProblemRow]
+    events: dict[str, list[StageEvent]]
+    stages: list[StageRow]
+    """The `events` of all sites, in order of time."""
+    unreachable_sites: dict[str, str]
+
+
+async def fetch_object_details(
+    client: AsyncOperatorClient, key: ObjectKey, wall_time: float
+) -> ObjectDetails:
+    """Raises NotFoundError if no site that answers knows `key`."""
+    config = client.config
+    results = await client.query_sites(lambda site: client.get_object_status(site, key))
+    statuses, unreachable_sites = select_replies(results), list_unreachable_sites(results)
+    summaries = {site: status.summary for site, status in statuses.items()}
+    summary = merge_summaries(summaries, list(config.sites), unreachable_sites)
+    image = None
+    if key.kind is ObjectKind.IMAGE:
+        outages = await _fetch_outages(client, [site for site in config.processing_sites if site in statuses])
+        (image,) = evaluate_images(config, [summary], outages, unreachable_sites, wall_time)
+    problems = max((status.detector_problems for status in statuses.values()), key=len)
+    return ObjectDetails(
+        summary=summary,
+        properties=_collect_properties(config, summary, statuses),
+        alert_state=image.state if image else None,
+        batch_description=_describe_batch(config, image) if image else None,
+        waiting_reasons={
+            site: statuses[site].waiting_reason if site in statuses else "the manifest has not arrived"
+            for site in config.sites
+            if site not in unreachable_sites
+        },
+        detector_problems=[
+            DetectorProblemRow(detector, problem.extension, get_status_label(problem.status), problem.reason)
+            for detector, detector_problems in problems.items()
+            for problem in detector_problems
+        ],
+        events={site: status.events for site, status in statuses.items()},
+        stages=_list_stages(statuses),
+        unreachable_sites=unreachable_sites,
+    )
+
+
+async def _fetch_outages(client: AsyncOperatorClient, sites: list[str]) -> list[LinkOutage]:
+    results = await client.query_sites(client.list_outages, sites) if sites else {}
+    return [
+        outage for result in results.values() if not isinstance(result, PolarisError) for outage in result
+    ]
+
+
+def _collect_properties(
+    config: ClusterConfig, summary: ObjectSummary, statuses: dict[str, ObjectStatus]
+) -> dict[str, object]:
+    manifests = [manifest for status in statuses.values() for manifest in status.manifests]
+    first_manifest = next((manifest for manifest in manifests if not manifest.is_supplement), None)
+    # The summit is the first to learn that a missing file has arrived.
+    newest = statuses.get(config.get_site(SiteRole.SOURCE)) or max(
+        statuses.values(), key=lambda status: len(status.manifests)
+    )
+    return {
+        f"{summary.object_key.kind}_id": summary.object_key.object_id,
+        "parent_image_id": first_manifest and first_manifest.parent_image_id,
+        "readout_time": format_time(summary.exposure.readout_time),
+        "field": summary.exposure.field,
+        "band": summary.exposure.band,
+        "file_count": len({entry.file.name for manifest in manifests for entry in manifest.entries}),
+        "total_bytes": summary.total_bytes,
+        "partial": newest.summary.partial,
+        "missing_files": newest.missing_files,
+        "abandoned_files": newest.abandoned_files,
+        "pinned_reference_id": first_manifest and first_manifest.reference_id,
+        "pipeline_id": first_manifest and first_manifest.pipeline_id,
+        "saved": summary.saved,
+    }
+
+
+def _describe_batch(config: ClusterConfig, image: ImageHealth) -> str:
+    if (batch := image.summary.batch) is None:
+        return f"not published yet, {image.elapsed_s:.0f} s after readout"
+    commit_s = batch.availability_time - image.summary.exposure.readout_time
+    parts = [
+        f"{batch.alert_count:,} alerts, published by {batch.processing_site} {commit_s:.2f} s after readout"
+    ]
+    if batch.failover_reason:
+        parts[0] += f" because {describe_failover(batch.failover_reason, config.get_site(SiteRole.PRIMARY))}"
+    if not image.is_available:
+        parts.append("not delivered, because no gateway is up")
+    elif image.elapsed_s > commit_s:
+        parts.append(f"no gateway was up until {image.elapsed_s:.0f} s after readout")
+    if batch.outcome and batch.outcome.problems:
+        parts.append(
+            f"of {batch.outcome.detector_count:,} detectors {format_problem_counts(batch.outcome.problems)}"
+        )
+    return ", ".join([*parts, f"digest {batch.digest[:16]}"])
+
+
+def _list_stages(statuses: dict[str, ObjectStatus]) -> list[StageRow]:
+    rows = []
+    for site, status in statuses.items():
+        for previous, event in zip([None, *status.events], status.events, strict=False):
+            rows.append(
+                StageRow(event.age_s, site, event.stage, event.age_s - previous.age_s if previous else None)
+            )
+    return sorted(rows, key=lambda row: row.age_s)

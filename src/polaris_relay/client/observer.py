@@ -1,0 +1,86 @@
+"""Asks every node for its state, and evaluates the cluster's health from the answers."""
+
+import asyncio
+import contextlib
+import math
+import time
+
+import msgspec
+
+from polaris_relay.client.listing import list_site_objects, merge_listings
+from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.health.cluster import TIMELINESS_RANGE_S, ClusterHealth, evaluate_health
+from polaris_relay.health.sites import Observation, select_ledgers
+from polaris_relay.model.api import ObjectSummary
+from polaris_relay.model.config import NodeRole
+from polaris_relay.model.errors import PolarisError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.outages import LinkOutage
+
+NEWEST_IMAGE_COUNT = 48
+_FULL_LISTING_INTERVAL_S = 10.0
+
+
+class _SiteRecords(msgspec.Struct):
+    images: dict[ObjectKey, ObjectSummary] = {}
+    outages: list[LinkOutage] = []
+    listing_time: float = -math.inf
+    """When `images` was last listed for the whole of TIMELINESS_RANGE_S, on the monotonic clock."""
+
+
+class HealthObserver:
+    """Repeated calls read the newest images each time, and the older ones less often, to spare ledgers."""
+
+    def __init__(self, client: AsyncOperatorClient) -> None:
+        self._client = client
+        self._records: dict[str, _SiteRecords] = {}
+
+    async def observe_health(self) -> ClusterHealth:
+        observation = await self.observe_nodes()
+        ledgers = select_ledgers(observation.ledger_statuses)
+        await asyncio.gather(*(self._update_records(site, ledger) for site, ledger in ledgers.items()))
+        self._records = {site: records for site, records in self._records.items() if site in ledgers}
+        images = {site: list(records.images.values()) for site, records in self._records.items()}
+        observation.images = merge_listings(images, list(self._client.config.sites))
+        observation.outages = [outage for records in self._records.values() for outage in records.outages]
+        observation.time = time.time()
+        return evaluate_health(self._client.config, observation)
+
+    async def observe_nodes(self) -> Observation:
+        """Return an observation without images and outages, within about `link_timeout_s`."""
+        nodes = self._client.config.nodes
+        observation = Observation(time=time.time(), ledger_statuses={}, node_errors={})
+        await asyncio.gather(*(self._observe_node(name, observation) for name in nodes))
+        statuses = observation.ledger_statuses
+        observation.ledger_statuses = {name: statuses[name] for name in nodes if name in statuses}
+        return observation
+
+    async def _observe_node(self, name: str, observation: Observation) -> None:
+        try:
+            if self._client.config.nodes[name].role is NodeRole.LEDGER:
+                observation.ledger_statuses[name] = await self._client.get_ledger_status(name)
+            else:
+                await self._client.connections.check_health(name)
+        except PolarisError as error:
+            observation.node_errors[name] = str(error)
+
+    async def _update_records(self, site: str, ledger: str) -> None:
+        """A ledger that has just failed keeps its previous records until the next observation names it."""
+        client, kind, now = self._client, ObjectKind.IMAGE, time.monotonic()
+        with contextlib.suppress(PolarisError):
+            records = self._records.get(site, _SiteRecords())
+            newest, outages = await asyncio.gather(
+                client.list_objects(site, kind, limit=NEWEST_IMAGE_COUNT, ledger=ledger),
+                client.list_outages(site, ledger=ledger),
+            )
+            images = {image.object_key: image for image in newest}
+            if now < records.listing_time + _FULL_LISTING_INTERVAL_S:
+                self._records[site] = _SiteRecords(records.images | images, outages, records.listing_time)
+            else:
+                older = await list_site_objects(client, site, kind, time.time() - TIMELINESS_RANGE_S, None)
+                images |= {image.object_key: image for image in older}
+                self._records[site] = _SiteRecords(images, outages, now)
+
+
+async def fetch_health(client: AsyncOperatorClient) -> ClusterHealth:
+    return await HealthObserver(client).observe_health()

@@ -1,0 +1,50 @@
+"""Checks that this host can run its pipelines, and that the running cluster has no problem."""
+
+from polaris_relay.client.observer import HealthObserver
+from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.deployment.doctor.results import CheckResult, Severity
+from polaris_relay.health import problems
+from polaris_relay.health.cluster import evaluate_health
+from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.pipeline.pool import WorkerPool
+from polaris_relay.pipeline.registry import list_pipeline_ids
+
+_SEVERITIES = {problems.Severity.CRITICAL: Severity.ERROR, problems.Severity.WARNING: Severity.WARNING}
+
+
+async def check_pipelines(config: ClusterConfig, local_nodes: list[str]) -> list[CheckResult]:
+    """Import each installed pipeline as a worker would, if a relay of this host processes images."""
+    relays = (name for site in config.processing_sites for name in config.list_nodes(site, NodeRole.RELAY))
+    if set(local_nodes).isdisjoint(relays):
+        return []
+    pool = WorkerPool(0, {})
+    try:
+        errors = await pool.check_pipelines()
+    finally:
+        await pool.close()
+    return [
+        CheckResult(
+            "pipeline", pipeline_id, Severity.ERROR, f"{errors[pipeline_id]}; repair the installation"
+        )
+        if pipeline_id in errors
+        else CheckResult("pipeline", pipeline_id, Severity.OK, "a worker imports it")
+        for pipeline_id in list_pipeline_ids()
+    ]
+
+
+async def check_cluster(config: ClusterConfig) -> list[CheckResult]:
+    """Return the problems that `polaris status` shows, or nothing before any ledger has started."""
+    async with AsyncOperatorClient(config) as client:
+        observation = await HealthObserver(client).observe_nodes()
+    if not observation.ledger_statuses:
+        return []
+    results = [
+        CheckResult(
+            problem.kind,
+            problem.subject,
+            _SEVERITIES[problem.severity],
+            f"{problem.message}. {problem.action}",
+        )
+        for problem in evaluate_health(config, observation).problems
+    ]
+    return results or [CheckResult("health", "cluster", Severity.OK, "no problem")]

@@ -1,0 +1,100 @@
+"""The kinds of problem that a cluster can have. Each kind is also a metric label and an alert rule."""
+
+import enum
+from typing import NamedTuple
+
+import msgspec
+
+
+class Severity(enum.StrEnum):
+    WARNING = "warning"
+    """Redundancy is reduced, or a part of an image has no alerts."""
+    CRITICAL = "critical"
+    """Alerts or saved images are at risk."""
+
+
+class ProblemKind(enum.StrEnum):
+    """In the order of display, which puts a cause before its effects."""
+
+    ALERTS_NOT_DELIVERED = "alerts_not_delivered"
+    PIPELINE_BROKEN = "pipeline_broken"
+    STORAGE_FAILING = "storage_failing"
+    FILES_LOST = "files_lost"
+    SUBTRACTION_FAILED = "subtraction_failed"
+    PUBLICATION_STALLED = "publication_stalled"
+    SITE_DOWN = "site_down"
+    SITE_PARTITIONED = "site_partitioned"
+    LEDGER_NOT_RECOVERED = "ledger_not_recovered"
+    NODE_DOWN = "node_down"
+    LINK_DOWN = "link_down"
+    DISK_FULL = "disk_full"
+    IMAGES_PARTIAL = "images_partial"
+    DETECTORS_LOST = "detectors_lost"
+
+
+class ProblemDefinition(NamedTuple):
+    severity: Severity
+    action: str
+    """What the operator should do."""
+    alert_delay_s: int = 60
+    """How long the problem must last before its alert rule fires."""
+
+
+PROBLEM_DEFINITIONS = {
+    ProblemKind.ALERTS_NOT_DELIVERED: ProblemDefinition(
+        Severity.CRITICAL, "Start a gateway. Subscribers then receive every batch that they missed.", 30
+    ),
+    ProblemKind.PIPELINE_BROKEN: ProblemDefinition(
+        Severity.CRITICAL, "Repair the installation on the relay's host. `polaris doctor` tests it there.", 0
+    ),
+    ProblemKind.STORAGE_FAILING: ProblemDefinition(
+        Severity.CRITICAL, "Repair or replace the node's disk, then run `polaris verify`."
+    ),
+    ProblemKind.FILES_LOST: ProblemDefinition(
+        Severity.CRITICAL, "Ingest the original files again under the same ID.", 0
+    ),
+    ProblemKind.SUBTRACTION_FAILED: ProblemDefinition(
+        Severity.CRITICAL, "Add the missing reference or remove the cause, then run `polaris reprocess`.", 0
+    ),
+    ProblemKind.PUBLICATION_STALLED: ProblemDefinition(
+        Severity.CRITICAL, "`polaris status IMAGE_ID` says what each image waits for."
+    ),
+    ProblemKind.SITE_DOWN: ProblemDefinition(
+        Severity.CRITICAL, "Start the site's nodes, or repair its network. It catches up by itself."
+    ),
+    ProblemKind.SITE_PARTITIONED: ProblemDefinition(
+        Severity.CRITICAL, "Repair the network. Transfers resume by themselves."
+    ),
+    ProblemKind.LEDGER_NOT_RECOVERED: ProblemDefinition(
+        Severity.CRITICAL, "Restore contact among the voting ledgers, and replace no disk meanwhile.", 300
+    ),
+    ProblemKind.NODE_DOWN: ProblemDefinition(Severity.WARNING, "Read the node's log, and start it."),
+    ProblemKind.LINK_DOWN: ProblemDefinition(
+        Severity.WARNING, "Repair the link. Transfers resume by themselves."
+    ),
+    ProblemKind.DISK_FULL: ProblemDefinition(Severity.WARNING, "Add space or a relay."),
+    ProblemKind.IMAGES_PARTIAL: ProblemDefinition(
+        Severity.WARNING, "`polaris status IMAGE_ID` names the missing files. Ingest them under the same ID."
+    ),
+    ProblemKind.DETECTORS_LOST: ProblemDefinition(
+        Severity.WARNING, "`polaris status IMAGE_ID` gives the reason for each detector.", 0
+    ),
+}
+
+
+class HealthProblem(msgspec.Struct, frozen=True):
+    kind: ProblemKind
+    subject: str
+    """The node, link, site or object concerned. `kind` and `subject` identify the problem."""
+    message: str
+    severity: Severity
+    action: str
+
+
+def create_problem(kind: ProblemKind, subject: str, message: str) -> HealthProblem:
+    definition = PROBLEM_DEFINITIONS[kind]
+    return HealthProblem(kind, subject, message, definition.severity, definition.action)
+
+
+def format_count(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"

@@ -1,0 +1,137 @@
+"""The state of each site, its nodes and its backlog."""
+
+import enum
+
+import msgspec
+
+from polaris_relay.model.api import NodeStatus, ObjectSummary, SiteStatus
+from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
+from polaris_relay.model.outages import LinkOutage
+
+
+class Observation(msgspec.Struct, kw_only=True):
+    """What the nodes answered to an operator at about `time`."""
+
+    time: float
+    ledger_statuses: dict[str, SiteStatus]
+    """By the name of the ledger."""
+    node_errors: dict[str, str]
+    """Why each node that gave no answer did not."""
+    images: list[ObjectSummary] = []
+    """Oldest readout first."""
+    outages: list[LinkOutage] = []
+
+
+class SiteState(enum.StrEnum):
+    UP = "up"
+    RECOVERING = "recovering"
+    """A ledger has restarted and has not yet heard from the other voters."""
+    DEGRADED = "degraded"
+    """A node is down, or cannot process or store files."""
+    UNREACHABLE = "unreachable"
+    """No node answers the operator, but another site has contact with it."""
+    DOWN = "down"
+
+
+class Backlog(msgspec.Struct):
+    """The images that a site lacks, including those that it has not heard of. References are not counted."""
+
+    image_count: int
+    size_bytes: int
+    is_estimate: bool
+    """True if no ledger of the site answers, so that the count comes from its last inventory."""
+
+
+class SiteHealth(msgspec.Struct):
+    role: SiteRole
+    state: SiteState
+    nodes: list[NodeStatus]
+    backlog: Backlog | None
+    status: SiteStatus | None
+    """Of the best-informed ledger. None while no ledger of the site answers."""
+    error: str | None
+    """Why there is no `status`."""
+
+
+def select_ledgers(statuses: dict[str, SiteStatus]) -> dict[str, str]:
+    """Return the name of the best-informed ledger of each site. A replica with a new disk knows less."""
+
+    def get_rank(name: str) -> tuple[int, int, int, bool]:
+        status = statuses[name]
+        return -len(status.unreachable_sites), status.image_count, status.held_count, status.is_recovered
+
+    ledgers: dict[str, str] = {}
+    for name in sorted(statuses, key=get_rank, reverse=True):
+        ledgers.setdefault(statuses[name].site, name)
+    return ledgers
+
+
+def evaluate_sites(
+    config: ClusterConfig, observation: Observation, mean_image_bytes: float
+) -> dict[str, SiteHealth]:
+    """Return the sites in the order in which an image visits them."""
+    ledger_statuses = observation.ledger_statuses
+    statuses = {site: ledger_statuses[name] for site, name in select_ledgers(ledger_statuses).items()}
+    sites = {}
+    for name in sorted(config.sites, key=lambda site: list(SiteRole).index(config.sites[site].role)):
+        status, nodes = statuses.get(name), _merge_nodes(config, name, statuses.get(name), observation)
+        sites[name] = SiteHealth(
+            role=config.sites[name].role,
+            state=_get_site_state(config, name, nodes, observation),
+            nodes=nodes,
+            backlog=_estimate_backlog(name, statuses, mean_image_bytes),
+            status=status,
+            error=None if status else observation.node_errors.get(config.list_ledgers(name)[0]),
+        )
+    return sites
+
+
+def _merge_nodes(
+    config: ClusterConfig, site: str, status: SiteStatus | None, observation: Observation
+) -> list[NodeStatus]:
+    """A node is up if it answers the operator, unless its own site has lost contact with it."""
+    nodes = []
+    for name, node in config.nodes.items():
+        if node.site == site:
+            source = observation.ledger_statuses.get(name, status)
+            reports = (report for report in (source.nodes if source else []) if report.name == name)
+            report = next(reports, NodeStatus(name, node.role, is_up=True))
+            is_up = report.is_up and name not in observation.node_errors
+            nodes.append(msgspec.structs.replace(report, is_up=is_up))
+    return nodes
+
+
+def _get_site_state(
+    config: ClusterConfig, site: str, nodes: list[NodeStatus], observation: Observation
+) -> SiteState:
+    statuses = observation.ledger_statuses.values()
+    if not any(node.is_up for node in nodes):
+        has_contact = any(site not in status.unreachable_sites for status in statuses)
+        return SiteState.UNREACHABLE if has_contact else SiteState.DOWN
+    if any(not node.is_up or node.pipeline_errors or node.storage_error for node in nodes):
+        return SiteState.DEGRADED
+    is_recovered = all(status.is_recovered for status in statuses if status.site == site)
+    return (
+        SiteState.UP if is_recovered or config.sites[site].role is SiteRole.ARCHIVE else SiteState.RECOVERING
+    )
+
+
+def has_ledger_majority(site: SiteHealth) -> bool:
+    ledgers = [node for node in site.nodes if node.role is NodeRole.LEDGER]
+    return 2 * sum(ledger.is_up for ledger in ledgers) > len(ledgers)
+
+
+def _estimate_backlog(site: str, statuses: dict[str, SiteStatus], mean_image_bytes: float) -> Backlog | None:
+    own_status = statuses.get(site)
+    sources = [own_status] if own_status else list(statuses.values())
+    held_counts = [
+        status.image_count - status.lacking_image_counts[site]
+        for status in sources
+        if site in status.lacking_image_counts
+    ]
+    if own_status and not held_counts:  # A ledger of release 0.3.0 does not report `lacking_image_counts`.
+        held_counts = [own_status.held_count + own_status.evicted_count]
+    if not held_counts:
+        return None
+    image_count = max(0, max(status.image_count for status in statuses.values()) - max(held_counts))
+    return Backlog(image_count, round(image_count * mean_image_bytes), is_estimate=own_status is None)

@@ -1,0 +1,128 @@
+"""Whether the alerts of each image were available to subscribers in time, and the on-time share."""
+
+import enum
+import math
+from collections import Counter
+from collections.abc import Container, Iterable
+
+import msgspec
+
+from polaris_relay.model.api import BatchSummary, ObjectSummary
+from polaris_relay.model.batch_outcome import ProblemCount, add_problem_counts
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.outages import LinkOutage, get_delivery_outage_name, merge_outages
+
+
+class AlertState(enum.StrEnum):
+    ON_TIME = "on_time"
+    LATE = "late"
+    FAILED = "failed"
+    """The image has a batch, but none of its detectors was subtracted."""
+    UNDELIVERED = "undelivered"
+    """The batch is committed, and no gateway has been up since."""
+    OVERDUE = "overdue"
+    """The image is past its deadline without a batch."""
+    PENDING = "pending"
+
+
+class ImageHealth(msgspec.Struct):
+    summary: ObjectSummary
+    state: AlertState
+    elapsed_s: float
+    """From readout until a gateway could serve the batch, or until now if none could yet."""
+    is_available: bool
+
+
+class Timeliness(msgspec.Struct, kw_only=True):
+    """Of the images read out from `since` until before `until`."""
+
+    since: float
+    until: float
+    deadline_s: float
+    due_count: int
+    """Images whose batch is available, or whose deadline has passed."""
+    on_time_share: float | None
+    state_counts: dict[AlertState, int]
+    alert_count: int
+    detector_count: int
+    detector_problems: tuple[ProblemCount, ...]
+
+
+def evaluate_images(
+    config: ClusterConfig,
+    summaries: Iterable[ObjectSummary],
+    outages: Iterable[LinkOutage],
+    silent_sites: Container[str],
+    wall_time: float,
+) -> list[ImageHealth]:
+    """`outages` lacks the records of `silent_sites`, for which the other processing site's stand in."""
+    merged, sites = merge_outages(outages), config.processing_sites
+    outages_by_site = {}
+    for site, other_site in (sites, sites[::-1]):
+        name = get_delivery_outage_name(other_site if site in silent_sites else site)
+        outages_by_site[site] = [outage for outage in merged if outage.link == name]
+
+    def evaluate_image(summary: ObjectSummary) -> ImageHealth:
+        batch, deadline_s = summary.batch, config.cluster.deadline_s
+        time = _get_delivery_time(batch, outages_by_site.get(batch.processing_site, [])) if batch else None
+        elapsed_s = (wall_time if time is None else time) - summary.exposure.readout_time
+        if batch is None:
+            state = AlertState.OVERDUE if elapsed_s > deadline_s else AlertState.PENDING
+        elif batch.outcome and batch.outcome.is_failure:
+            state = AlertState.FAILED
+        elif time is None:
+            state = AlertState.UNDELIVERED
+        else:
+            state = AlertState.LATE if elapsed_s > deadline_s else AlertState.ON_TIME
+        return ImageHealth(summary, state, elapsed_s, is_available=time is not None)
+
+    return list(map(evaluate_image, summaries))
+
+
+def compute_timeliness(
+    images: list[ImageHealth], deadline_s: float, since: float, until: float
+) -> Timeliness:
+    """`images` is sorted by readout time."""
+    images = [image for image in images if since <= image.summary.exposure.readout_time < until]
+    state_counts = dict.fromkeys(AlertState, 0) | Counter(image.state for image in images)
+    due_count = sum(image.is_available or image.elapsed_s > deadline_s for image in images)
+    batches = [image.summary.batch for image in reversed(images) if image.summary.batch]
+    outcomes = [batch.outcome for batch in batches if batch.outcome]
+    return Timeliness(
+        since=since,
+        until=until,
+        deadline_s=deadline_s,
+        due_count=due_count,
+        on_time_share=state_counts[AlertState.ON_TIME] / due_count if due_count else None,
+        state_counts=state_counts,
+        alert_count=sum(batch.alert_count for batch in batches),
+        detector_count=sum(outcome.detector_count for outcome in outcomes),
+        detector_problems=add_problem_counts(count for outcome in outcomes for count in outcome.problems),
+    )
+
+
+def format_share(timeliness: Timeliness) -> str | None:
+    """Return the share as every display shows it. It is rounded down, so that 100% means every image."""
+    if not timeliness.due_count:
+        return None
+    return f"{1000 * timeliness.state_counts[AlertState.ON_TIME] // timeliness.due_count / 10:g}%"
+
+
+def describe_counts(timeliness: Timeliness) -> str:
+    """Return a text such as "5 of 8 images, 3 overdue"."""
+    counts = timeliness.state_counts
+    misses = (AlertState.LATE, AlertState.FAILED, AlertState.UNDELIVERED, AlertState.OVERDUE)
+    details = "".join(f", {counts[state]:,} {state}" for state in misses if counts[state])
+    return f"{counts[AlertState.ON_TIME]:,} of {timeliness.due_count:,} images{details}"
+
+
+def describe_timeliness(timeliness: Timeliness) -> str | None:
+    share = format_share(timeliness)
+    return share and f"{share} within {timeliness.deadline_s:g} s ({describe_counts(timeliness)})"
+
+
+def _get_delivery_time(batch: BatchSummary, outages: list[LinkOutage]) -> float | None:
+    for outage in outages:
+        if outage.start_time <= batch.availability_time < (outage.end_time or math.inf):
+            return outage.end_time
+    return batch.availability_time
