@@ -46,6 +46,7 @@ def test_zero_point_is_the_magnitude_of_one_count(cards, keywords, expected):
 @pytest.mark.parametrize(
     ("cards", "keywords", "keyword"),
     [
+        (HST, COMMON_KEYWORDS, "BUNIT"),
         ({"MAGZP": 99.0}, COMMON_KEYWORDS, "MAGZP"),
         ({"MAGZP": Verbatim("28,0")}, COMMON_KEYWORDS, "MAGZP"),
         ({"MAGZP": 28.0, "ZP": 24.0}, COMMON_KEYWORDS, "keywords.zero_point"),

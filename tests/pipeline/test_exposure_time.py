@@ -4,6 +4,7 @@ from astropy import units
 from astropy.io import fits
 from astropy.time import Time
 
+from polaris_relay.model.batch import TimeSource
 from polaris_relay.model.keywords import DurationUnit, ExposurePhase, KeywordMap, TimeScale
 from polaris_relay.pipeline.fits.exposure_time import read_exposure_time
 from tests.pipeline.frames import process_files
@@ -92,6 +93,7 @@ def test_time_of_an_extension_supersedes_the_primary_header():
         (DATE | {"EXPTIME": Verbatim("600,0")}, START, "EXPTIME"),
         (DATE | {"EXPTIME": -1}, START, "EXPTIME"),
         (DURATION | {"DATE-OBS": "2024-12-21T03:00:00", "MJD-OBS": START.mjd}, MIDPOINT, "DATE-OBS"),
+        ({"MJD-AVG": MIDPOINT.mjd, "MJD-BEG": START.mjd, "MJD-OBS": START.mjd - 8}, MIDPOINT, "MJD-OBS"),
         (DURATION | DATE | {"TIMESYS": "UT1"}, MIDPOINT, "TIMESYS"),
         (DURATION | DATE | {"TREFPOS": "BARYCENTER"}, MIDPOINT, "TREFPOS"),
         (DURATION | {"DATE-OBS": f"{START.tt.isot}Z", "TIMESYS": "TT"}, MIDPOINT, "DATE-OBS"),
@@ -120,13 +122,13 @@ def test_inexact_time_names_the_card(cards, expected, keyword):
 def test_time_from_the_readout_is_marked_and_names_the_card(cards, keyword):
     exposure_time = read_exposure_time(read_header(DURATION | cards), READOUT.unix)
     assert_midpoint(exposure_time, READOUT - 300 * units.s)
-    assert not exposure_time.is_from_header and keyword in exposure_time.problem
+    assert exposure_time.source is TimeSource.READOUT and keyword in exposure_time.problem
 
 
 def test_replayed_file_with_only_a_date_is_marked_and_keeps_its_day():
     exposure_time = read_exposure_time(read_header(DURATION | {"DATE-OBS": "19/05/94"}), READOUT.unix)
     assert_midpoint(exposure_time, Time("1994-05-19T00:05:00"))
-    assert not exposure_time.is_from_header and "no time of day" in exposure_time.problem
+    assert exposure_time.source is TimeSource.DATE and "no time of day" in exposure_time.problem
 
 
 def test_mapping_replaces_the_conventions():
@@ -145,10 +147,10 @@ def test_mapping_replaces_the_conventions():
 
 
 def test_extension_with_another_time_is_named(tmp_path):
-    pixels = np.random.default_rng(0).normal(1000, 10, (64, 64))
+    frames = np.random.default_rng(0).normal(1000, 10, (3, 64, 64))
     hdus = [
         fits.ImageHDU(pixels, fits.Header({"MJD-AVG": mjd, "TIMESYS": "TAI"}), name=name)
-        for name, mjd in (("A", 60000.25), ("B", 60000.25), ("C", 60000.75))
+        for pixels, name, mjd in zip(frames, "ABC", (60000.25, 60000.25, 60000.75), strict=True)
     ]
     fits.HDUList([fits.PrimaryHDU(), *hdus]).writeto(path := tmp_path / "a.fits")
     result = process_files(path, path).result

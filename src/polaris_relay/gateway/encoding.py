@@ -80,9 +80,7 @@ class EncodedBatch:
             ],
             empty_reason=self.batch.empty_reason,
             parent_image_id=self.batch.parent_image_id,
-            time_source=next(
-                (source for source in (TimeSource.READOUT, TimeSource.HEADER) if source in time_sources), None
-            ),
+            time_source=next((source for source in reversed(TimeSource) if source in time_sources), None),
         )
 
     def select_records(

@@ -40,7 +40,11 @@ class DetectorStatus(enum.StrEnum):
 
 
 class TimeSource(enum.StrEnum):
+    """The origins of an exposure's time, from the best to the worst."""
+
     HEADER = "header"
+    DATE = "date"
+    """The header has only a date, so the exposure is taken to start at 00:00 of that day."""
     READOUT = "readout"
     """The header has no usable time, so the midpoint derives from the readout time of the ingest."""
 

@@ -4,6 +4,7 @@ A card that nobody asks for is never parsed, so a non-standard card is harmless,
 microseconds. Clients and gateways use this module too, so it imports neither numpy nor astropy.
 """
 
+import functools
 import math
 import mmap
 import re
@@ -33,8 +34,12 @@ def normalize_keyword(keyword: str) -> str:
     return " ".join(keyword.upper().split()).removeprefix("HIERARCH ")
 
 
+@functools.lru_cache(maxsize=512)
 def _split_card(card: str) -> tuple[str, str]:
-    """Return the value, without quotes, and the comment of `card` and its CONTINUE cards."""
+    """Return the value, without quotes, and the comment of `card` and its CONTINUE cards.
+
+    The cache pays because the files of an image have most of their cards in common.
+    """
     value = comment = ""
     start = card.find("=", 8, CARD_BYTES) + 1
     if start != 9 and not (start and card.startswith("HIERARCH")):

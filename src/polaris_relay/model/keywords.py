@@ -15,7 +15,7 @@ from polaris_relay.model.errors import ConfigError
 from polaris_relay.model.fits_header import Header, normalize_keyword, parse_number
 
 _MAX_LABEL_LENGTH = 200
-_KEYWORD_PATTERN = re.compile(r"[A-Z0-9_.-]+( [A-Z0-9_.-]+)*")
+_KEYWORD_PATTERN = re.compile(r"[A-Z0-9_-]+([ .][A-Z0-9_-]+)*")
 _DETECTOR_KEYWORDS = ("DETECTOR", "DETNAME", "CCDNAME", "CCDNUM", "CCDID", "CHIPID")
 _FIELD_KEYWORDS = ("FIELD", "FIELDID", "OBJECT")
 _BAND_KEYWORDS = ("BAND", "FILTBAND")

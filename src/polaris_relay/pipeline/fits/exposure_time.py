@@ -11,6 +11,7 @@ from typing import NamedTuple
 from astropy.time import Time
 from astropy.utils import data, iers
 
+from polaris_relay.model.batch import TimeSource
 from polaris_relay.model.fits_header import CardError, Header, parse_number
 from polaris_relay.model.keywords import (
     COMMON_KEYWORDS,
@@ -90,10 +91,13 @@ _CLOCK_PATTERN = re.compile(
 @dataclass(frozen=True)
 class ExposureTime:
     midpoint_mjd_tai: float
-    is_from_header: bool
-    """False for an estimate: the readout time, or a date without a time of day."""
+    source: TimeSource
     problem: str | None = None
     """Why the value is an estimate or may be inexact."""
+
+    @property
+    def is_from_header(self) -> bool:
+        return self.source is TimeSource.HEADER
 
 
 @dataclass(frozen=True)
@@ -238,14 +242,24 @@ def _list_instants(header: Header, cards: _TimeCards, scale: TimeScale, errors: 
     return sorted(instants, key=lambda instant: not instant.has_time_of_day)
 
 
-def _list_caveats(header: Header, instants: Sequence[_Instant]) -> list[str | None]:
-    """Return the reasons to doubt the first of `instants`, which all describe one phase of the exposure."""
-    chosen, caveats = instants[0], [instants[0].problem]
+def _describe_contradiction(instants: Sequence[_Instant], duration_days: float) -> str | None:
+    """Compare the first of `instants`, which all describe one phase of the exposure, with the others."""
     for other in instants[1:]:
-        difference_s = abs(other.mjd_tai - chosen.mjd_tai) * _SECONDS_PER_DAY
-        is_twin = other.has_time_of_day and other.keyword == chosen.keyword.replace("MJD", "DATE")
-        if is_twin and difference_s > _MAX_DISAGREEMENT_S:
-            caveats.append(f"{chosen.keyword} supersedes {other.keyword}, which is {difference_s:.0f} s away")
+        difference_s = abs(other.mjd_tai - instants[0].mjd_tai) * _SECONDS_PER_DAY
+        # Only a DATE card and its MJD card are certain to mean the same instant of the exposure.
+        is_same_instant = other.keyword == instants[0].keyword.replace("MJD", "DATE")
+        tolerance_s = _MAX_DISAGREEMENT_S + (0 if is_same_instant else duration_days * _SECONDS_PER_DAY)
+        if other.has_time_of_day and difference_s > tolerance_s:
+            return f"{instants[0].keyword} supersedes {other.keyword}, which is {difference_s:.0f} s away"
+    return None
+
+
+def _list_caveats(
+    header: Header, instants: dict[ExposurePhase, list[_Instant]], duration_days: float
+) -> list[str | None]:
+    """Return the reasons to doubt a time that is derived from `instants`."""
+    caveats = [next(filter(None, (items[0].problem for items in instants.values())), None)]
+    caveats += [_describe_contradiction(items, duration_days) for items in instants.values()]
     if (header.get_text("TIMESYS") or "").upper() == "UT1":
         caveats.append("TIMESYS='UT1' is read as UTC, which differs by up to 0.9 s")
     for keyword in ("TREFPOS", "TIMEREF"):
@@ -291,29 +305,30 @@ def read_exposure_time(
     times = {phase: items[0].mjd_tai for phase, items in instants.items() if items[0].has_time_of_day}
     start, middle, end = (times.get(phase) for phase in ExposurePhase)
     if middle is not None:
-        phase, midpoint, duration_problem = ExposurePhase.MIDDLE, middle, None
+        midpoint, duration_problem = middle, None
     elif start is not None and end is not None and end - start > duration_days - 1 / _SECONDS_PER_DAY:
-        phase, midpoint, duration_problem = ExposurePhase.START, (start + end) / 2, None
+        midpoint, duration_problem = (start + end) / 2, None
     elif start is not None:
-        phase, midpoint = ExposurePhase.START, start + duration_days / 2
+        midpoint = start + duration_days / 2
     elif end is not None:
-        phase, midpoint = ExposurePhase.END, end - duration_days / 2
+        midpoint = end - duration_days / 2
     else:
         date = next((items[0] for items in instants.values()), None)
         return _estimate_time(header, readout_time, duration_days, date, errors)
-    problems = filter(None, [duration_problem, *_list_caveats(header, instants[phase])])
-    return ExposureTime(midpoint, True, "; ".join(problems) or None)
+    problems = filter(None, [duration_problem, *_list_caveats(header, instants, duration_days)])
+    return ExposureTime(midpoint, TimeSource.HEADER, "; ".join(problems) or None)
 
 
 def _estimate_time(
     header: Header, readout_time: float, duration_days: float, date: _Instant | None, errors: list[str]
 ) -> ExposureTime:
     end = _convert_to_tai(_UNIX_EPOCH_MJD + readout_time / _SECONDS_PER_DAY, TimeScale.UTC)
-    midpoint, source = end - duration_days / 2, "the readout time"
+    midpoint, source = end - duration_days / 2, TimeSource.READOUT
     if date is not None:
         errors = [*errors, f"{header.describe_card(date.keyword)} has no time of day"]
         # A whole MJD may be exact. A bare date is the better estimate for a file that is ingested much later.
         if "JD" in date.keyword or abs(end - date.mjd_tai) > 2:
-            midpoint, source = date.mjd_tai + duration_days / 2, "the start of that day"
+            midpoint, source = date.mjd_tai + duration_days / 2, TimeSource.DATE
     reason = "; ".join(errors[:3]) or "the header lacks DATE-OBS, MJD-OBS and their synonyms"
-    return ExposureTime(midpoint, False, f"{reason}, so the time is estimated from {source}")
+    origin = "the start of that day" if source is TimeSource.DATE else "the readout time"
+    return ExposureTime(midpoint, source, f"{reason}, so the time is estimated from {origin}")

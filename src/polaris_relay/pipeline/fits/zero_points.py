@@ -73,6 +73,8 @@ def _derive_from_flux_calibration(header: Header, keywords: KeywordMap) -> float
         return 2.5 * math.log10(zero_magnitude_flux)
     sensitivity, wavelength = (header.get_checked_number(name) or 0 for name in ("PHOTFLAM", "PHOTPLAM"))
     if sensitivity > 0 and wavelength > 0:
+        if unit_name is None:
+            raise CardError("PHOTFLAM needs BUNIT, which says whether the pixels are counts or count rates")
         zero_point = _AB_MAGNITUDE_OF_FLAM - 2.5 * math.log10(sensitivity) - 5 * math.log10(wavelength)
         return zero_point + _compute_rate_offset(header, keywords)
     return None
