@@ -41,6 +41,7 @@ def merge_summaries(
     return msgspec.structs.replace(
         max(summaries.values(), key=lambda summary: summary.total_bytes),
         copies={site: get_copy_state(site) for site in sites},
+        retired=any(summary.retired for summary in summaries.values()),
         saved=any(summary.saved for summary in summaries.values()),
         batch=min(batches, key=lambda batch: batch.commit_time or math.inf, default=None),
     )

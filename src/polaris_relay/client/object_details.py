@@ -91,7 +91,13 @@ def _collect_properties(
     config: ClusterConfig, summary: ObjectSummary, statuses: dict[str, ObjectStatus]
 ) -> dict[str, object]:
     manifests = [manifest for status in statuses.values() for manifest in status.manifests]
-    first_manifest = next((manifest for manifest in manifests if not manifest.is_supplement), None)
+    # Only a ledger that has the batch knows whether the proposer has kept the summit's prediction.
+    committed = [
+        m for status in statuses.values() for m in status.manifests if m.sequence == status.committed_sequence
+    ]
+    first_manifest = next(
+        (manifest for manifest in committed + manifests if not manifest.is_supplement), None
+    )
     # The summit is the first to learn that a missing file has arrived.
     newest = statuses.get(config.get_site(SiteRole.SOURCE)) or max(
         statuses.values(), key=lambda status: len(status.manifests)
@@ -99,10 +105,11 @@ def _collect_properties(
     return {
         f"{summary.object_key.kind}_id": summary.object_key.object_id,
         "parent_image_id": first_manifest and first_manifest.parent_image_id,
+        "supplement_ids": max((status.supplement_ids for status in statuses.values()), key=len),
         "readout_time": format_time(summary.exposure.readout_time),
         "field": summary.exposure.field,
         "band": summary.exposure.band,
-        "file_count": len({entry.file.name for manifest in manifests for entry in manifest.entries}),
+        "file_count": len({entry.file.name for manifest in manifests for entry in manifest.batch_entries}),
         "total_bytes": summary.total_bytes,
         "partial": newest.summary.partial,
         "missing_files": newest.missing_files,
@@ -110,7 +117,7 @@ def _collect_properties(
         "pinned_reference_id": first_manifest and first_manifest.reference_id,
         "pipeline_id": first_manifest and first_manifest.pipeline_id,
         "saved": summary.saved,
-    }
+    } | ({"retired": summary.retired} if summary.object_key.kind is ObjectKind.REFERENCE else {})
 
 
 def _describe_batch(config: ClusterConfig, image: ImageHealth) -> str:

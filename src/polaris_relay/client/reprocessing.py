@@ -1,10 +1,8 @@
 """Publishes the alerts that an image's batch lacks, and retires a mistaken reference."""
 
 import asyncio
-import contextlib
 import tempfile
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
 
@@ -23,8 +21,6 @@ DEFAULT_TIMEOUT_S = 300.0
 _POLL_INTERVAL_S = 0.2
 _DURABLE_SITE_COUNT = 2
 
-T = TypeVar("T")
-
 
 class Reprocessing(msgspec.Struct, frozen=True):
     """The outcome of `reprocess_image`. Without a `batch`, every stored detector already had its alerts."""
@@ -42,14 +38,6 @@ class Reprocessing(msgspec.Struct, frozen=True):
         return [loss for loss in losses if loss.status in RETRIED_STATUSES]
 
 
-async def _send_to_site(client: AsyncOperatorClient, site: str, request: Request, reply_type: type[T]) -> T:
-    *first_ledgers, last_ledger = client.config.list_ledgers(site)
-    for ledger in first_ledgers:
-        with contextlib.suppress(RetryableError):
-            return await client.connections.request_json(ledger, request, reply_type)
-    return await client.connections.request_json(last_ledger, request, reply_type)
-
-
 async def retire_reference(client: AsyncOperatorClient, reference_id: str) -> list[str]:
     """Stop using the reference for images that have no batch yet. Returns the sites that have recorded it.
 
@@ -57,7 +45,11 @@ async def retire_reference(client: AsyncOperatorClient, reference_id: str) -> li
     """
     key = ObjectKey(ObjectKind.REFERENCE, reference_id)
     request = Request("POST", f"/v1/objects/{key}/retirement")
-    results = await client.query_sites(lambda site: _send_to_site(client, site, request, dict[str, object]))
+
+    async def retire_at_site(site: str) -> bytes:
+        return await client.connections.send_request(await client.select_ledger(site), request)
+
+    results = await client.query_sites(retire_at_site)
     sites = list(select_replies(results))
     if len(sites) < _DURABLE_SITE_COUNT:
         errors = "; ".join(str(result) for result in results.values() if isinstance(result, PolarisError))
@@ -94,28 +86,30 @@ class _Reprocessor:
         self._client = client
         self._key = key
         self._request = ReprocessRequest(reference_id)
-        self._site: str | None = None
+        self._ledger: str | None = None
         self._created: ReprocessReply | None = None
         self.waiting_reason = "no site has answered"
 
     async def advance_request(self) -> Reprocessing | None:
-        """Take one step, and return the outcome if there is one. A failure selects the site again."""
+        """Take one step, and return the outcome if there is one. A failure selects the ledger again."""
         try:
-            self._site = site = self._site or await self._prepare_request()
+            self._ledger = ledger = self._ledger or await self._prepare_request()
             if self._created is None:
                 request = Request.with_json("POST", f"/v1/objects/{self._key}/supplements", self._request)
-                reply = await _send_to_site(self._client, site, request, ReprocessReply)
+                reply = await self._client.connections.request_json(ledger, request, ReprocessReply)
                 if reply.state is ReprocessState.COMPLETE:
                     return Reprocessing(reply.image_id)
                 self._created = reply if reply.state is ReprocessState.CREATED else None
-            return await self._find_outcome(site, self._created or reply)
+            return await self._find_outcome(ledger, self._created or reply)
         except RetryableError as error:
-            self._site, self.waiting_reason = None, str(error)
+            self._ledger, self.waiting_reason = None, str(error)
             return None
 
-    async def _find_outcome(self, site: str, reply: ReprocessReply) -> Reprocessing | None:
+    async def _find_outcome(self, ledger: str, reply: ReprocessReply) -> Reprocessing | None:
         try:
-            status = await self._client.get_object_status(site, ObjectKey(ObjectKind.IMAGE, reply.image_id))
+            status = await self._client.connections.get_object_status(
+                ledger, ObjectKey(ObjectKind.IMAGE, reply.image_id), None, 0.0
+            )
         except NotFoundError as error:
             self._created = None
             raise RetryableError(str(error)) from error
@@ -136,7 +130,7 @@ class _Reprocessor:
         )
 
     async def _prepare_request(self) -> str:
-        """Complete the request, and return the best connected processing site that knows the image."""
+        """Complete the request, and return a ledger of the best connected processing site."""
         client = self._client
         summit, sites = client.config.get_site(SiteRole.SOURCE), client.config.processing_sites
         statuses = select_replies(await client.query_sites(client.get_site_status, [summit, *sites]))
@@ -157,7 +151,7 @@ class _Reprocessor:
             statuses[summit].active_pipeline_id if summit in statuses else None,
             self._request.detectors or await self._read_detectors(images[site]),
         )
-        return site
+        return await client.select_ledger(site)
 
     async def _read_detectors(self, status: ObjectStatus) -> dict[str, str]:
         """Read the headers of the late files that release 0.3.0 stored without a detector name."""

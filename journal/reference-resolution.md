@@ -1,0 +1,64 @@
+# The proposer, not the summit, decides an image's reference
+
+## Problem
+
+In 0.3.0 the summit pinned the reference at declaration, and the pin was final. The summit is the node most likely to be
+cut off, and it cannot tell whether its disk is old. Four faults followed:
+
+- A reference added during an ocean outage never became `distributed`. An image that selected it by field got an empty
+  batch for good, and one that named it was refused.
+- A rolled-back summit pinned a replaced reference.
+- The patch for that, `known_reference_ids` from the camera's journal, refused pixels. It also missed a reference that
+  another host had added, and a `base` that had lost its catalog.
+- A summit with an empty disk refused every image until it had heard from a peer.
+
+Each patch made the summit wait for knowledge, which contradicts "the summit always takes pixels".
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Declare without a pin, and pair at the processing site | Correct, but no detector could start before the manifest arrives. Today a relay subtracts each file as it completes. Not built. |
+| The summit takes the files, and delays *sealing* until it is current | An image is not held or saved without a manifest, so the ingest would still wait. Not built. |
+| The proposer seals a second manifest with the right pin | It reuses the resubmission path, but each corrected image leaves a permanent gap in every cursor, and `saved` becomes false again until the new manifest has receipts. Not built. |
+| **The pin is a prediction. The proposer resolves it under the same sequence number.** | Chosen. The committed value already includes the manifest, so two proposers that resolve differently are an ordinary conflict. |
+
+On the healthy path the resolved manifest equals the sealed one, and the early results are used as before. After a wrong
+prediction the files keep their placement, and a relay that lacks the reference file asks its siblings for it. Each ledger
+replaces its catalog row by the committed manifest, so that `status` and the restoration of a batch see the real pin.
+
+## Which reference is right
+
+"The newest one that the proposer knows" was the first idea. It changes the reference of a whole backlog when one is added
+later, possibly to one built from those very images. Comparing the time of the addition with the readout time fails for
+replays and under clock steps. Comparing sequence numbers fails because images and references have separate epochs. A
+reference's manifest now lists the images that had no batch when it was sealed (`preceding_images`), which is exact, small
+and needs no clock. An image without any other reference still uses a later one, since the alternative is an empty batch.
+
+A reference takes effect when one processing site holds it. Taking effect at sealing is simpler, but a reference whose
+upload the summit then loses would block its whole field.
+
+## When a proposer can know
+
+`reference add` returns only when `base` holds the reference, so `base` knows every acknowledged one. During an outage it
+returns without `main`, after three link timeouts of silence; a shorter wait would return early on a cluster that is
+just starting. The reverse is not allowed, because `base` could then not publish alone.
+
+| State of the proposer | Decision |
+| --- | --- |
+| A peer or a local relay offers a manifest that may be a reference | Wait until it is merged. Inventories list `references`, so a catalog of millions of images does not delay this. |
+| `base` has lost its catalog | Its relays have the manifests. A reference found only there counts as delivered at once: its receipt comes later, and an image resolved in between would get the old reference. |
+| `base` has lost every disk, and the summit has heard an informed site since it started | Take the references from the summit. |
+| `base` has lost every disk, and the summit has restarted in the same outage | Wait. The summit may have been rolled back. |
+| Summit and `base` restart with their disks | Publish. This cannot be told from a rollback of both, which is outside the fault model. |
+
+One case remains. A reference is added during an ocean outage, the summit is rolled back, and every ledger of `base` is
+dead when the ocean returns. `main` and the summit then publish with the previous reference. `main` cannot tell this from a
+dead `base` and a restarted summit, where it must publish.
+
+## Retirement
+
+A retirement is a manifest without entries under the reference's key. It needs no new replication, storage or repair, and
+any ledger can seal it. A flag in the summit's catalog, as for the active pipeline, would be lost in a rollback. The client
+sends it to every site and needs two to confirm, since waiting for `distributed` would never end for a reference whose
+files are lost, which is one reason to retire it.
