@@ -9,6 +9,7 @@ from aiohttp import web
 from blake3 import blake3
 
 from polaris_relay.client import event_stream
+from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.subscriber import AsyncSubscriber, Subscriber
 from polaris_relay.model import stream
 from polaris_relay.model.alerts import encode_alerts, list_alerts
@@ -18,6 +19,7 @@ from polaris_relay.model.credentials import get_ca_path
 from polaris_relay.model.errors import AuthenticationError, InvalidInputError
 from polaris_relay.model.stream_codec import encode_batch, encode_event, encode_header, encode_packet
 from polaris_relay.runtime.http import create_json_response
+from tests.polling import wait_until
 
 CODEC = Codec.ZSTANDARD
 TIME = "2027-01-08T03:00:00Z"
@@ -45,7 +47,7 @@ class ScriptedGateway:
         self.fault: str | None = None
         """What happens in place of batch 1: cut, silence, corruption, framing or revocation."""
         self.stream_count = 0
-        self.probed = asyncio.Event()
+        self.probe_count = 0
         self.transports = set()
 
     def create_heartbeat(self, position: int) -> stream.Heartbeat:
@@ -55,7 +57,7 @@ class ScriptedGateway:
         )
 
     async def get_status(self, request):
-        self.probed.set()
+        self.probe_count += 1
         self.transports.add(request.transport)
         return create_json_response(self.create_heartbeat(self.batch_count))
 
@@ -131,8 +133,7 @@ async def test_subscriber_stays_until_another_gateway_is_current(access, gateway
     first, second = gateways
     first.is_current, second.is_current, first.batch_count = False, False, 1
     collection = asyncio.create_task(collect_image_ids(access))
-    await second.probed.wait()
-    await asyncio.sleep(0.3)
+    await wait_until(lambda: second.probe_count >= 2)  # The client has acted on the first reply by then.
     assert (first.stream_count, second.stream_count, collection.done()) == (1, 0, False)
     second.is_current = True
     assert await collection == ["image-0", "image-1", "image-2"]
@@ -142,10 +143,16 @@ async def test_failover_uses_the_standby_connection(access, gateways, monkeypatc
     monkeypatch.setattr("polaris_relay.client.gateways._STANDBY_DELAY_RANGE_S", (0, 0))
     first, second = gateways
     first.batch_count = 0
+    promoted_urls, promote_url = [], GatewayPool.promote_url
+
+    def record_promotion(pool, url):
+        promoted_urls.append(url)
+        promote_url(pool, url)
+
+    monkeypatch.setattr(GatewayPool, "promote_url", record_promotion)
     async with AsyncSubscriber(*access, start="earliest") as subscriber:
         delivery = asyncio.ensure_future(anext(aiter(subscriber)))
-        await second.probed.wait()
-        await asyncio.sleep(0.3)
+        await wait_until(lambda: second.url in promoted_urls)  # The standby request is complete.
         first.is_current = False
         assert (await delivery).image_id == "image-0"
     assert (second.stream_count, len(second.transports)) == (1, 1)

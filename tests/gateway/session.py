@@ -9,7 +9,9 @@ import subprocess
 import time
 
 import aiohttp
+from prometheus_client.parser import text_string_to_metric_families
 
+from polaris_relay.model.credentials import create_client_context
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
 
@@ -77,6 +79,20 @@ class GatewaySession:
                     if response.status == expected_status:
                         return
                 await asyncio.sleep(0.02)
+
+    async def fetch_counters(self):
+        context = create_client_context(self.harness.config, "monitor")
+        async with self.http.get("/metrics", ssl=context, raise_for_status=True) as response:
+            families = text_string_to_metric_families(await response.text())
+        samples = (sample for family in families if family.type == "counter" for sample in family.samples)
+        return {sample.name + "".join(sample.labels.values()): sample.value for sample in samples}
+
+    async def wait_for_counter(self, name, minimum):
+        async with asyncio.timeout(TIMEOUT_S):
+            while True:
+                if (await self.fetch_counters()).get(name, 0) >= minimum:
+                    return
+                await asyncio.sleep(0.05)
 
     @contextlib.asynccontextmanager
     async def open_stream(self, cursor=None, headers=None, **options):

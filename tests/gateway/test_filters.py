@@ -1,4 +1,6 @@
 import contextlib
+import random
+import re
 import sqlite3
 
 import msgspec
@@ -10,7 +12,7 @@ from hypothesis import strategies as st
 
 from polaris_relay.gateway.columns import AlertColumns
 from polaris_relay.gateway.filters import compile_filter
-from polaris_relay.model.alerts import Alert, list_alerts
+from polaris_relay.model.alerts import Alert, list_alerts, pack_column
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult, DetectorStatus
 from polaris_relay.model.errors import InvalidInputError
 
@@ -21,7 +23,13 @@ def create_result(detector, band, count, has_wcs=True):
         detections[name] = rng.integers(-5, 6, count)
     detections["ra"] = rng.uniform(0, 360, count) if has_wcs else np.nan
     detections["dec"] = rng.uniform(-90, 90, count) if has_wcs else np.nan
-    return DetectorResult(detector, DetectorStatus.OK, None, float(count), band, detections.tobytes())
+    result = DetectorResult(detector, DetectorStatus.OK, None, float(count), band, detections.tobytes())
+    if band is None:
+        return result
+    magnitudes = pack_column("magnitude", rng.choice([1, 2, np.nan], count))
+    return msgspec.structs.replace(
+        result, extension_counts=(2, count - 2), extension_names=("r", "g"), columns=(magnitudes,)
+    )
 
 
 BATCH = Batch(
@@ -105,6 +113,63 @@ def test_filter_selects_the_same_rows_as_sqlite(database, text):
     ]
 
 
+GRAMMAR = {
+    "N": [
+        *("x", "y", "ra", "magnitude", "NULL", "0.0", "1.0", "2e0"),
+        *("{N} + {N}", "{N} - {N}", "{N} * {N}", "{N} / {N}", "- {N}", "+ {N}", "abs({N})", "({N})"),
+    ],
+    "F": ["band", "detector", "extension", "alertId"],
+    "T": ["'r'", "'g'", "'R_'", "'%1'", "'i:R1:7'", "NULL"],
+    "O": ["=", "<>", "<", ">="],
+    "X": ["", "NOT"],
+    "C": [
+        *("isNegative", "TRUE", "NULL", "{N} {O} {N}", "{N} {X} BETWEEN {N} AND {N}", "{N} IS {X} NULL"),
+        *("{N} {X} IN ({N}, {N}, {N})", "{F} {O} {T}", "{T} {O} {F}", "{F} {X} LIKE {T}", "{F} NOT NULL"),
+        *("{F} {X} IN ({T}, {T})", "{C} AND {C}", "{C} OR {C}", "NOT {C}", "({C})", "{C} = {C}"),
+        *("{C} IS {X} NULL", "{C} IS {X} TRUE", "{C} IS {X} FALSE", "{C} {X} IN ({C}, {C})"),
+    ],
+}
+"""Templates by symbol. They add no parentheses, so they also test the precedence of each operator."""
+
+
+def expand_symbol(symbol, rng, depth):
+    choices = [template for template in GRAMMAR[symbol] if depth > 0 or f"{{{symbol}}}" not in template]
+    return re.sub(r"{(.)}", lambda match: expand_symbol(match[1], rng, depth - 1), rng.choice(choices))
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_unparenthesized_filter_equals_sqlite_or_is_a_type_error(database, seed):
+    rng, accepted_count = random.Random(seed), 0
+    for _ in range(1500):
+        text = expand_symbol("C", rng, 3)
+        try:
+            indexes = select_indexes(text)
+        except InvalidInputError as error:
+            assert re.search("expected .*, found|SQL dialects", str(error)), text
+            continue
+        accepted_count += 1
+        rows = database.execute(f"SELECT rowid - 1 FROM alerts WHERE {text}")
+        assert indexes == [index for (index,) in rows], text
+    assert accepted_count > 1000
+
+
+def test_is_applies_to_the_whole_comparison():
+    assert select_indexes("x = ra IS NULL") == select_indexes("ra IS NULL") != []
+    assert select_indexes("ra > 180 IS NOT TRUE") == select_indexes("ra <= 180 OR ra IS NULL")
+
+
+def test_each_operand_of_nested_lists_is_compiled_once():
+    text = "(" * 15 + "x>1" + (") IN (" + ",".join(["TRUE", "isNegative"] * 5) + ")") * 15
+    assert len(compile_filter(text).instructions) == 3 + 15 * (2 + 2 * 5)
+    assert select_indexes(text) == select_indexes("x > 1 OR NOT isNegative")
+
+
+@pytest.mark.parametrize(("field", "item"), [("alertId", "'{}'"), ("x", "-{}")])
+def test_list_of_constants_is_one_set_lookup(field, item):
+    text = f"{field} IN ({','.join(map(item.format, range(330)))})"
+    assert len(compile_filter(text).instructions) == 3
+
+
 @pytest.mark.parametrize(
     "cone", [(0, 0, 20), (359.9, 10, 30), (-5, 10, 30), (12, 90, 8), (200, -88, 6), (1, 2, 180)]
 )
@@ -137,6 +202,12 @@ def test_functions_are_null_outside_their_domain():
         ("snr > 5)", "position 8: syntax error"),
         ("+", "expected a condition"),
         ("x < log10()", "expected a number"),
+        ("log10(2, y) > 0", "one argument of log10, found 2"),
+        ("x IN (1,,2)", "position 9: syntax error"),
+        ("x IN (1,)", "position 9: syntax error"),
+        ("band = 'r' 'g'", "position 12: syntax error"),
+        ("x BETWEEN 1 2", "expected 'AND'"),
+        ("x > 1e", "position 5: unexpected '1e'"),
         ("snr > 5\n  x", "position 11: syntax error"),
         ("snr > 5; x", "position 8: unexpected ';'"),
         ("x < 1 AND snr", "position 11: expected a condition"),

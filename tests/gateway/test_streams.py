@@ -110,12 +110,16 @@ async def test_fastavro_reads_a_batch_and_the_record_matches_its_digest(gateway)
 
 async def test_stalled_reader_delays_nobody_and_resumes_inside_its_batch(gateway):
     image_ids = [f"large-{index}" for index in range(4)]  # Together they exceed the payload cache.
+    stall_count = (await gateway.fetch_counters()).get("polaris_stalled_deliveries_total", 0)
     async with gateway.open_stream() as stalled, gateway.open_stream(filter="snr > 59") as reader:
         for image_id in image_ids:
             await gateway.commit_image(image_id, alert_count=20_000)
         assert await reader.read_image_ids(4) == image_ids
-        await asyncio.sleep(2.1)
-        assert await stalled.read_image_ids(4) == image_ids
+        await gateway.wait_for_counter("polaris_stalled_deliveries_total", stall_count + 1)
+        batches = [await stalled.read_until("batch") for _ in image_ids]
+    assert [(batch["image_id"], len(batch["alerts"])) for batch in batches] == [
+        (image_id, 20_000) for image_id in image_ids
+    ]
 
 
 @pytest.mark.skipif(shutil.which("curl") is None, reason="curl is not installed")
@@ -147,6 +151,7 @@ async def test_curl_reads_the_stream(gateway, http_version):
         ("/v1/batches/stream", {"headers": {"Last-Event-ID": "42"}}, 400, "invalid cursor"),
         ("/v1/batches/stream", {"token": "x.y.z"}, 401, "invalid token"),
         ("/v1/batches/stream", {"headers": {"Authorization": ""}}, 401, "Bearer"),
+        ("/v1/batches/stream", {"headers": {"Polaris-Schema-Version": "0"}}, 400, "Schema-Version '0'"),
         ("/v1/images", {"limit": "0"}, 400, "invalid limit"),
         ("/v1/images/absent/batch", {}, 404, "absent"),
         ("/v1/alerts/absent/cutouts/science", {}, 400, "invalid alert ID"),

@@ -9,7 +9,14 @@ from blake3 import blake3
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from polaris_relay.model.alerts import ALERT_SCHEMA, decode_alerts, encode_alerts, list_alerts, parse_alert_id
+from polaris_relay.model.alerts import (
+    ALERT_SCHEMA,
+    decode_alerts,
+    encode_alerts,
+    list_alerts,
+    pack_column,
+    parse_alert_id,
+)
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult, DetectorStatus
 from polaris_relay.model.errors import CorruptDataError, ProtocolError
@@ -28,7 +35,12 @@ def create_batch(image_id="image", detector="D1", band="r", alert_count=3):
     for seed, (name, _) in enumerate(DETECTION_FIELDS):
         detections[name] = np.random.default_rng(seed).normal(size=alert_count)
     detections["ra"][1::4] = detections["dec"][1::4] = np.nan
-    result = DetectorResult(detector, DetectorStatus.OK, None, 61000.5, band, detections.tobytes())
+    columns = tuple(
+        pack_column(name, detections["ra"]) for name in ("magnitude", "magnitudeErr", "reliability")
+    )
+    result = DetectorResult(
+        detector, DetectorStatus.OK, None, 61000.5, band, detections.tobytes(), (), ("e" * 20,), columns
+    )
     return Batch(image_id=image_id, results=(DetectorResult("", DetectorStatus.MISSING), result))
 
 

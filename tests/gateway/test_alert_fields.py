@@ -1,0 +1,169 @@
+"""The fields of schema version 2 in each form, and compatibility with data that release 0.3.0 wrote."""
+
+import io
+import time
+from pathlib import Path
+from typing import Literal
+
+import fastavro
+import msgspec
+import numpy as np
+import pytest
+import zstandard
+from blake3 import blake3
+
+from polaris_relay.cli.batch_formats import format_batch_table
+from polaris_relay.client.alert_batch import AlertBatch
+from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.model.alerts import ALERT_SCHEMA, encode_alerts, pack_column
+from polaris_relay.model.avro import BlockSplitter
+from polaris_relay.model.batch import (
+    DETECTION_FIELDS,
+    Batch,
+    DetectorResult,
+    DetectorStatus,
+    Problem,
+    TimeSource,
+)
+from polaris_relay.model.records import decode_record, encode_record
+from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.stream import BINARY_QUERY
+from polaris_relay.model.stream_codec import StreamDecoder
+from polaris_relay.testbed.gateway_batches import create_committed_batch
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+RELEASED_BATCH = (Path(__file__).parent / "data/batch-0.3.0.record").read_bytes()
+RELEASED_STREAM = (Path(__file__).parent / "data/stream-0.3.0.avro").read_bytes()
+"""A Heartbeat, the Batch of RELEASED_BATCH and a Checkpoint."""
+RELEASED_SCHEMA = fastavro.reader(io.BytesIO(RELEASED_STREAM)).writer_schema
+RELEASED_ALERT_SCHEMA = RELEASED_SCHEMA[-1]["fields"][1]["type"]["items"]
+ADDED_NAMES = ("extension", "magnitude", "magnitudeErr", "reliability")
+EXPECTED_VALUES = [("A", 17.25, 0.125, 0.75), ("C", None, None, 0.25), ("C", 21.5, 0.5, 1.0), (None,) * 4]
+
+
+def create_mosaic_batch(image_id):
+    detections = np.array([(1, 2, 30, -40, 50, 5, 10)] * 3, DETECTION_FIELDS)
+    mosaic = DetectorResult(
+        "mosaic",
+        DetectorStatus.OK,
+        detections=detections.tobytes(),
+        extension_counts=(1, 0, 2),
+        extension_names=("A", "B", "C"),
+        columns=(
+            pack_column("magnitude", [17.25, np.inf, 21.5]),
+            pack_column("magnitudeErr", [0.125, np.nan, 0.5]),
+            pack_column("reliability", [0.75, 0.25, 1.0]),
+        ),
+        problems=(
+            Problem(DetectorStatus.FAILED, "no pixels", "B"),
+            Problem(DetectorStatus.OK, "no DATE-OBS"),
+        ),
+        time_source=TimeSource.READOUT,
+    )
+    plain = DetectorResult(
+        "plain", DetectorStatus.OK, detections=detections[:1].tobytes(), time_source=TimeSource.HEADER
+    )
+    return Batch(image_id=image_id, results=(mosaic, plain), parent_image_id="parent")
+
+
+def decode_as_released(stream):
+    """The client of release 0.3.0 decodes each block with its own schema, whatever the header says."""
+    records = []
+    for block in map(zstandard.decompress, BlockSplitter().split_blocks(stream)):
+        source = io.BytesIO(block)
+        records.append(fastavro.schemaless_reader(source, RELEASED_SCHEMA))
+        assert source.tell() == len(block)
+    return records
+
+
+def list_added_values(alerts):
+    return [tuple(alert[name] for name in ADDED_NAMES) for alert in alerts]
+
+
+async def test_added_fields_reach_json_avro_filters_and_the_client(gateway):
+    await gateway.commit_batch(create_mosaic_batch("mosaic"))
+    _, body = await gateway.fetch_json("/v1/images/mosaic/batch")
+    assert list_added_values(body["alerts"]) == EXPECTED_VALUES
+    assert (body["parent_image_id"], body["time_source"]) == ("parent", "readout")
+    assert body["detector_problems"] == [
+        {"detector": "mosaic", "status": "failed", "reason": "no pixels", "extension": "B"},
+        {"detector": "mosaic", "status": "ok", "reason": "no DATE-OBS"},
+    ]
+    async with gateway.send_request("/v1/images/mosaic/batch", format="avro") as response:
+        assert next(fastavro.reader(io.BytesIO(await response.read())))["alerts"] == body["alerts"]
+    expression = "extension = 'C' AND reliability > 0.5 AND magnitude - magnitudeErr = 21"
+    _, filtered = await gateway.fetch_json("/v1/images/mosaic/batch", filter=expression)
+    assert filtered["alerts"] == body["alerts"][2:3]
+    async with AsyncSubscriber(*gateway.harness.access) as subscriber:
+        batch = await subscriber.fetch_batch("mosaic")
+    assert batch.to_dict() == body | {"cursor": ""}
+    assert batch.to_table()["magnitude"].tolist() == [17.25, None, 21.5, None]
+    text = format_batch_table(batch, 10)
+    assert all(part in text for part in ("supplements parent", "extension B: failed", "reliability", "17.25"))
+
+
+async def test_client_of_the_previous_release_gets_the_records_that_it_expects(gateway):
+    await gateway.commit_batch(create_mosaic_batch("for-released"))
+    async with gateway.send_request("/v1/images/for-released/batch", **BINARY_QUERY) as response:
+        batch, checkpoint = decode_as_released(await response.read())
+    encoded = io.BytesIO()
+    for alert in batch["alerts"]:
+        fastavro.schemaless_writer(encoded, RELEASED_ALERT_SCHEMA, alert)
+    assert (len(batch["alerts"]), checkpoint) == (4, {"cursor": "", "pending_count": 0})
+    assert batch["envelope"]["alerts_digest"] == blake3(encoded.getvalue()).hexdigest()
+    assert batch["envelope"]["detector_problems"][0]["reason"] == "extension B: no pixels"
+
+
+async def test_stored_batch_keeps_its_bytes_and_digests_and_has_null_added_fields(gateway):
+    committed = create_committed_batch(
+        decode_record(RELEASED_BATCH, Batch), SequenceNumber(9, 0), time.time()
+    )
+    gateway.harness.commit_batch(msgspec.structs.replace(committed, data=RELEASED_BATCH))
+    await gateway.wait_for_status(200, "/v1/images/released/batch")
+    _, body = await gateway.fetch_json("/v1/images/released/batch")
+    _, released, _ = decode_as_released(RELEASED_STREAM)
+    for name in ("batch_digest", "alerts_digest"):
+        assert body[name] == released["envelope"][name]
+    assert body["alerts"] == [alert | dict.fromkeys(ADDED_NAMES) for alert in released["alerts"]]
+    assert (body["parent_image_id"], body["time_source"]) == (None, None)
+
+
+async def test_client_reads_a_gateway_of_the_previous_release():
+    _, delivery = StreamDecoder().decode_events(RELEASED_STREAM)
+    batch = AlertBatch.from_delivery(delivery)
+    assert [(alert.snr, alert.reliability) for alert in batch.alerts] == [(10, None), (12, None)]
+    assert [record for _, record in batch.split_records()] == encode_alerts(
+        decode_record(RELEASED_BATCH, Batch)
+    )
+
+
+async def test_kafka_consumer_with_the_previous_schema_reads_a_prefix_of_each_record():
+    for record in encode_alerts(create_mosaic_batch("kafka")):
+        alert = fastavro.schemaless_reader(io.BytesIO(record), ALERT_SCHEMA)
+        expected = {name: value for name, value in alert.items() if name not in ADDED_NAMES}
+        assert fastavro.schemaless_reader(io.BytesIO(record), RELEASED_ALERT_SCHEMA) == expected
+
+
+class ReleasedResult(msgspec.Struct, array_like=True):
+    detector: str
+    status: Literal["ok", "truncated", "failed", "no_reference", "missing"]
+    reason: str | None
+    midpoint_mjd_tai: float
+    band: str | None
+    detections: bytes
+    extension_counts: tuple[int, ...]
+
+
+class ReleasedBatch(msgspec.Struct):
+    format_version: Literal[1]
+    image_id: str
+    results: list[ReleasedResult]
+
+
+async def test_node_of_the_previous_release_decodes_a_new_batch():
+    batch = create_mosaic_batch("upgrade")
+    decoded = decode_record(encode_record(batch), ReleasedBatch)
+    assert [result.detections for result in decoded.results] == [
+        result.detections for result in batch.results
+    ]
