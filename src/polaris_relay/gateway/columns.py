@@ -25,15 +25,19 @@ class TextColumn:
         self._values = values
 
     @cached_property
+    def _texts(self) -> list[str | None]:
+        return self._values.list_values() if self._values.is_numbered else self._values.texts
+
+    @cached_property
     def _codes_by_text(self) -> dict[str, int]:
-        texts = (text for text in dict.fromkeys(self._values.texts) if text is not None)
+        texts = (text for text in dict.fromkeys(self._texts) if text is not None)
         return {text: code for code, text in enumerate(texts)}
 
     @cached_property
     def codes(self) -> NDArray[np.intp]:
         """The code of each alert's value, or -1 for null."""
-        codes = [self._codes_by_text.get(text, -1) for text in self._values.texts]
-        return np.repeat(np.array(codes, np.intp), self._values.counts)
+        codes = [-1 if text is None else self._codes_by_text[text] for text in self._texts]
+        return np.repeat(np.array(codes, np.intp), 1 if self._values.is_numbered else self._values.counts)
 
     def _create_truth_table(self) -> Truth:
         return np.append(np.full(len(self._codes_by_text), FALSE), UNKNOWN)

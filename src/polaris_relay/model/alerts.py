@@ -4,6 +4,8 @@ A record takes at most 76 bytes plus the image ID, the band, the extension name 
 """
 
 import io
+import itertools
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import fastavro
@@ -17,6 +19,7 @@ from polaris_relay.model.alert_fields import (
     SCHEMA_VERSION,
     SCHEMA_VERSIONS,
     AlertField,
+    FieldType,
     define_avro_fields,
     list_fields,
 )
@@ -69,7 +72,17 @@ class TextValues(NamedTuple):
 
     texts: list[Any]
     """Strings, and None for null."""
-    counts: NDArray[np.intp]
+    counts: list[int]
+    is_numbered: bool = False
+    """Whether each value is the text followed by the alert's index in its run, as an alert ID is."""
+
+    def list_values(self) -> list[Any]:
+        """Return the value of each alert."""
+        if not self.is_numbered:
+            return _expand_runs(self.texts, self.counts)
+        numbers = list(map(str, range(max(self.counts, default=0))))
+        runs = zip(self.texts, self.counts, strict=True)
+        return [text + number for text, count in runs for number in numbers[:count]]
 
 
 AlertValues = dict[str, Any]
@@ -116,22 +129,20 @@ def _collect_extensions(results: list[DetectorResult]) -> TextValues:
     for result in results:
         names += result.extension_names or [None]
         counts += (result.extension_names and result.extension_counts) or [result.alert_count]
-    return TextValues(names, np.array(counts, np.intp))
+    return TextValues(names, counts)
 
 
 def collect_values(batch: Batch) -> AlertValues:
     """Return the values of every field of ALERT_FIELDS."""
     results = [result for result in batch.results if result.detections]
-    counts = np.array([result.alert_count for result in results], np.intp)
+    counts = [result.alert_count for result in results]
     detections = concatenate_detections(batch)
-    alert_ids = [
-        format_alert_id(batch.image_id, result.detector, index)
-        for result in results
-        for index in range(result.alert_count)
+    id_prefixes = [
+        format_alert_id(batch.image_id, result.detector, 0).removesuffix("0") for result in results
     ]
     is_located = np.isfinite(detections["ra"] + detections["dec"])
     values: AlertValues = {name: detections[name] for name, _ in DETECTION_FIELDS} | {
-        "alertId": TextValues(alert_ids, np.ones(len(alert_ids), np.intp)),
+        "alertId": TextValues(id_prefixes, counts, is_numbered=True),
         "detector": TextValues([result.detector for result in results], counts),
         "ra": np.where(is_located, detections["ra"], np.nan),
         "dec": np.where(is_located, detections["dec"], np.nan),
@@ -148,35 +159,55 @@ def collect_values(batch: Batch) -> AlertValues:
     return values
 
 
-def _expand_runs(items: list[Any], counts: NDArray[np.intp]) -> list[Any]:
-    expanded: list[Any] = np.repeat(np.array(items, object), counts).tolist()
-    return expanded
-
-
-def _replace_nulls(items: list[Any], field: AlertField, values: NDArray[Any], null: object) -> list[Any]:
-    for index in np.flatnonzero(np.isnan(values)).tolist() if field.is_nullable else ():
-        items[index] = null
-    return items
+def _expand_runs(items: list[Any], counts: list[int]) -> list[Any]:
+    return list(itertools.chain.from_iterable(map(itertools.repeat, items, counts)))
 
 
 def _list_field(field: AlertField, values: TextValues | NDArray[Any]) -> list[Any]:
     if isinstance(values, TextValues):
-        return _expand_runs(*values)
-    return _replace_nulls(values.tolist(), field, values, None)
+        return values.list_values()
+    items: list[Any] = values.tolist()
+    for index in np.flatnonzero(np.isnan(values)).tolist() if field.is_nullable else ():
+        items[index] = None
+    return items
 
 
-def _encode_field(field: AlertField, values: TextValues | NDArray[Any]) -> list[bytes]:
-    """Return the Avro encoding of each alert's value of `field`."""
-    if isinstance(values, TextValues):
-        if not field.is_nullable:
-            return _expand_runs(list(map(encode_string, values.texts)), values.counts)
-        texts = [encode_optional_bytes(None if text is None else text.encode()) for text in values.texts]
-        return _expand_runs(texts, values.counts)
-    table = np.empty(len(values), [("branch", "S1")] * field.is_nullable + [("value", DTYPES[field.type])])
-    table["value"] = values
-    if field.is_nullable:
-        table["branch"] = _VALUE_BRANCH
-    return _replace_nulls(table.view(f"V{table.itemsize}").tolist(), field, values, _NULL_BRANCH)
+def _encode_texts(field: AlertField, values: TextValues) -> Iterator[list[bytes]]:
+    """Yield the parts of the Avro encoding of a string field, each with one item for each alert."""
+    texts = [None if text is None else text.encode() for text in values.texts]
+    if not values.is_numbered:
+        encoded = map(encode_optional_bytes, texts) if field.is_nullable else map(encode_string, values.texts)
+        yield _expand_runs(list(encoded), values.counts)
+        return
+    numbers = [b"%d" % index for index in range(max(values.counts, default=0))]
+    prefixes: list[bytes] = []
+    for text, count in zip(map(str.encode, values.texts), values.counts, strict=True):
+        for digit_count, group in itertools.groupby(numbers[:count], len):
+            prefixes += [encode_long(len(text) + digit_count) + text] * len(list(group))
+    yield prefixes
+    yield list(itertools.chain.from_iterable(numbers[:count] for count in values.counts))
+
+
+def _encode_numbers(fields: list[AlertField], values: AlertValues) -> list[bytes]:
+    """Return the Avro encoding of adjacent `fields`. Alerts with the same nulls share one numpy layout."""
+    null_masks = np.zeros(len(values[fields[0].name]), np.int64)
+    for bit, field in enumerate(fields):
+        if field.is_nullable:
+            null_masks[np.isnan(values[field.name])] |= 1 << bit
+    rows = np.empty(len(null_masks), object)
+    for null_mask in np.unique(null_masks):
+        indexes = np.flatnonzero(null_masks == null_mask)
+        parts: list[Any] = []
+        for bit, field in enumerate(fields):
+            is_null = null_mask >> bit & 1
+            parts += [np.void(_NULL_BRANCH if is_null else _VALUE_BRANCH)] * field.is_nullable
+            parts += [] if is_null else [values[field.name][indexes]]
+        table = np.empty(len(indexes), [(f"f{index}", part.dtype) for index, part in enumerate(parts)])
+        for index, part in enumerate(parts):
+            table[f"f{index}"] = part
+        rows[indexes] = table.view(f"V{table.itemsize}").astype(object)
+    encoded: list[bytes] = rows.tolist()
+    return encoded
 
 
 def create_alerts(values: AlertValues) -> list[Alert]:
@@ -185,8 +216,14 @@ def create_alerts(values: AlertValues) -> list[Alert]:
 
 def encode_records(values: AlertValues, schema_version: int) -> list[bytes]:
     """Return the Avro record of each alert."""
-    fields = (_encode_field(field, values[field.name]) for field in list_fields(schema_version))
-    return list(map(b"".join, zip(*fields, strict=True)))
+    parts: list[list[bytes]] = []
+    groups = itertools.groupby(list_fields(schema_version), lambda field: field.type is FieldType.STRING)
+    for is_text, fields in groups:
+        if is_text:
+            parts += [part for field in fields for part in _encode_texts(field, values[field.name])]
+        else:
+            parts.append(_encode_numbers(list(fields), values))
+    return list(map(b"".join, zip(*parts, strict=True)))
 
 
 def list_alerts(batch: Batch) -> list[Alert]:
