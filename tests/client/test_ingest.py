@@ -178,33 +178,6 @@ async def test_conflict_with_a_stored_file_is_reported_before_any_upload(client,
     assert summit.contents == {"5.fits": b"other"}
 
 
-@pytest.mark.parametrize("is_recorded", [True, False])
-async def test_relay_conflict_is_retried_only_for_a_recorded_digest(client, serve_node, paths, is_recorded):
-    name, content = paths[0].name, paths[0].read_bytes()
-    stored = FileKey(KEY, name, len(content), blake3(content).digest()) if is_recorded else None
-
-    class ConflictingSummit(ScriptedSummit):
-        async def declare_object(self, request):
-            await super().declare_object(request)
-            return create_json_response(api.UploadPlan([api.Upload(name, name, RELAYS, stored, True)]))
-
-        async def put_file(self, request):
-            if len(self.declarations) > 1:
-                return await super().put_file(request)
-            await request.read()
-            return create_json_response(api.ErrorBody("already stored with other bytes"), 409)
-
-    summit = ConflictingSummit()
-    for node_name in ("summit-ledger", *RELAYS):
-        await serve_node(node_name, summit.routes)
-    if is_recorded:
-        await client.ingest_image(paths[:1], "image-1")
-        assert summit.contents == {name: content}
-    else:
-        with pytest.raises(ConflictError, match="already stored with other bytes"):
-            await client.ingest_image(paths[:1], "image-1")
-
-
 async def test_manifest_sealed_with_a_concurrent_clients_bytes_is_a_conflict(client, summit, paths):
     summit.before_status = lambda: summit.contents.update({"2.fits": b"other"})
     with pytest.raises(ConflictError, match=r"'2\.fits' with other bytes"):

@@ -65,7 +65,7 @@ def test_first_relay_of_a_returning_site_gets_only_the_files_of_relays_that_stay
     later_peers, expected_peer
 ):
     core, outbox = create_core("summit-relay-0")
-    core.handle_file_ingested(SampleFile().key, Forwarding(0, None), 0.0, 0.0)
+    core.handle_file_ingested(SampleFile().key, Forwarding(0, None), Urgency.FRESH, 0.0, 0.0)
     core.handle_view(create_view(SIBLING), 10.0)
     assert not take_messages(core, outbox, CustodyQuery, 10.0)
     core.handle_view(create_view(*later_peers), 10.1)

@@ -1,36 +1,194 @@
-"""A fault of the summit during an upload delays the image, and does not seal it as partial."""
+"""When the summit seals an image, and with which files. All times are virtual."""
 
 import pytest
+from msgspec.structs import replace
 
-from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
-from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope
+from polaris_relay.ledger import status
+from polaris_relay.model.api import Abandonment, Milestone, VerifyRequest
+from polaris_relay.model.config import Settings
+from polaris_relay.model.custody_messages import ManifestDelivery
+from polaris_relay.model.errors import ConflictError, InvalidInputError
+from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.model.ingest_messages import SubmissionUpdate, UploadReport
+from polaris_relay.testbed.simulation.camera import OBJECT_BYTES, Submission
+from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
 from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
 
 RELAY = "summit-relay-0"
+REPLICAS = [SUMMIT, "summit-ledger-1", "summit-ledger-2"]
 SEAL_TIMEOUT_S = 5.0
+FILE_SIZES = {f"D{index}.fits": 1000 for index in range(4)}
 
 
-def upload_first_file(cluster, monkeypatch):
-    """Submit an image whose second file does not arrive until `monkeypatch` is undone."""
-    relay, sealer = cluster.relays[RELAY], cluster.ledgers[SUMMIT].machine.sealer
-    store_upload = relay.store_upload
-    monkeypatch.setattr(
-        relay, "store_upload", lambda file, ticket: file.name == "D0.fits" and store_upload(file, ticket)
+def create_cluster(ledger_count=1, **settings):
+    options = SimulationOptions(
+        Scope.SYSTEM, ledger_counts={"summit": ledger_count}, settings=Settings(**settings)
     )
-    key = cluster.submit_object().key
-    cluster.wait_until(lambda: sealer.submissions[key].files, "the first file")
-    return key
+    cluster = ScriptedCluster(options)
+    cluster.scheduler.advance_clock(2 * cluster.config.cluster.link_timeout_s)
+    return cluster
 
 
-def list_missing_files(cluster, key):
-    manifests = cluster.ledgers[SUMMIT].machine.state.manifests
-    cluster.wait_until(lambda: manifests.list_manifests(key), "the manifest")
-    return list(manifests.list_manifests(key)[0].missing_files)
+def upload_once(cluster, submission=None, *, stalled=(), ledger=SUMMIT):
+    """Declare an image, upload all files but `stalled`, and leave no client that would retry."""
+    submission = submission or cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    submission.stalled_names = set(stalled)
+    cluster.camera.submit_once(submission, cluster.ledgers[ledger])
+    cluster.scheduler.advance_clock(0.5)
+    return submission
 
 
-def test_image_is_sealed_as_partial_when_the_camera_omits_a_file(monkeypatch):
-    cluster = RecordingCluster(Scope.SYSTEM, seal_timeout_s=SEAL_TIMEOUT_S)
-    assert list_missing_files(cluster, upload_first_file(cluster, monkeypatch)) == ["D1.fits"]
+def get_status(cluster, submission, ledger=SUMMIT):
+    return status.get_object_status(cluster.ledgers[ledger].machine, submission.key, cluster.scheduler.now)
+
+
+def list_manifests(cluster, submission, ledger=SUMMIT):
+    return cluster.ledgers[ledger].machine.state.manifests.list_manifests(submission.key)
+
+
+def wait_for_manifest(cluster, submission, ledger=SUMMIT, timeout_s=60.0):
+    cluster.wait_until(lambda: list_manifests(cluster, submission, ledger), "the manifest", timeout_s)
+    return list_manifests(cluster, submission, ledger)[0]
+
+
+def wait_until_saved(cluster, submission, ledger=SUMMIT):
+    core = cluster.ledgers[ledger].machine
+    cluster.wait_until(lambda: status.has_reached(core, submission.key, Milestone.SAVED), "the saved state")
+
+
+def list_files(*manifests):
+    return sorted(entry.file for manifest in manifests for entry in manifest.entries)
+
+
+def create_rival(submission):
+    """Return another camera's submission with the same ID and file names, and other bytes."""
+    files = {name: replace(file, digest=file.digest[::-1]) for name, file in submission.files.items()}
+    return Submission(submission.key, files)
+
+
+def test_image_is_sealed_although_every_report_of_an_upload_is_lost():
+    cluster = create_cluster()
+    reports = cluster.network.add_filter(UploadReport)
+    submission = upload_once(cluster)
+    assert reports.withheld
+    cluster.network.filters.remove(reports)
+    assert list_files(wait_for_manifest(cluster, submission, timeout_s=2)) == sorted(
+        submission.files.values()
+    )
+
+
+def test_image_is_sealed_after_the_ledger_and_the_relay_restart_with_no_client_left():
+    cluster = create_cluster()
+    reports = cluster.network.add_filter(UploadReport)
+    submission = upload_once(cluster)
+    for process in cluster.list_site_processes("summit"):
+        process.crash_process()
+    cluster.network.filters.remove(reports)
+    for process in cluster.list_site_processes("summit"):
+        process.start_process()
+    assert list_files(wait_for_manifest(cluster, submission)) == sorted(submission.files.values())
+
+
+def test_emptied_ledger_seals_a_repeated_declaration_without_a_second_upload():
+    cluster = create_cluster()
+    submission = upload_once(cluster, stalled=["D3.fits"])
+    cluster.lose_disk(SUMMIT)
+    cluster.scheduler.advance_clock(6.0)
+    upload_once(cluster, submission, stalled=["D0.fits", "D1.fits", "D2.fits"])
+    assert list_files(wait_for_manifest(cluster, submission)) == sorted(submission.files.values())
+
+
+def test_stall_that_ends_before_the_deadline_yields_one_whole_manifest():
+    cluster = create_cluster()
+    submission = upload_once(cluster, stalled=["D3.fits"])
+    cluster.scheduler.advance_clock(45.0)
+    assert get_status(cluster, submission).missing_files == ["D3.fits"]
+    upload_once(cluster, submission)
+    wait_until_saved(cluster, submission)
+    (manifest,) = list_manifests(cluster, submission)
+    assert manifest.missing_files == ()
+
+
+def test_most_files_are_published_in_time_and_the_image_is_saved_only_with_the_rest():
+    cluster = create_cluster()
+    submission = upload_once(cluster, stalled=["D1.fits"])
+    cluster.wait_until(lambda: submission.key.object_id in cluster.checker.published, "the batch", 58)
+    cluster.scheduler.advance_clock(5.0)
+    for ledger in (SUMMIT, MAIN):
+        core, actual = cluster.ledgers[ledger].machine, get_status(cluster, submission, ledger)
+        assert (actual.milestones, actual.missing_files) == ([], ["D1.fits"])
+        assert (actual.summary.partial, actual.summary.saved) == (True, False)
+        assert status.list_objects(core, ObjectKind.IMAGE, None, None, 10) == [actual.summary]
+        (problem,) = status.list_partial_images(core, VerifyRequest())
+        assert (problem.problem, problem.file_names) == ("partial", ["D1.fits"])
+        assert status.get_site_status(core).partial_count == 1
+
+    cluster.scheduler.advance_clock(2 * cluster.config.cluster.seal_timeout_s)
+    cluster.camera.restart_client()
+    upload_once(cluster, submission)
+    wait_until_saved(cluster, submission)
+    (late_entry,) = get_status(cluster, submission).manifests[1].entries
+    assert (late_entry.detector, late_entry.reference.name) == ("D1.fits", "D1.fits")
+    assert not get_status(cluster, submission).summary.partial
+    assert status.get_site_status(cluster.ledgers[SUMMIT].machine).partial_count == 0
+
+
+def test_half_of_the_files_wait_for_the_seal_timeout_and_are_listed_meanwhile():
+    cluster = create_cluster(seal_timeout_s=100.0)
+    submission = upload_once(cluster, stalled=["D2.fits", "D3.fits"])
+    cluster.scheduler.advance_clock(95.0)
+    assert not list_manifests(cluster, submission)
+    (summary,) = status.list_objects(cluster.ledgers[SUMMIT].machine, ObjectKind.IMAGE, None, None, 10)
+    assert (summary.partial, summary.missing_file_count) == (True, 2)
+    assert wait_for_manifest(cluster, submission, timeout_s=10).missing_files == ("D2.fits", "D3.fits")
+
+
+@pytest.mark.parametrize("delay_s", [0.0, 70.0, 200.0], ids=["unsealed", "sealed", "closed"])
+def test_image_is_saved_without_abandoned_files(delay_s):
+    cluster = create_cluster(seal_timeout_s=100.0)
+    submission = upload_once(cluster, stalled=["D3.fits"])
+    cluster.scheduler.advance_clock(delay_s)
+    ingest = cluster.ledgers[SUMMIT].machine.ingest
+    with pytest.raises(InvalidInputError, match="does not declare the file 'other'"):
+        ingest.abandon_files(submission.key, Abandonment(["other"]), cluster.scheduler.now)
+    ingest.abandon_files(submission.key, Abandonment(), cluster.scheduler.now)
+    cluster.scheduler.advance_clock(10.0)
+    actual = get_status(cluster, submission, MAIN)
+    assert (actual.missing_files, actual.abandoned_files) == ([], ["D3.fits"])
+    assert (actual.summary.partial, actual.summary.saved) == (True, True)
+
+    upload_once(cluster, submission)
+    wait_until_saved(cluster, submission)
+    assert list_files(*list_manifests(cluster, submission)) == sorted(submission.files.values())
+
+
+def test_restarted_client_uploads_only_the_rest():
+    cluster = create_cluster()
+    submission = upload_once(cluster, stalled=["D3.fits"])
+    cluster.camera.restart_client()
+    upload_once(cluster, submission, stalled=["D0.fits", "D1.fits", "D2.fits"])
+    assert list_files(wait_for_manifest(cluster, submission, timeout_s=1)) == sorted(
+        submission.files.values()
+    )
+
+
+@pytest.mark.parametrize("is_winner_late", [False, True])
+def test_files_of_two_cameras_never_complete_each_other(is_winner_late):
+    cluster = create_cluster()
+    winner = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    loser = create_rival(winner)
+    for submission in (loser, winner):
+        upload_once(cluster, submission, stalled=FILE_SIZES)
+    upload_once(cluster, winner, stalled=["D3.fits"])
+    upload_once(cluster, loser, stalled=["D0.fits", "D1.fits", "D2.fits"])
+    cluster.scheduler.advance_clock(70.0 if is_winner_late else 5.0)
+    assert get_status(cluster, winner).missing_files == ["D3.fits"]
+    upload_once(cluster, winner)
+    wait_until_saved(cluster, winner)
+    assert list_files(*list_manifests(cluster, winner)) == sorted(winner.files.values())
+    with pytest.raises(ConflictError, match="with other bytes"):
+        upload_once(cluster, loser)
 
 
 @pytest.mark.parametrize(
@@ -41,23 +199,83 @@ def test_image_is_sealed_as_partial_when_the_camera_omits_a_file(monkeypatch):
         (RELAY, "crash_process", "start_process"),
     ],
 )
-def test_node_fault_longer_than_the_seal_timeout_drops_no_file(monkeypatch, node_name, fault, repair):
-    cluster = RecordingCluster(Scope.SYSTEM, seal_timeout_s=SEAL_TIMEOUT_S)
-    key = upload_first_file(cluster, monkeypatch)
+def test_node_fault_longer_than_the_seal_timeout_drops_no_file(node_name, fault, repair):
+    cluster = create_cluster(seal_timeout_s=SEAL_TIMEOUT_S)
+    submission = upload_once(cluster, stalled=["D1.fits"])
     getattr(cluster.processes[node_name], fault)()
-    monkeypatch.undo()
+    submission.stalled_names.clear()
+    cluster.camera.submit_until_finished(submission)
     cluster.scheduler.advance_clock(2 * SEAL_TIMEOUT_S)
     getattr(cluster.processes[node_name], repair)()
-    assert list_missing_files(cluster, key) == []
+    assert wait_for_manifest(cluster, submission).missing_files == ()
 
 
-def test_full_summit_waits_for_an_eviction_and_drops_no_file(monkeypatch):
+def test_full_summit_waits_for_an_eviction_and_drops_no_file():
     cluster = RecordingCluster(Scope.SYSTEM, seal_timeout_s=SEAL_TIMEOUT_S)
     cluster.cut_links(*OCEAN_LINKS)
     cluster.publish_image([BASE_GATEWAY])
     cluster.relays[RELAY].disk.capacity_bytes = 3 * OBJECT_BYTES - 1
-    key = upload_first_file(cluster, monkeypatch)
-    monkeypatch.undo()
+    submission = upload_once(cluster, cluster.camera.create_submission(), stalled=["D1.fits"])
+    submission.stalled_names.clear()
+    cluster.camera.submit_until_finished(submission)
     cluster.scheduler.advance_clock(2 * SEAL_TIMEOUT_S)
     cluster.cut_links()
-    assert list_missing_files(cluster, key) == []
+    assert wait_for_manifest(cluster, submission).missing_files == ()
+
+
+@pytest.mark.parametrize("declaring_ledger", REPLICAS)
+def test_three_replicas_seal_one_manifest(declaring_ledger):
+    cluster = create_cluster(3)
+    submission = upload_once(cluster, ledger=declaring_ledger)
+    cluster.scheduler.advance_clock(5.0)
+    assert [len(list_manifests(cluster, submission, ledger)) for ledger in REPLICAS] == [1, 1, 1]
+
+
+@pytest.mark.parametrize("fault", ["crash_process", "pause_process"])
+def test_sibling_seals_when_the_declaring_replica_fails_and_no_client_is_left(fault):
+    cluster = create_cluster(3)
+    reports = cluster.network.add_filter(UploadReport, destination=SUMMIT)
+    submission = upload_once(cluster)
+    getattr(cluster.ledgers[SUMMIT], fault)()
+    cluster.network.release_filter(reports)
+    manifest = wait_for_manifest(cluster, submission, REPLICAS[1], timeout_s=1.0)
+    assert list_files(manifest) == sorted(submission.files.values())
+    cluster.scheduler.advance_clock(5.0)
+    cluster.ledgers[SUMMIT].resume_process()
+    cluster.ledgers[SUMMIT].start_process()
+    cluster.scheduler.advance_clock(5.0)
+    assert [list_manifests(cluster, submission, ledger) for ledger in REPLICAS] == [[manifest]] * 3
+
+
+def test_replicas_that_seal_different_cameras_agree_on_the_one_that_has_the_batch():
+    cluster = create_cluster(3)
+    filters = [cluster.network.add_filter(kind) for kind in (SubmissionUpdate, ManifestDelivery)]
+    first = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    second = create_rival(first)
+    for submission, ledger in zip((first, second), REPLICAS, strict=False):
+        cluster.camera.submit_once(submission, cluster.ledgers[ledger])
+    cluster.scheduler.advance_clock(1.0)
+    for message_filter in filters:
+        cluster.network.release_filter(message_filter)
+    cluster.wait_for_commit()
+    cluster.scheduler.advance_clock(5.0)
+    for ledger in (*REPLICAS, MAIN):
+        assert len(list_manifests(cluster, first, ledger)) == 2
+        (manifest,) = get_status(cluster, first, ledger).manifests
+        assert manifest.sequence == cluster.checker.published[first.key.object_id].sequence
+
+
+def test_replica_that_was_down_pins_the_activated_pipeline(monkeypatch):
+    cluster = create_cluster(3)
+    monkeypatch.setattr("polaris_relay.ledger.ingest.activation.activate_pipeline", lambda state, name: None)
+    cluster.ledgers[REPLICAS[2]].crash_process()
+    cluster.scheduler.advance_clock(3.0)
+    activations = cluster.ledgers[SUMMIT].machine.ingest.activations
+    activations.activate_pipeline("next")
+    assert not activations.is_replicated
+    cluster.wait_until(lambda: activations.is_replicated, "the replication of the activation")
+    cluster.ledgers[SUMMIT].crash_process()
+    cluster.ledgers[REPLICAS[2]].start_process()
+    cluster.scheduler.advance_clock(5.0)
+    submission = upload_once(cluster, ledger=REPLICAS[2])
+    assert wait_for_manifest(cluster, submission, REPLICAS[2]).pipeline_id == "next"

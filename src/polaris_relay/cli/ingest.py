@@ -53,11 +53,15 @@ def print_submission(status: ObjectStatus, as_json: bool) -> None:
                 "exposure": exposure,
                 "milestones": status.milestones,
                 "saved": summary.saved,
+                "partial": summary.partial,
+                "abandoned_files": status.abandoned_files,
                 "pinned_reference_id": manifest.reference_id,
             }
         )
         return
     details = [f"{file_count} file{'s' * (file_count != 1)}", format_bytes(summary.total_bytes)]
+    if status.abandoned_files:
+        details.append(f"partial: {len(status.abandoned_files)} abandoned")
     details += [
         f"{name} {value}" for name, value in (("field", exposure.field), ("band", exposure.band)) if value
     ]

@@ -16,6 +16,7 @@ from polaris_relay.model.errors import PolarisError, RetryableError, get_first_e
 COMMAND_SUMMARIES = {
     "demo": "Run all sites locally and play link failures.",
     "ingest": "Submit an image, or watch a camera's output directory.",
+    "abandon": "Give up the missing files of a partial image.",
     "reference": "Add, list and retire reference images.",
     "reprocess": "Publish the alerts of an image's failed or skipped detectors.",
     "subscribe": "Stream alert batches from the gateways.",

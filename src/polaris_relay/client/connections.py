@@ -28,11 +28,16 @@ from polaris_relay.model.identifiers import ObjectKey
 DEFAULT_TIMEOUT_S = 5.0
 _CONNECT_TIMEOUT_S = 3.5
 """Allows two SYN retransmissions. It is short because `abort` cannot interrupt a TCP connect."""
+_SUBSTITUTION_DELAY_S = 0.5
 _MAX_CONCURRENT_REQUESTS = 512
 _IDLE_TIMEOUT_S = 45.0
 """Exceeds the interval between images, so only the connections that a backlog added expire."""
 
 T = TypeVar("T")
+
+
+class UnreachableError(RetryableError):
+    """The node gave no reply."""
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -183,13 +188,16 @@ class ConnectionPool:
         timeout_s = self._config.cluster.link_timeout_s
         await self.send_request(node_name, Request("GET", "/healthz", timeout_s=timeout_s))
 
-    async def wait_while_healthy(self, node_name: str, task: "asyncio.Task[T]", interval_s: float) -> T:
+    async def wait_while_healthy(
+        self, node_name: str, task: "asyncio.Task[T]", interval_s: float, substitute: str | None = None
+    ) -> T:
         """Return the result of `task`. Cancel it and raise RetryableError if a health check fails first.
 
-        This tells a paused or powered-off node from one that is busy with a slow request.
+        This tells a paused or powered-off node from one that is busy with a slow request. The check fails
+        well before its timeout if `substitute`, a node that could take over the request, passes one.
         """
         while not task.done():
-            probe = asyncio.create_task(self._check_health_after(node_name, interval_s))
+            probe = asyncio.create_task(self._probe_node(node_name, interval_s, substitute))
             try:
                 await asyncio.wait([task, probe], return_when=asyncio.FIRST_COMPLETED)
                 if not task.done():
@@ -201,15 +209,26 @@ class ConnectionPool:
                 probe.cancel()
         return task.result()
 
-    async def _check_health_after(self, node_name: str, delay_s: float) -> None:
-        """Callers share one check, which outlives them: cancelling it would close its connection."""
+    async def _probe_node(self, node_name: str, delay_s: float, substitute: str | None) -> None:
         await asyncio.sleep(delay_s)
+        health_check = self._start_health_check(node_name)
+        if substitute is not None:
+            await asyncio.wait([health_check], timeout=_SUBSTITUTION_DELAY_S)
+        if substitute is not None and not health_check.done():
+            substitute_check = self._start_health_check(substitute)
+            await asyncio.wait([health_check, substitute_check], return_when=asyncio.FIRST_COMPLETED)
+            if not health_check.done() and substitute_check.exception() is None:
+                raise self._convert_error(node_name, TimeoutError())
+        await asyncio.shield(health_check)
+
+    def _start_health_check(self, node_name: str) -> "asyncio.Task[None]":
+        """Callers share one check, which outlives them: cancelling it would close its connection."""
         health_check = self._health_checks.get(node_name)
         if health_check is None or health_check.done():
             health_check = self._health_checks[node_name] = asyncio.create_task(self.check_health(node_name))
             # Marks the exception as retrieved, in case every caller has been cancelled.
             health_check.add_done_callback(lambda task: task.cancelled() or task.exception())
-        await asyncio.shield(health_check)
+        return health_check
 
     def _take_connection(self, node_name: str) -> _Connection:
         with contextlib.suppress(IndexError):
@@ -229,4 +248,4 @@ class ConnectionPool:
         if isinstance(error, ssl.SSLCertVerificationError):
             return AuthenticationError(f"cannot verify the certificate of {subject}: {error.verify_message}")
         reason = "timeout" if isinstance(error, TimeoutError) else getattr(error, "strerror", None) or error
-        return RetryableError(f"{subject} is unreachable: {reason}")
+        return UnreachableError(f"{subject} is unreachable: {reason}")

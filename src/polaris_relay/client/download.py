@@ -16,7 +16,7 @@ from polaris_relay.client.connections import Request
 from polaris_relay.client.local_files import READ_BYTES, compute_file_key
 from polaris_relay.client.operator import AsyncOperatorClient, select_replies
 from polaris_relay.client.progress import ProgressCallback, run_with_progress
-from polaris_relay.model.api import CopyState
+from polaris_relay.model.api import CopyState, ObjectStatus
 from polaris_relay.model.config import NodeRole, SiteRole
 from polaris_relay.model.errors import (
     ConflictError,
@@ -47,17 +47,18 @@ async def download_object(
 
     A file appears under its name only after it has matched its digest. An identical existing file is
     kept, and a different one raises ConflictError. `file_names` selects some of the files. The files of a
-    supplementary image are those of its parent that it has processed.
+    supplementary image are those of its parent that it has processed. If a declared file is missing and
+    not abandoned, the others are written and PolarisError is raised.
     """
     results = await client.query_sites(
         lambda name: client.get_object_status(name, object_key), [site] if site else None
     )
     statuses = select_replies(results)
-    manifests = [manifest for status in statuses.values() for manifest in status.manifests]
-    files = sorted({entry.file for manifest in manifests for entry in manifest.batch_entries})
+    chosen = max(statuses.values(), key=_rank_status)
+    files = sorted({entry.file for manifest in chosen.manifests for entry in manifest.batch_entries})
     files = [file for file in files if file_names is None or file.name in file_names]
     if not files:
-        raise RetryableError(f"{object_key} is not sealed yet")
+        raise RetryableError(f"{object_key} is not sealed yet: {chosen.waiting_reason}")
     holders = [name for name, status in statuses.items() if status.summary.copies.get(name) is CopyState.HELD]
     config = client.config
     sites = sorted(
@@ -76,7 +77,22 @@ async def download_object(
                 raise ConflictError(f"{path} exists and differs from {file}; choose another output directory")
 
     await run_with_progress(map(ensure_file, files), len(files), on_progress)
+    if missing_names := [name for name in chosen.missing_files if file_names is None or name in file_names]:
+        raise PolarisError(
+            f"{object_key} is partial: wrote {len(files)} files, but {len(missing_names)} declared files "
+            f"have not arrived, such as {missing_names[0]!r}"
+        )
+    if chosen.abandoned_files and file_names is None:
+        logger.warning(
+            "%s is partial: the camera abandoned %s", object_key, ", ".join(chosen.abandoned_files)
+        )
     return files
+
+
+def _rank_status(status: ObjectStatus) -> tuple[int, int, bool]:
+    """Prefer the site that knows most. Two sites' lists are never merged: they may name different bytes."""
+    file_names = {entry.file.name for manifest in status.manifests for entry in manifest.entries}
+    return len(file_names), len(status.abandoned_files), status.summary.batch is not None
 
 
 async def _download_file(

@@ -1,27 +1,32 @@
 """Submits images and references to the summit.
 
 Every step is idempotent, so the client repeats declare, upload and wait until the requested milestone is
-reached. That covers a restart of any summit node, even with an empty disk. A submission succeeds only if
-the sealed manifests list the digest of every local file.
+reached. That covers a restart of any summit node, even with an empty disk, and a change of ledger replica.
+A submission succeeds only if the sealed manifests list the digest of every local file.
 """
 
 import asyncio
 import contextlib
 import logging
+import math
+import secrets
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+from cachetools import FIFOCache
 
 from polaris_relay.client.blocking import AsyncClient, BlockingClient, create_blocking_method
 from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.client.declaration import InputPaths, create_declaration, list_input_files
 from polaris_relay.client.journal import IngestJournal, get_journal_path
+from polaris_relay.client.ledgers import LedgerSelector
 from polaris_relay.client.progress import ProgressCallback
-from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY, FileUploader, RelayQueues
+from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY, FileUploader, UploadClass, UploadScheduler
 from polaris_relay.model.api import (
+    Abandonment,
     ClockComparison,
     Declaration,
     Milestone,
@@ -43,7 +48,12 @@ _POLL_TIMEOUT_S = 1.0
 """Time between declarations while waiting, and so the delay in noticing that the summit lost a file."""
 _MAX_POLL_TIMEOUT_S = 20.0
 """The time grows with the files of all waiting submissions, so that polling has a bounded cost."""
+_POLL_HEDGE_DELAY_S = 0.75
+"""A healthy summit holds an image well within this time after its last file, so one replica is polled."""
+_SLOW_WAIT_S = 30.0
+"""After waiting this long for a milestone, the client logs the summit's reason once."""
 _MAX_CLOCK_ERROR_S = 0.25
+_MAX_REMEMBERED_DECLARATIONS = 256
 _MIN_RETRY_DELAY_S = 0.02
 _MAX_RETRY_DELAY_S = 0.25
 
@@ -59,6 +69,7 @@ async def _retry_operation(
 ) -> T:
     last_error: RetryableError | None = None
     first_failure_time = time.monotonic()
+    warning_time = first_failure_time + _SLOW_WAIT_S
     delay_s = _MIN_RETRY_DELAY_S
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(timeout_s):
@@ -67,6 +78,11 @@ async def _retry_operation(
                     return await operation()
                 except _MilestonePendingError as error:
                     last_error = error
+                    if time.monotonic() > warning_time:
+                        warning_time = math.inf
+                        logger.warning(
+                            "%s is %s", object_key, error, extra={"image_id": object_key.object_id}
+                        )
                 except RetryableError as error:
                     if last_error is None or isinstance(last_error, _MilestonePendingError):
                         first_failure_time = time.monotonic()
@@ -87,8 +103,9 @@ class AsyncIngestClient(AsyncClient):
     """
 
     def __init__(self, config: ClusterConfig, journal_directory: Path | None = None) -> None:
-        summit = config.get_site(SiteRole.SOURCE)
-        self._ledger_name = config.get_ledger(summit)
+        self._summit = summit = config.get_site(SiteRole.SOURCE)
+        self._ledgers = LedgerSelector(config)
+        self._ledger_names = config.list_ledgers(summit)
         self._relay_names = config.list_nodes(summit, NodeRole.RELAY)
         available_names = (name for name in ("ingest", "admin") if get_key_path(config, name).exists())
         self._connections = ConnectionPool(config, next(available_names, "ingest"))
@@ -96,7 +113,9 @@ class AsyncIngestClient(AsyncClient):
         self.keywords = config.keywords
         self._unfinished_file_count = 0
         self._deadline_s = config.cluster.deadline_s
-        self._fresh_queues, self._bulk_queues = RelayQueues(), RelayQueues()
+        self._scheduler = UploadScheduler()
+        self._declarations: FIFOCache[ObjectKey, Declaration] = FIFOCache(_MAX_REMEMBERED_DECLARATIONS)
+        """The results of `declare_object`, which `wait_for_milestone` repeats."""
 
     async def close(self) -> None:
         self._connections.close()
@@ -104,7 +123,7 @@ class AsyncIngestClient(AsyncClient):
 
     async def open_connections(self) -> None:
         """Connect to the summit's live nodes now, so that the first image pays for no TLS handshake."""
-        node_names = [self._ledger_name, *self._relay_names * MAX_UPLOADS_PER_RELAY]
+        node_names = [*self._ledger_names, *self._relay_names * MAX_UPLOADS_PER_RELAY]
         await asyncio.gather(*map(self._connections.check_health, node_names), return_exceptions=True)
 
     async def ingest_image(
@@ -167,10 +186,14 @@ class AsyncIngestClient(AsyncClient):
         self, declaration: Declaration, *, resubmit: bool = False, timeout_s: float | None = None
     ) -> Declaration:
         """Announce the files. Returns `declaration` with its token, for each host's `upload_files`."""
+        if declaration.camera_id is None:
+            camera_id = await asyncio.to_thread(self.journal.get_camera_id)
+            declaration = msgspec.structs.replace(declaration, camera_id=camera_id)
 
         async def attempt_declaration() -> Declaration:
             journaled = await self._attach_token(declaration, resubmit)
             await self._request_plan(journaled)
+            self._declarations[journaled.object_key] = journaled
             return journaled
 
         return await _retry_operation(attempt_declaration, declaration.object_key, timeout_s)
@@ -185,6 +208,8 @@ class AsyncIngestClient(AsyncClient):
 
         async def attempt_upload() -> None:
             await uploader.upload_files((await self._request_plan(declaration)).uploads)
+            # Another camera's submission may have won meanwhile, or the declaring ledger may have died.
+            await uploader.check_plan((await self._request_plan(declaration)).uploads)
 
         with contextlib.closing(self._create_uploader(declaration, files, None)) as uploader:
             await _retry_operation(attempt_upload, declaration.object_key, timeout_s)
@@ -192,9 +217,34 @@ class AsyncIngestClient(AsyncClient):
     async def wait_for_milestone(
         self, object_key: ObjectKey, milestone: Milestone, *, timeout_s: float | None = None
     ) -> ObjectStatus:
-        """Return the summit's view of `object_key` when it reaches `milestone`. Uploads nothing."""
+        """Return the summit's view of `object_key` when it reaches `milestone`. Uploads nothing.
+
+        An image reaches no milestone while a declared file is missing and not abandoned.
+        """
+
+        async def attempt_wait() -> ObjectStatus:
+            declaration = self._declarations.get(object_key)
+            if declaration is not None:
+                await self._request_plan(declaration)  # The summit may have forgotten it.
+            status = await self._poll_milestone(object_key, milestone)
+            if declaration is not None:
+                await self._request_plan(declaration)  # Raises ConflictError if another camera has won.
+            return status
+
+        return await _retry_operation(attempt_wait, object_key, timeout_s)
+
+    async def abandon_files(
+        self, image_id: str, file_names: Iterable[str] | None = None, *, timeout_s: float | None = None
+    ) -> ObjectStatus:
+        """Give up `file_names`, by default every missing file, so that the image can be saved without them.
+
+        Returns the summit's view of the image. A file that arrives all the same is stored and processed.
+        """
+        object_key = ObjectKey(ObjectKind.IMAGE, image_id)
+        abandonment = Abandonment(None if file_names is None else list(file_names))
+        request = Request.with_json("POST", f"/v1/objects/{object_key}/abandonment", abandonment)
         return await _retry_operation(
-            lambda: self._poll_milestone(object_key, milestone), object_key, timeout_s
+            lambda: self._request_json(request, ObjectStatus), object_key, timeout_s
         )
 
     async def submit_object(
@@ -208,6 +258,9 @@ class AsyncIngestClient(AsyncClient):
     ) -> ObjectStatus:
         """Declare, upload `files` (all or some of those declared), and wait for `milestone`."""
         object_key = declaration.object_key
+        if declaration.camera_id is None and len(files) == len(declaration.files):
+            # No other host takes part, so a concurrent call with the same declaration is another camera.
+            declaration = msgspec.structs.replace(declaration, camera_id=secrets.token_hex(16))
 
         async def attempt_submission() -> ObjectStatus:
             plan = await self._request_plan(await self._attach_token(declaration, resubmit))
@@ -229,11 +282,14 @@ class AsyncIngestClient(AsyncClient):
     def _create_uploader(
         self, declaration: Declaration, files: list[Path], on_progress: ProgressCallback | None
     ) -> FileUploader:
-        """An image that can meet its deadline never queues behind a reference or a late image."""
-        age_s = time.time() - declaration.exposure.readout_time
-        is_fresh = declaration.object_key.kind is ObjectKind.IMAGE and age_s < self._deadline_s
-        queues = self._fresh_queues if is_fresh else self._bulk_queues
-        return FileUploader(self._connections, queues, declaration.object_key, files, on_progress)
+        key, exposure = declaration.object_key, declaration.exposure
+        if key.kind is ObjectKind.IMAGE and exposure.is_calibration:
+            upload_class = UploadClass.CALIBRATION
+        elif key.kind is ObjectKind.IMAGE and time.time() - exposure.readout_time < self._deadline_s:
+            upload_class = UploadClass.FRESH
+        else:
+            upload_class = UploadClass.BULK
+        return FileUploader(self._connections, self._scheduler, upload_class, key, files, on_progress)
 
     async def _attach_token(self, declaration: Declaration, resubmit: bool) -> Declaration:
         """Return `declaration` with the image's token, which is durable by then, and a clock comparison."""
@@ -246,37 +302,38 @@ class AsyncIngestClient(AsyncClient):
         clocks = await self._compare_clocks()
         if not resubmit:
             token = await asyncio.to_thread(self.journal.record_token, image_id, clocks.summit.incarnation)
-        known_ids = await asyncio.to_thread(self.journal.list_references)
-        return msgspec.structs.replace(declaration, token=token, clocks=clocks, known_reference_ids=known_ids)
+        return msgspec.structs.replace(declaration, token=token, clocks=clocks)
 
     async def _compare_clocks(self) -> ClockComparison:
         """Ask a second time after a slow reply, because the error is up to the time that a request takes."""
         request, start_time = Request("GET", "/v1/incarnation"), time.monotonic()
-        summit = await self._connections.request_json(self._ledger_name, request, SummitIdentity)
+        summit = await self._request_json(request, SummitIdentity)
         if time.monotonic() - start_time > _MAX_CLOCK_ERROR_S:
-            summit = await self._connections.request_json(self._ledger_name, request, SummitIdentity)
+            summit = await self._request_json(request, SummitIdentity)
         return ClockComparison(summit, time.time())
 
     async def _request_plan(self, declaration: Declaration) -> UploadPlan:
         request = Request.with_json("POST", "/v1/declarations", declaration)
-        return await self._connections.request_json(self._ledger_name, request, UploadPlan)
+        return await self._request_json(request, UploadPlan)
+
+    async def _request_json(self, request: Request, reply_type: type[T]) -> T:
+        return await self._ledgers.call_ledger(
+            self._summit, lambda ledger: self._connections.request_json(ledger, request, reply_type)
+        )
 
     async def _poll_milestone(self, object_key: ObjectKey, milestone: Milestone) -> ObjectStatus:
         wait_s = min(scale_retry_interval(_POLL_TIMEOUT_S, self._unfinished_file_count), _MAX_POLL_TIMEOUT_S)
         try:
-            status = await self._connections.get_object_status(
-                self._ledger_name, object_key, milestone, wait_s
+            status = await self._ledgers.call_ledger(
+                self._summit,
+                lambda ledger: self._connections.get_object_status(ledger, object_key, milestone, wait_s),
+                hedge_delay_s=_POLL_HEDGE_DELAY_S,
             )
         except NotFoundError as error:
             # The ledger has restarted and lost the declaration.
             raise RetryableError(str(error)) from error
         if milestone not in status.milestones:
             raise _MilestonePendingError(f"not {milestone} yet: {status.waiting_reason}")
-        reference_ids = {manifest.reference_id for manifest in status.manifests if manifest.reference_id}
-        if object_key.kind is ObjectKind.REFERENCE and Milestone.DISTRIBUTED in status.milestones:
-            reference_ids.add(object_key.object_id)
-        for reference_id in reference_ids:
-            await asyncio.to_thread(self.journal.record_reference, reference_id)
         return status
 
 
@@ -292,4 +349,5 @@ class IngestClient(BlockingClient[AsyncIngestClient]):
     declare_object = create_blocking_method(AsyncIngestClient.declare_object)
     submit_object = create_blocking_method(AsyncIngestClient.submit_object)
     upload_files = create_blocking_method(AsyncIngestClient.upload_files)
+    abandon_files = create_blocking_method(AsyncIngestClient.abandon_files)
     wait_for_milestone = create_blocking_method(AsyncIngestClient.wait_for_milestone)

@@ -1,4 +1,4 @@
-"""The ingest client's durable journal of commit tokens and distributed references.
+"""The ingest client's durable journal of commit tokens.
 
 Invariants:
 - An image's token is durable before the image is first declared, and is never replaced by another token.
@@ -8,6 +8,7 @@ Invariants:
 
 import contextlib
 import os
+import secrets
 import sqlite3
 import threading
 from collections.abc import Iterable, Iterator
@@ -15,7 +16,6 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from polaris_relay.model.api import MAX_KNOWN_REFERENCES
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.credentials import TOKEN_PUBLIC_KEY_FILE, get_credential_path
 from polaris_relay.model.errors import ConfigError, InvalidInputError, PolarisError
@@ -58,7 +58,7 @@ class IngestJournal:
                 PRAGMA synchronous = EXTRA;
                 CREATE TABLE IF NOT EXISTS tokens (image_id TEXT PRIMARY KEY, token BLOB) WITHOUT ROWID;
                 CREATE TABLE IF NOT EXISTS saved_files (fingerprint BLOB PRIMARY KEY) WITHOUT ROWID;
-                CREATE TABLE IF NOT EXISTS known_references (reference_id TEXT UNIQUE);
+                CREATE TABLE IF NOT EXISTS camera (id INTEGER PRIMARY KEY, camera_id TEXT NOT NULL);
                 """
             )
 
@@ -78,15 +78,12 @@ class IngestJournal:
         with self._open_transaction() as database:
             database.execute("REPLACE INTO tokens VALUES (?, NULL)", (image_id,))
 
-    def record_reference(self, reference_id: str) -> None:
+    def get_camera_id(self) -> str:
+        """Return the random ID of this journal, which the first call draws."""
         with self._open_transaction() as database:
-            database.execute("INSERT OR IGNORE INTO known_references VALUES (?)", (reference_id,))
-
-    def list_references(self) -> list[str]:
-        """Return the MAX_KNOWN_REFERENCES reference IDs that were first recorded most recently."""
-        query = "SELECT reference_id FROM known_references ORDER BY rowid DESC LIMIT ?"
-        with self._open_transaction() as database:
-            return [reference_id for (reference_id,) in database.execute(query, (MAX_KNOWN_REFERENCES,))]
+            database.execute("INSERT OR IGNORE INTO camera VALUES (0, ?)", (secrets.token_hex(16),))
+            camera_id: str = database.execute("SELECT camera_id FROM camera").fetchall()[0][0]
+        return camera_id
 
     def record_saved_files(self, fingerprints: Iterable[bytes]) -> None:
         """Record that the watched files with `fingerprints` are saved, so that a restart skips them."""

@@ -1,18 +1,20 @@
 """Hashes local files and uploads them to the summit's relays."""
 
 import asyncio
+import contextlib
+import enum
 import logging
 import math
 import os
 import time
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from weakref import WeakValueDictionary
 
-from polaris_relay.client.connections import ConnectionPool, Request
+from polaris_relay.client.connections import ConnectionPool, Request, UnreachableError
 from polaris_relay.client.local_files import compute_file_key, read_blocks
 from polaris_relay.client.progress import ProgressCallback, run_with_progress
 from polaris_relay.model.api import DIGEST_HEADER, TICKET_HEADER, Upload
@@ -30,7 +32,7 @@ _TARGET_BYTES_PER_RELAY = 16 * 1024**2
 _MAX_HASH_THREADS = min(8, os.cpu_count() or 1)
 _FILE_BYTES_PER_HASH_THREAD = 1024**2
 """On small files, several threads contend for the interpreter lock and delay the declaration by 0.1 s."""
-_HEALTH_CHECK_INTERVAL_S = 0.5
+_HEALTH_CHECK_INTERVAL_S = 0.25
 _STALL_TIMEOUT_S = 10.0
 """Limit on the wait for a relay that passes its health checks, plus the time to sync the file."""
 _MIN_SYNC_BYTES_PER_S = 20e6
@@ -52,8 +54,52 @@ class _RelayQueue:
     """Sends every waiting file to its next relay, so that each image does not wait for a timeout in turn."""
 
 
-RelayQueues = WeakValueDictionary[tuple[str, int], _RelayQueue]
-"""By relay name and number of concurrent uploads."""
+class UploadClass(enum.Enum):
+    FRESH = enum.auto()
+    """A science image that can meet its deadline."""
+    BULK = enum.auto()
+    """A reference, or a science image past its deadline."""
+    CALIBRATION = enum.auto()
+
+
+class UploadScheduler:
+    """Shares a client's connections among its objects, so that overlapping images add no threads.
+
+    Each class has its own queue for each relay. A calibration file also waits for all science uploads.
+    """
+
+    def __init__(self) -> None:
+        self._queues: WeakValueDictionary[tuple[UploadClass, str, int], _RelayQueue] = WeakValueDictionary()
+        self._science_upload_count = 0
+        self._is_science_idle = asyncio.Event()
+        self._is_science_idle.set()
+
+    def get_queue(self, upload_class: UploadClass, relay_name: str, upload_count: int) -> _RelayQueue:
+        key = upload_class, relay_name, upload_count
+        queue = self._queues.get(key)
+        if queue is None or queue.error:
+            queue = self._queues[key] = _RelayQueue(asyncio.Semaphore(upload_count))
+        return queue
+
+    @contextlib.contextmanager
+    def track_upload(self, upload_class: UploadClass) -> Iterator[None]:
+        is_science = upload_class is not UploadClass.CALIBRATION
+        self._add_science_uploads(is_science)
+        try:
+            yield
+        finally:
+            self._add_science_uploads(-is_science)
+
+    async def wait_for_turn(self, upload_class: UploadClass) -> None:
+        if upload_class is UploadClass.CALIBRATION:
+            await self._is_science_idle.wait()
+
+    def _add_science_uploads(self, count: int) -> None:
+        self._science_upload_count += count
+        if self._science_upload_count:
+            self._is_science_idle.clear()
+        else:
+            self._is_science_idle.set()
 
 
 class _ShareProgress:
@@ -80,15 +126,13 @@ class _ShareProgress:
 
 
 class FileUploader:
-    """The local files of one image or reference. Hashing starts on construction, in the order of `paths`.
-
-    Uploaders that share `queues` take turns, so overlapping images add no threads or connections.
-    """
+    """The local files of one image or reference. Hashing starts on construction, in the order of `paths`."""
 
     def __init__(
         self,
         connections: ConnectionPool,
-        queues: RelayQueues,
+        scheduler: UploadScheduler,
+        upload_class: UploadClass,
         object_key: ObjectKey,
         paths: Iterable[Path],
         on_progress: ProgressCallback | None,
@@ -102,7 +146,8 @@ class FileUploader:
             name: self._hash_executor.submit(compute_file_key, object_key, path)
             for name, path in self.paths_by_name.items()
         }
-        self._queues = queues
+        self._scheduler = scheduler
+        self._upload_class = upload_class
         self._relay_errors: dict[str, RetryableError] = {}
         """Relays that the current call of `upload_files` skips."""
 
@@ -118,41 +163,54 @@ class FileUploader:
                     f"stored_digest={stored.digest.hex()[:16]} local_digest={local.digest.hex()[:16]}"
                 )
 
+    async def check_plan(self, uploads: list[Upload]) -> None:
+        await self.check_digests(upload.stored for upload in uploads if upload.stored is not None)
+
     async def upload_files(self, uploads: list[Upload]) -> None:
         """Upload the local files that `uploads` marks as needed, and return when each is durable.
 
         A file that no relay accepts raises RetryableError, but only after the other files are uploaded.
         """
-        await self.check_digests(upload.stored for upload in uploads if upload.stored is not None)
+        await self.check_plan(uploads)
         self._relay_errors.clear()
         needed = {upload.name: upload for upload in uploads if upload.is_needed}
-        local_uploads = [needed[name] for name in self.paths_by_name if name in needed]
+        pending = local_uploads = [needed[name] for name in self.paths_by_name if name in needed]
         shares = _ShareProgress(local_uploads)
-        failed_names = []
+        holders: dict[str, str | None] = {}
 
         async def attempt_upload(upload: Upload) -> None:
-            if await self._upload_file(upload, shares):
+            is_first_attempt = upload.name not in holders
+            holders[upload.name] = await self._upload_file(upload, shares)
+            if holders[upload.name] and is_first_attempt:
                 shares.record_upload(upload)
-            else:
-                failed_names.append(upload.name)
 
-        transfers = map(attempt_upload, local_uploads)
-        await run_with_progress(transfers, len(self.paths_by_name), self._on_progress)
-        if failed_names:
-            raise RetryableError("; ".join(map(str, self._relay_errors.values())))
+        with self._scheduler.track_upload(self._upload_class):
+            while pending:
+                await run_with_progress(
+                    map(attempt_upload, pending), len(self.paths_by_name), self._on_progress
+                )
+                # A relay that has stopped answering may not have forwarded the files that it took.
+                pending = [
+                    upload for upload in local_uploads if holders[upload.name] in self._list_silent_relays()
+                ]
+                if None in holders.values() or (
+                    pending and self._relay_errors.keys() >= set(pending[0].relays)
+                ):
+                    raise RetryableError("; ".join(map(str, self._relay_errors.values())))
+
+    def _list_silent_relays(self) -> list[str]:
+        return [name for name, error in self._relay_errors.items() if isinstance(error, UnreachableError)]
 
     async def _get_file_key(self, name: str) -> FileKey:
         future = self._file_keys[name]
         return future.result() if future.done() else await asyncio.wrap_future(future)
 
-    async def _upload_file(self, upload: Upload, shares: _ShareProgress) -> bool:
-        """Return whether one of `upload.relays` stored the file."""
+    async def _upload_file(self, upload: Upload, shares: _ShareProgress) -> str | None:
+        """Return the one of `upload.relays` that stored the file, if any."""
         for relay_name in upload.relays:
-            key = relay_name, self._upload_count
-            queue = self._queues.get(key)
-            if queue is None or queue.error:
-                queue = self._queues[key] = _RelayQueue(asyncio.Semaphore(self._upload_count))
+            queue = self._scheduler.get_queue(self._upload_class, relay_name, self._upload_count)
             async with queue.semaphore:
+                await self._scheduler.wait_for_turn(self._upload_class)
                 file = await self._get_file_key(upload.name)
                 if queue.error:
                     self._relay_errors[relay_name] = queue.error
@@ -160,29 +218,26 @@ class FileUploader:
                 if substitutes or relay_name in self._relay_errors:
                     continue
                 try:
-                    await self._send_file(relay_name, file, upload.ticket)
-                    return True
+                    await self._send_file(relay_name, file, upload)
+                    return relay_name
                 except RetryableError as error:
                     logger.info("upload failed: %s", error, extra={"image_id": file.object_key.object_id})
                     self._relay_errors[relay_name] = queue.error = error
-                except ConflictError as error:
-                    if upload.stored != file:
-                        raise
-                    # The ledger lists this digest, so the relay accepts it after its next confirmation.
-                    self._relay_errors[relay_name] = RetryableError(str(error))
-        return False
+        return None
 
-    async def _send_file(self, relay_name: str, file: FileKey, ticket: str) -> None:
+    async def _send_file(self, relay_name: str, file: FileKey, upload: Upload) -> None:
         request = Request(
             "PUT",
             "/v1/files",
             headers={
                 "Content-Length": str(file.size),
-                TICKET_HEADER: ticket,
+                TICKET_HEADER: upload.ticket,
                 DIGEST_HEADER: file.digest.hex(),
             },
             body=lambda: read_blocks(self.paths_by_name[file.name], file.size),
             timeout_s=_STALL_TIMEOUT_S + file.size / _MIN_SYNC_BYTES_PER_S,
         )
         task = asyncio.create_task(self._connections.send_request(relay_name, request))
-        await self._connections.wait_while_healthy(relay_name, task, _HEALTH_CHECK_INTERVAL_S)
+        later_relays = upload.relays[upload.relays.index(relay_name) + 1 :]
+        substitute = next((name for name in later_relays if name not in self._relay_errors), None)
+        await self._connections.wait_while_healthy(relay_name, task, _HEALTH_CHECK_INTERVAL_S, substitute)

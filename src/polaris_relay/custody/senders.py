@@ -35,7 +35,6 @@ PERMITTED_SENDERS: dict[type[Message], Sender] = {
     custody.FileRequest: Sender.LEDGER | Sender.LOCAL_RELAY,
     custody.RelayReport: Sender.LOCAL_RELAY,
     custody.RelayTelemetry: Sender.LOCAL_RELAY,
-    custody.UploadFailed: Sender.LOCAL_RELAY,
     custody.FilesStored: Sender.LOCAL_RELAY,
     custody.ShareQuery: Sender.LOCAL_LEDGER,
     custody.ShareReply: Sender.LOCAL_RELAY,

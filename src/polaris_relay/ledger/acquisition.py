@@ -212,7 +212,7 @@ class Acquirer:
     def _announce_loss(self, acquisition: Acquisition, now: float) -> None:
         """Give up the files that the summit lost before another site had them, as if they never came."""
         state, manifest = self._state, acquisition.manifest
-        is_overdue = state.estimate_age(manifest, now) > state.config.cluster.seal_timeout_s
+        is_overdue = state.estimate_age(manifest, now) > state.config.cluster.deadline_s / 2
         has_searched = state.holdings.has_all_relays and acquisition.source is not None
         if (
             state.role is SiteRole.SOURCE

@@ -14,7 +14,8 @@ from polaris_relay.ledger.backup_tasks import BackupScheduler
 from polaris_relay.ledger.custodian import CUSTODIAN_MESSAGES, Custodian
 from polaris_relay.ledger.delivery_monitor import DeliveryMonitor
 from polaris_relay.ledger.images import ImageState
-from polaris_relay.ledger.ingest.sealing import Sealer
+from polaris_relay.ledger.ingest.contents import ContentsIndex
+from polaris_relay.ledger.ingest.core import INGEST_MESSAGES, IngestCore
 from polaris_relay.ledger.manifest_sync import ManifestSync
 from polaris_relay.ledger.outage_log import OutageLog
 from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
@@ -29,13 +30,11 @@ from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.custody_messages import (
     FilesLost,
-    FilesStored,
     ImageResolved,
     InventoryUpdate,
     ManifestDelivery,
     ManifestRequest,
     ProcessResults,
-    UploadFailed,
 )
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Manifest
@@ -84,12 +83,17 @@ class LedgerCore:
         self._senders = SenderFilter(config, node_name)
         self._custodian = Custodian(self.state, self._check_batch)
         self.acquirer, self.verifier = self._custodian.acquirer, self._custodian.verifier
-        self.sealer = Sealer(self.state, self.acquirer) if self.state.role is SiteRole.SOURCE else None
         self._manifest_sync = ManifestSync(self.state, self.publisher.get_stamp)
         self._restorer = BatchRestorer(self.state, self.publisher, batches)
         self._backups = BackupScheduler(self.state, self.publisher)
         self._is_processing_site = site in config.processing_sites
         self.sequences = SequenceAllocator(self.state)
+        self.contents = ContentsIndex(self.state, batches.find_sequence)
+        self.ingest: IngestCore | None = None
+        if self.state.role is SiteRole.SOURCE:
+            self.ingest = IngestCore(
+                self.state, self.contents, self.acquirer, self.sequences, self.publisher.is_token_issuer
+            )
         self._references = ReferenceKnowledge(self.state)
         self.pins = PinResolver(self.state, self._references)
         self.supplements: SupplementSealer | None = None
@@ -105,10 +109,8 @@ class LedgerCore:
         self.deliveries.record_message(source, now)
         self._custodian.handle_message(envelope, now)
         match envelope.message:
-            case FilesStored(files) if self.sealer is not None:
-                self.sealer.handle_files_stored(files, now)
-            case UploadFailed(object_key) if self.sealer is not None:
-                self.sealer.restart_timeout(object_key, now)
+            case message if self.ingest is not None and isinstance(message, INGEST_MESSAGES):
+                self.ingest.handle_message(envelope, now)
             case InventoryUpdate() as update:
                 self.publisher.record_incarnation(state.config.nodes[source].site, update.incarnation)
             case ManifestRequest() as request:
@@ -129,7 +131,7 @@ class LedgerCore:
         self._update_state(now)
         self.state.images.record_known_batches(self.publisher.known_sequences)
         self._open_queued_images(now)
-        for machine in (self.sealer, self.supplements, self._manifest_sync, self._custodian):
+        for machine in (self.ingest, self.contents, self.supplements, self._manifest_sync, self._custodian):
             if machine is not None:
                 machine.handle_tick(now)
         self._restorer.handle_tick(now)
@@ -145,7 +147,7 @@ class LedgerCore:
         self.state.sets.write_changes()
 
     def is_ready(self, now: float) -> bool:
-        return bool(self.state.holdings.reports) and (self.sealer is None or self.sealer.is_ready(now))
+        return bool(self.state.holdings.reports) and (self.ingest is None or self.ingest.is_ready(now))
 
     def _handle_publication_message(self, envelope: Envelope, now: float) -> None:
         was_clock_known = self.publisher.camera_clock.is_known
@@ -177,7 +179,7 @@ class LedgerCore:
 
     def _update_state(self, now: float) -> None:
         state = self.state
-        for manifest, token in self.sealer.take_sealed() if self.sealer else ():
+        for manifest, token in self.ingest.seal_due_objects(now) if self.ingest else ():
             if manifest.needs_batch:
                 self.publisher.register_token(manifest, token)
             self._manifest_sync.push_manifest(manifest, now)
@@ -217,6 +219,9 @@ class LedgerCore:
 
     def _admit_manifest(self, manifest: Manifest, now: float) -> None:
         self.state.timeline.record_manifest(manifest, now)
+        self.contents.examine_object(manifest.object_key)
+        if self.ingest is not None:
+            self.ingest.handle_manifest(manifest)
         if not manifest.needs_batch:
             return
         match self.state.images.admit_manifest(manifest, now):

@@ -1,10 +1,13 @@
 """Answers operators' questions from the state of a LedgerCore."""
 
 import itertools
+import math
 from collections.abc import Callable
 
 from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.ingest.contents import ObjectContents
 from polaris_relay.ledger.ingest.pinning import get_active_pipeline
+from polaris_relay.ledger.ingest.submission import Submission, list_absent_names
 from polaris_relay.ledger.references.selection import is_retired
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.ledger.supplements.family import list_parent_sequences, list_supplement_ids
@@ -15,6 +18,7 @@ from polaris_relay.model.api import (
     ObjectStatus,
     ObjectSummary,
     SiteStatus,
+    VerifyProblem,
     VerifyRequest,
 )
 from polaris_relay.model.batch import Problem
@@ -22,7 +26,7 @@ from polaris_relay.model.batch_outcome import list_detector_problems
 from polaris_relay.model.config import NodeRole, SiteRole
 from polaris_relay.model.errors import NotFoundError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.manifest import Exposure, Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.storage.catalog import CatalogRow
 from polaris_relay.transport.routing import list_neighbors
@@ -44,32 +48,40 @@ def list_milestones(state: SiteState, sequences: list[SequenceNumber]) -> list[M
 
 
 def has_reached(core: LedgerCore, key: ObjectKey, milestone: Milestone) -> bool:
-    is_open = core.sealer is not None and key in core.sealer.submissions
-    return not is_open and milestone in list_milestones(core.state, core.state.catalog.list_sequences(key))
+    return milestone in list_milestones(core.state, core.contents.list_settled_sequences(key))
 
 
 def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectStatus:
     state = core.state
-    manifests = state.manifests.list_manifests(key)
-    submission = core.sealer.submissions.get(key) if core.sealer else None
-    if submission is not None:
-        exposure = submission.exposure
-        reason: str | None = (
-            f"{len(submission.files)} of {len(submission.assignments)} files have been uploaded"
-        )
-    elif manifests:
+    contents = core.contents.get_contents(key)
+    manifests = contents.manifests or state.manifests.list_manifests(key)
+    submission = core.ingest.find_submission(key) if core.ingest else None
+    if manifests:
         exposure = manifests[0].exposure
-        reason = next(filter(None, (_explain_wait(core, manifest.sequence) for manifest in manifests)), None)
+    elif submission is not None:
+        exposure = submission.exposure
     else:
         raise NotFoundError(f"site {state.site} knows no {key.kind} {key.object_id!r}")
-    sequences = [manifest.sequence for manifest in manifests]
+    missing_names, abandoned_names = list_absent_names(contents, submission)
+    reason: str | None = None
+    if missing_names:
+        reason = (
+            f"partial: {len(missing_names)} declared files have not arrived, such as {missing_names[0]!r}"
+        )
+    elif contents.is_contested:
+        reason = "two cameras sent different bytes; the committed batch will decide between them"
+    elif not contents.is_settled:
+        reason = "the manifest is not sealed yet"
+    waits = (_explain_wait(core, manifest.sequence) for manifest in manifests)
     return ObjectStatus(
         site=state.site,
-        summary=_summarize_object(core, key, exposure, sequences, sum(m.total_bytes for m in manifests)),
-        milestones=[] if submission else list_milestones(state, sequences),
+        summary=_summarize_contents(core, key, exposure, contents, submission),
+        milestones=list_milestones(state, contents.sequences if contents.is_settled else []),
         manifests=manifests,
+        missing_files=missing_names,
+        abandoned_files=abandoned_names,
         events=state.timeline.list_events(key, exposure, now),
-        waiting_reason=reason,
+        waiting_reason=reason or next(filter(None, waits), None),
         detector_problems=_list_detector_problems(core, key),
         committed_sequence=core.batches.find_sequence(key.object_id)
         if key.kind is ObjectKind.IMAGE
@@ -84,12 +96,14 @@ def list_objects(
     rows_by_key: dict[ObjectKey, list[CatalogRow]] = {}
     for row in core.state.catalog.list_objects(kind, since, until, limit):
         rows_by_key.setdefault(row.object_key, []).append(row)
-    return [
-        _summarize_object(
-            core, key, rows[0].exposure, [row.sequence for row in rows], sum(row.total_bytes for row in rows)
-        )
-        for key, rows in rows_by_key.items()
-    ]
+    summaries = [_summarize_rows(core, key, rows) for key, rows in rows_by_key.items()]
+    for submission in _list_stalled_submissions(core, kind):
+        key, exposure = submission.object_key, submission.exposure
+        if (since or 0) <= exposure.readout_time < (math.inf if until is None else until):
+            summaries.append(
+                _summarize_contents(core, key, exposure, core.contents.get_contents(key), submission)
+            )
+    return sorted(summaries, key=lambda summary: -summary.exposure.readout_time)[:limit]
 
 
 def get_site_status(core: LedgerCore) -> SiteStatus:
@@ -111,7 +125,9 @@ def get_site_status(core: LedgerCore) -> SiteStatus:
         ],
         links=[],
         image_count=len(state.manifests.images - state.images.superseded),
-        held_count=len((inventory.receipts & state.manifests.images) - state.images.superseded),
+        held_count=len(
+            (inventory.receipts & state.manifests.images) - state.images.superseded - core.contents.incomplete
+        ),
         evicted_count=len(inventory.evicted),
         misplaced_count=len(state.holdings.misplaced),
         backlog_count=len(backlog) + len(state.find_unknown_manifests()),
@@ -121,6 +137,7 @@ def get_site_status(core: LedgerCore) -> SiteStatus:
         publishing_site=newest_headers[0].summary.processing_site if newest_headers else None,
         pipeline_ids=list(inventory.pipeline_ids),
         active_pipeline_id=get_active_pipeline(state) if state.role is SiteRole.SOURCE else None,
+        partial_count=len(core.contents.incomplete) + len(_list_stalled_submissions(core, ObjectKind.IMAGE)),
         overdue_count=len(
             state.images.without_known_batch - SequenceSet.from_numbers(state.images.fresh_manifests)
         ),
@@ -139,13 +156,37 @@ def select_for_verification(core: LedgerCore, request: VerifyRequest) -> Sequenc
     state = core.state
     if request.image_id is not None:
         key = ObjectKey(ObjectKind.IMAGE, request.image_id)
-        if not (sequences := state.catalog.list_sequences(key) + list_parent_sequences(state, key)):
+        sequences = state.catalog.list_sequences(key) + list_parent_sequences(state, key)
+        if not sequences and not (core.ingest and core.ingest.find_submission(key)):
             raise NotFoundError(f"site {state.site} knows no image {request.image_id!r}")
         return SequenceSet.from_numbers(sequences)
     if request.since is None:
         return state.manifests.sequences | state.find_unknown_manifests()
     rows = (row for kind in ObjectKind for row in state.catalog.list_objects(kind, request.since, None, None))
     return SequenceSet.from_numbers(row.sequence for row in rows) | state.find_unknown_manifests()
+
+
+def list_partial_images(core: LedgerCore, request: VerifyRequest) -> list[VerifyProblem]:
+    """Name the missing files of the images that `request` selects, except those whose upload is running."""
+    if request.image_id is not None:
+        keys = [ObjectKey(ObjectKind.IMAGE, request.image_id)]
+    else:
+        manifests = filter(None, map(core.state.manifests.get_manifest, core.contents.incomplete))
+        images = itertools.chain[Manifest | Submission](
+            manifests, _list_stalled_submissions(core, ObjectKind.IMAGE)
+        )
+        keys = [image.object_key for image in images if image.exposure.readout_time >= (request.since or 0)]
+    problems = []
+    for key in keys:
+        submission = core.ingest.find_submission(key) if core.ingest else None
+        if missing_names := list_absent_names(core.contents.get_contents(key), submission)[0]:
+            problems.append(VerifyProblem(str(key), "partial", missing_names))
+    return problems
+
+
+def _list_stalled_submissions(core: LedgerCore, kind: ObjectKind) -> list[Submission]:
+    submissions = core.ingest.list_stalled_submissions() if core.ingest else []
+    return [submission for submission in submissions if submission.object_key.kind is kind]
 
 
 def _count_lacking_images(state: SiteState) -> dict[str, int]:
@@ -192,6 +233,28 @@ def _get_node_status(core: LedgerCore, name: str) -> NodeStatus:
         if report := state.holdings.reports.get(name):
             status.free_bytes, status.capacity_bytes = report.free_bytes, report.capacity_bytes
     return status
+
+
+def _summarize_rows(core: LedgerCore, key: ObjectKey, rows: list[CatalogRow]) -> ObjectSummary:
+    if all(core.contents.is_whole(row.sequence) for row in rows):
+        return _summarize_object(core, key, rows[0].exposure, [rows[0].sequence], rows[0].total_bytes)
+    return _summarize_contents(core, key, rows[0].exposure, core.contents.get_contents(key), None)
+
+
+def _summarize_contents(
+    core: LedgerCore,
+    key: ObjectKey,
+    exposure: Exposure,
+    contents: ObjectContents,
+    submission: Submission | None,
+) -> ObjectSummary:
+    """No site holds an object that lacks a declared file, whatever receipts its manifests have."""
+    missing_names, abandoned_names = list_absent_names(contents, submission)
+    sequences = contents.sequences if contents.is_settled else []
+    total_bytes = sum(entry.file.size for entry in contents.entries.values())
+    summary = _summarize_object(core, key, exposure, sequences, total_bytes)
+    summary.partial, summary.missing_file_count = bool(missing_names or abandoned_names), len(missing_names)
+    return summary
 
 
 def _summarize_object(

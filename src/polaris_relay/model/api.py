@@ -13,7 +13,6 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey, validate_file_na
 from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure, Label, Manifest
 from polaris_relay.model.sequence import SequenceNumber
 
-MAX_KNOWN_REFERENCES = 16
 TICKET_HEADER = "Polaris-Ticket"
 DIGEST_HEADER = "Polaris-Digest"
 
@@ -56,8 +55,6 @@ class Declaration(msgspec.Struct, frozen=True):
     """The summit incarnation that the client journaled before it first submitted this image."""
     clocks: ClockComparison | None = None
     """Gives the age of the image, whatever the summit's wall clock shows and however late this arrives."""
-    known_reference_ids: Annotated[list[str], msgspec.Meta(max_length=MAX_KNOWN_REFERENCES)] = []
-    """References that the client has seen distributed. A summit that lacks one has been rolled back."""
     camera_id: Annotated[str, msgspec.Meta(max_length=200)] | None = None
     """Distinguishes cameras that send otherwise equal declarations, so that their files never mix."""
 

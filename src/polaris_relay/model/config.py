@@ -32,8 +32,8 @@ class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
 class Settings(_Table, frozen=True):
     deadline_s: PositiveFloat = 60.0
     failover_threshold_s: PositiveFloat = 3.0
-    seal_timeout_s: PositiveFloat = 30.0
-    """Time without a new file after which an incomplete image is sealed as partial."""
+    seal_timeout_s: PositiveFloat = 600.0
+    """Time without a new file after which an image is published without its missing files."""
     link_timeout_s: PositiveFloat = 2.0
     """Silence after which a link or a node counts as down."""
     link_probe_mb: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 128.0

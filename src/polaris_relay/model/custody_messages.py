@@ -150,16 +150,12 @@ class RelayTelemetry(Message, frozen=True):
     pipeline_errors: dict[str, str] = msgspec.field(default_factory=dict)
 
 
-class UploadFailed(Message, frozen=True):
-    """Summit relay to its ledger: an upload for this object failed with an I/O error."""
-
-    object_key: ObjectKey
-
-
 class FilesStored(Message, frozen=True):
     """Relay to its ledger: these files have just become complete and durable."""
 
     files: list[FileKey]
+    sends_upload_reports: bool = False
+    """False from a relay of release 0.3.0. Only then does the summit ledger seal from this message."""
 
 
 class ShareQuery(Message, frozen=True):

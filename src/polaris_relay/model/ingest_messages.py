@@ -1,5 +1,7 @@
 """Messages inside the summit about objects that still lack declared files."""
 
+from collections.abc import Iterable
+
 import msgspec
 
 from polaris_relay.model.api import DeclaredFile
@@ -31,6 +33,8 @@ class UploadReport(Message, frozen=True):
     is_complete: bool
     """True in the reply to an UploadQuery. False if it lists only new files, which merely saves time."""
     unlogged_files: tuple[UnloggedFile, ...] = ()
+    has_write_errors: bool = False
+    """An upload of this object has just failed with an I/O error, so its camera has not stalled."""
 
 
 class SubmissionUpdate(Message, frozen=True):
@@ -48,3 +52,18 @@ class PipelineUpdate(Message, frozen=True):
     activation_time: float
     """Orders activations. It is a Unix time, raised if necessary to exceed that of the previous one."""
     pipeline_id: str
+
+
+def create_upload_report(
+    key: ObjectKey,
+    entries: Iterable[tuple[bytes, FileKey]],
+    *,
+    is_complete: bool,
+    unlogged_files: Iterable[UnloggedFile] = (),
+    has_write_errors: bool = False,
+) -> UploadReport:
+    """Report `entries`, each of which is a submission ID and a durable file of `key`."""
+    files_by_submission: dict[bytes, list[FileKey]] = {}
+    for submission_id, file in entries:
+        files_by_submission.setdefault(submission_id, []).append(file)
+    return UploadReport(key, files_by_submission, is_complete, tuple(unlogged_files), has_write_errors)

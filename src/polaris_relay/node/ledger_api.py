@@ -8,10 +8,10 @@ from aiohttp import web
 
 from polaris_relay.ledger import status as ledger_status
 from polaris_relay.ledger.core import LedgerCore
-from polaris_relay.ledger.ingest.pinning import activate_pipeline
-from polaris_relay.ledger.ingest.sealing import Sealer
+from polaris_relay.ledger.ingest.core import IngestCore
 from polaris_relay.ledger.verification import Verification
 from polaris_relay.model.api import (
+    Abandonment,
     Declaration,
     Milestone,
     PipelineActivation,
@@ -22,8 +22,8 @@ from polaris_relay.model.api import (
     VerifyRequest,
 )
 from polaris_relay.model.credentials import CredentialRole
-from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.model.errors import InvalidInputError, RetryableError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.node.http_server import (
     OBJECT_KIND_PATTERN,
     get_object_key,
@@ -35,14 +35,15 @@ from polaris_relay.node.ledger_driver import LedgerDriver
 from polaris_relay.runtime.http import create_json_response
 
 MAX_WAIT_S = 60.0
+_REPLICATION_TIMEOUT_S = 2.0
 DEFAULT_LIST_LIMIT = 1000
 MAX_LIST_LIMIT = 10_000
 
 
-def _require_sealer(core: LedgerCore) -> Sealer:
-    if core.sealer is None:
+def _require_ingest(core: LedgerCore) -> IngestCore:
+    if core.ingest is None:
         raise InvalidInputError(f"this route is served by the source site's ledger, not by {core.state.site}")
-    return core.sealer
+    return core.ingest
 
 
 class LedgerApi:
@@ -55,6 +56,7 @@ class LedgerApi:
         return [
             web.get("/v1/incarnation", require_role(self._get_incarnation, ingest)),
             web.post("/v1/declarations", require_role(self._declare_object, ingest)),
+            web.post("/v1/objects/image/{id}/abandonment", require_role(self._abandon_files, ingest)),
             web.get(objects_path + "/{id}", require_role(self._get_object, ingest)),
             web.get(objects_path, require_role(self._list_objects, CredentialRole.GATEWAY)),
             web.get("/v1/status", require_role(self._get_status)),
@@ -64,15 +66,28 @@ class LedgerApi:
         ]
 
     async def _get_incarnation(self, request: web.Request) -> web.Response:
-        incarnation = await self._driver.call_core(lambda core, now: core.state.incarnation)
+        incarnation = await self._driver.call_core(
+            lambda core, now: core.publisher.create_incarnation_token()
+        )
         return create_json_response(SummitIdentity(incarnation, time.monotonic()))
 
     async def _declare_object(self, request: web.Request) -> web.Response:
         declaration = await read_json_body(request, Declaration)
         plan = await self._driver.call_core(
-            lambda core, now: _require_sealer(core).declare_object(declaration, now), is_write=True
+            lambda core, now: _require_ingest(core).declare_object(declaration, now), is_write=True
         )
         return create_json_response(plan)
+
+    async def _abandon_files(self, request: web.Request) -> web.Response:
+        key = ObjectKey(ObjectKind.IMAGE, request.match_info["id"])
+        abandonment = await read_json_body(request, Abandonment)
+        await self._driver.call_core(
+            lambda core, now: _require_ingest(core).abandon_files(key, abandonment, now), is_write=True
+        )
+        status = await self._driver.call_core(
+            lambda core, now: ledger_status.get_object_status(core, key, now)
+        )
+        return create_json_response(status)
 
     async def _get_object(self, request: web.Request) -> web.Response:
         key, timeout_s = get_object_key(request), get_query_number(request, "timeout_s", MAX_WAIT_S)
@@ -112,6 +127,7 @@ class LedgerApi:
 
         def start_verification(core: LedgerCore, now: float) -> None:
             def send_report(verification: Verification, now: float) -> None:
+                verification.report.problems += ledger_status.list_partial_images(core, verify_request)
                 if not core.state.inventories.reachable_sites:
                     # Without a peer's inventory, this site cannot tell which objects it has never heard of.
                     verification.report.problems.append(VerifyProblem("site/every other", "unreachable"))
@@ -125,10 +141,15 @@ class LedgerApi:
 
     async def _activate_pipeline(self, request: web.Request) -> web.Response:
         activation = await read_json_body(request, PipelineActivation)
+        await self._driver.call_core(
+            lambda core, now: _require_ingest(core).activations.activate_pipeline(activation.pipeline_id),
+            is_write=True,
+        )
 
-        def activate(core: LedgerCore, now: float) -> None:
-            _require_sealer(core)
-            activate_pipeline(core.state, activation.pipeline_id)
+        def is_replicated(core: LedgerCore) -> bool:
+            return _require_ingest(core).activations.is_replicated
 
-        await self._driver.call_core(activate, is_write=True)
+        await self._driver.wait_until(is_replicated, _REPLICATION_TIMEOUT_S)
+        if not await self._driver.call_core(lambda core, now: is_replicated(core)):
+            raise RetryableError("the summit's other ledger replicas have not confirmed the activation")
         return create_json_response(activation)

@@ -19,19 +19,20 @@ from polaris_relay.custody.relay.instructions import (
 )
 from polaris_relay.model.api import NodeStatus
 from polaris_relay.model.batch import DetectorResult
-from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.custody_messages import (
     Chunk,
     ChunkData,
     FileCustody,
     Forwarding,
     RelayTelemetry,
-    UploadFailed,
+    Urgency,
 )
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.network import Envelope, Message, NetworkView, Outbox, Priority
 from polaris_relay.node.cutout_service import CutoutService
+from polaris_relay.node.upload_service import UploadService
 from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
 from polaris_relay.pipeline.registry import list_pipeline_ids
 from polaris_relay.storage.file_store import FileStore
@@ -65,6 +66,8 @@ class RelayDriver:
             config, node_name, on_message=self._handle_message, on_view=self._handle_view, chunk_handler=self
         )
         self._cutouts = CutoutService(store, pool, self.mesh.send) if pool else None
+        is_source = config.sites[config.nodes[node_name].site].role is SiteRole.SOURCE
+        self.uploads = UploadService(config, node_name, store, self.mesh.send) if is_source else None
         self._has_output = asyncio.Event()
         self._unfinished_lookups: dict[Hashable, set[FileKey]] = defaultdict(set)
 
@@ -84,16 +87,15 @@ class RelayDriver:
         status.pipeline_errors = self._pool.get_errors() if self._pool else {}
         return status
 
-    def handle_file_ingested(self, file: FileKey, forwarding: Forwarding, readout: float) -> None:
-        self._core.handle_file_ingested(file, forwarding, readout, time.monotonic())
+    def handle_file_ingested(
+        self, file: FileKey, forwarding: Forwarding, urgency: Urgency, readout: float
+    ) -> None:
+        self._core.handle_file_ingested(file, forwarding, urgency, readout, time.monotonic())
         self._has_output.set()
 
     def send_to_ledgers(self, message: Message) -> None:
         self._core.send_to_ledgers(message)
         self._has_output.set()
-
-    def report_failed_upload(self, file: FileKey) -> None:
-        self.send_to_ledgers(UploadFailed(file.object_key))
 
     def get_pending_priority(self, peer: str) -> Priority | None:
         return self._core.get_pending_priority(peer)
@@ -123,6 +125,8 @@ class RelayDriver:
     def _handle_message(self, envelope: Envelope) -> None:
         self._core.handle_message(envelope, time.monotonic())
         self._has_output.set()
+        if self.uploads is not None:
+            self.uploads.handle_message(envelope)
         if self._cutouts is not None:
             self._cutouts.handle_message(envelope)
 

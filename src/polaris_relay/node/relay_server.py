@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-from polaris_relay.model.config import ClusterConfig, SiteRole
+from polaris_relay.model.config import ClusterConfig
 from polaris_relay.node.http_server import create_application, serve_application
 from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.node.relay_api import RelayApi
@@ -20,10 +20,11 @@ async def serve_relay(
         driver = RelayDriver(config, node_name, store, pool, tasks)
         await driver.mesh.start()
         stack.push_async_callback(driver.mesh.close)
+        if driver.uploads is not None:
+            stack.push_async_callback(driver.uploads.close)
         driver.start()
         app = create_application()
-        is_source = config.sites[config.nodes[node_name].site].role is SiteRole.SOURCE
-        app.add_routes(RelayApi(driver, store).list_routes(accepts_uploads=is_source))
+        app.add_routes(RelayApi(driver, store).list_routes())
         add_monitoring_routes(
             app,
             is_ready=driver.is_ready,

@@ -34,7 +34,7 @@ from polaris_relay.model.custody_messages import (
     ShareQuery,
     Urgency,
 )
-from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.network import Envelope, Message, NetworkView, Outbox, Priority
 
 MAX_QUERIED_FILES = 16_384
@@ -77,9 +77,10 @@ class RelayCore:
         """Queue `message` for every ledger replica of this site."""
         self._ledgers.send_to_all(message)
 
-    def handle_file_ingested(self, file: FileKey, forwarding: Forwarding, readout: float, now: float) -> None:
+    def handle_file_ingested(
+        self, file: FileKey, forwarding: Forwarding, urgency: Urgency, readout: float, now: float
+    ) -> None:
         """Start moving a file that the camera uploaded and that is now durable."""
-        urgency = Urgency.FRESH if file.object_key.kind is ObjectKind.IMAGE else Urgency.REFERENCE
         self._unreported_files[file] = None
         self._sender.push_file(
             FileCustody(file, file.all_blocks), forwarding, urgency, readout, self._site, now
@@ -164,7 +165,7 @@ class RelayCore:
             self._outbox.send(peer, CustodySignal(files))
         self._unsent_signals.clear()
         if self._unreported_files:
-            self.send_to_ledgers(FilesStored(list(self._unreported_files)))
+            self.send_to_ledgers(FilesStored(list(self._unreported_files), sends_upload_reports=True))
             self._unreported_files.clear()
         self._sender.send_queries(now)
         self._tasks.send_results()

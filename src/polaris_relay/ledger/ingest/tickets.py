@@ -1,7 +1,7 @@
 """Upload tickets: what a summit relay needs to forward a file without asking its ledger.
 
 A ticket grants nothing. Only ingest certificates can upload, and the manifest is built from the ledger's
-own record, so an altered ticket can only misplace a file.
+own record of the submission, so an altered ticket cannot add a name or change a pairing.
 """
 
 import base64
@@ -10,9 +10,9 @@ import binascii
 import msgspec
 
 from polaris_relay.ledger.ingest.pairing import Assignment
-from polaris_relay.model.custody_messages import Forwarding
+from polaris_relay.model.custody_messages import Forwarding, Urgency
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, create_task
 
 
@@ -23,6 +23,17 @@ class Ticket(msgspec.Struct, frozen=True, array_like=True):
     pipeline_id: str | None
     exposure: Exposure
     age_s: float
+    submission_id: bytes = b""
+    """The relay logs the file under this ID, and reports it with the file."""
+    digest: bytes | None = None
+    """Set if the submission already has bytes under this name. The relay refuses others."""
+
+    @property
+    def urgency(self) -> Urgency:
+        """A calibration frame yields no alerts, so it never precedes a science image on a link."""
+        if self.object_key.kind is ObjectKind.REFERENCE:
+            return Urgency.REFERENCE
+        return Urgency.BACKLOG if self.exposure.is_calibration else Urgency.FRESH
 
     def create_forwarding(self, file: FileKey) -> Forwarding:
         task = create_task(self.assignment.create_entry(file), self.pipeline_id, self.exposure)

@@ -57,7 +57,7 @@ def check_results(record: AuditRecord) -> Iterator[str]:
     """Each detector has the right alerts, unless the summit lost a disk before the image was saved."""
     for image_id, batch in record.batches.items():
         image = record.run.images[image_id]
-        is_overdue = (image.saved_s or math.inf) - image.readout_s > Settings().seal_timeout_s
+        is_overdue = (image.saved_s or math.inf) - image.readout_s > Settings().deadline_s / 2
         may_be_lost = is_overdue and _has_summit_lost_disk(record, image)
         allowed_statuses = {DetectorStatus.FAILED} if may_be_lost else set()
         if set(batch.wrong_detectors.values()) - allowed_statuses:

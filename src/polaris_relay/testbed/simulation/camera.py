@@ -9,6 +9,7 @@ from polaris_relay.model.api import Declaration, DeclaredFile, Milestone
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, FileEntry
+from polaris_relay.testbed.simulation.checker import SafetyChecker
 from polaris_relay.testbed.simulation.ledger_process import LedgerProcess
 from polaris_relay.testbed.simulation.process import WALL_CLOCK_ORIGIN
 from polaris_relay.testbed.simulation.relay_process import RelayProcess
@@ -25,23 +26,40 @@ _MAX_UPLOAD_S = 0.4
 class Submission:
     key: ObjectKey
     files: dict[str, FileKey]
+    """The declared files, by name."""
     token: bytes | None = None
     is_first: bool = True
     is_finished: bool = False
+    declaration: Declaration | None = None
+    """What the running client process repeats. The next process has another readout time and camera ID."""
+    stalled_names: set[str] = dataclasses.field(default_factory=set)
+    """Files that the camera declares and does not upload for now."""
 
 
 class SimulatedCamera:
-    def __init__(self, scheduler: Scheduler, summit: LedgerProcess, relays: dict[str, RelayProcess]) -> None:
+    def __init__(
+        self,
+        scheduler: Scheduler,
+        ledgers: list[LedgerProcess],
+        relays: dict[str, RelayProcess],
+        checker: SafetyChecker,
+    ) -> None:
+        """`ledgers` are the summit's replicas."""
         self.submissions: list[Submission] = []
+        self.stalled_names: set[str] = set()
+        """Files that a stalled readout host uploads for no image."""
         self._scheduler = scheduler
-        self._summit = summit
+        self._ledgers = ledgers
         self._relays = relays
+        self._checker = checker
 
-    def create_submission(self, kind: ObjectKind = ObjectKind.IMAGE) -> Submission:
+    def create_submission(
+        self, kind: ObjectKind = ObjectKind.IMAGE, file_sizes: dict[str, int] = _FILE_SIZES
+    ) -> Submission:
         key = ObjectKey(kind, f"{kind}-{len(self.submissions)}")
         files = {
             name: FileKey(key, name, size, self._scheduler.rng.randbytes(32))
-            for name, size in _FILE_SIZES.items()
+            for name, size in file_sizes.items()
         }
         self.submissions.append(Submission(key, files))
         return self.submissions[-1]
@@ -51,39 +69,53 @@ class SimulatedCamera:
             self.submit_once(submission)
             self._scheduler.call_later(_RETRY_INTERVAL_S, self.submit_until_finished, submission)
 
+    def restart_client(self) -> None:
+        """Kill the client process. The next one has its journal, and declares each object anew."""
+        for submission in self.submissions:
+            submission.declaration = None
+
     def resubmit_object(self, submission: Submission) -> None:
         """Submit again without a token, as `polaris ingest --resubmit` does."""
         submission.token, submission.is_first, submission.is_finished = None, False, False
+        submission.declaration = None
         self.submit_until_finished(submission)
 
-    def submit_once(self, submission: Submission) -> None:
-        if self._summit.is_responsive:
-            self._summit.run_event(self._send_request, submission)
+    def submit_once(self, submission: Submission, ledger: LedgerProcess | None = None) -> None:
+        """Send one request to `ledger`, by default to any replica that answers."""
+        if ledgers := [item for item in ([ledger] if ledger else self._ledgers) if item.is_responsive]:
+            ledger = self._scheduler.rng.choice(ledgers) if len(ledgers) > 1 else ledgers[0]
+            ledger.run_event(self._send_request, ledger, submission)
 
-    def _send_request(self, submission: Submission) -> None:
-        core = self._summit.machine
+    def _send_request(self, ledger: LedgerProcess, submission: Submission) -> None:
+        core = ledger.machine
         if submission.is_first:
             submission.is_first = False
-            submission.token = core.state.incarnation if isinstance(core, LedgerCore) else core.incarnation
-        self._scheduler.trace_event("camera submits", submission.key)
+            submission.token = core.publisher.create_incarnation_token()
+        self._scheduler.trace_event("camera submits", submission.key, "to", ledger.name)
         exposure = Exposure(WALL_CLOCK_ORIGIN + self._scheduler.now)
-        if isinstance(core, LedgerCore):
-            is_image = submission.key.kind is ObjectKind.IMAGE
-            milestone = Milestone.SAVED if is_image else Milestone.DISTRIBUTED
-            submission.is_finished = has_reached(core, submission.key, milestone)
-            self._upload_files(core, submission, exposure)
-        else:
+        if not isinstance(core, LedgerCore):
             entries = [FileEntry(file, 0, name, reference=file) for name, file in submission.files.items()]
             core.seal_image(submission.key, exposure, entries, submission.token)
-            submission.is_finished = self._summit.batches.find_header(submission.key.object_id) is not None
+            submission.is_finished = ledger.batches.find_header(submission.key.object_id) is not None
+            return
+        if submission.declaration is None:
+            files = [DeclaredFile(name) for name in submission.files]
+            camera_id = self._scheduler.rng.randbytes(8).hex()
+            submission.declaration = Declaration(
+                submission.key, exposure, files, token=submission.token, camera_id=camera_id
+            )
+        is_image = submission.key.kind is ObjectKind.IMAGE
+        milestone = Milestone.SAVED if is_image else Milestone.DISTRIBUTED
+        submission.is_finished = has_reached(core, submission.key, milestone)
+        self._upload_files(ledger, core, submission)
+        if submission.is_finished:
+            self._checker.check_declared_files(submission.files.values())
 
-    def _upload_files(self, core: LedgerCore, submission: Submission, exposure: Exposure) -> None:
-        assert core.sealer is not None
-        files = [DeclaredFile(name) for name in submission.files]
-        declaration = Declaration(submission.key, exposure, files, token=submission.token)
+    def _upload_files(self, ledger: LedgerProcess, core: LedgerCore, submission: Submission) -> None:
+        assert core.ingest is not None and submission.declaration is not None
         try:
-            plan = core.sealer.declare_object(declaration, self._scheduler.now)
-            self._summit.disk.check_space()
+            plan = core.ingest.declare_object(submission.declaration, self._scheduler.now)
+            ledger.disk.check_space()
         except RetryableError:
             submission.is_finished = False
             return
@@ -92,7 +124,7 @@ class SimulatedCamera:
             relay = next(
                 (self._relays[name] for name in upload.relays if self._relays[name].is_responsive), None
             )
-            if relay is not None:
+            if relay is not None and upload.name not in submission.stalled_names | self.stalled_names:
                 upload_s = self._scheduler.rng.uniform(0, _MAX_UPLOAD_S)
                 file, ticket = submission.files[upload.name], decode_ticket(upload.ticket)
                 self._scheduler.call_later(upload_s, relay.create_callback(relay.store_upload), file, ticket)

@@ -10,6 +10,8 @@ A copy that a fault destroyed still counts until it is repaired, because no prot
 loss. The fault injector damages one site at a time, so at least one counted copy is real.
 """
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
@@ -101,6 +103,11 @@ class SafetyChecker:
         self.saved_sequences.add(manifest.sequence)
         for entry in manifest.entries:
             self._check_copies(entry.file, "reported as saved")
+
+    def check_declared_files(self, files: Iterable[FileKey]) -> None:
+        """Check the declared `files` of an object when the camera learns that it is saved."""
+        for file in files:
+            self._check_copies(file, "declared, and its object reported as saved,")
 
     def check_deletion(self, relay: str, file: FileKey) -> None:
         """Check the state after `relay` has deleted an intact copy of `file`."""

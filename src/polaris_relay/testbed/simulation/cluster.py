@@ -80,7 +80,8 @@ class SimulatedCluster:
                 self.gateways[name] = GatewayProcess(environment, name)
         self.batch_holders: list[BatchHolderProcess] = [*self.ledgers.values(), *self.gateways.values()]
         self.processes: dict[str, SimulatedProcess[Any]] = {**self.ledgers, **self.relays, **self.gateways}
-        self.camera = SimulatedCamera(scheduler, self.ledgers[SUMMIT], self.relays)
+        summit_ledgers = [self.ledgers[name] for name in config.list_ledgers("summit")]
+        self.camera = SimulatedCamera(scheduler, summit_ledgers, self.relays, self.checker)
         self._stale_views: set[str] = set()
 
     def start_cluster(self) -> None:

@@ -19,8 +19,9 @@ from polaris_relay.ledger.ingest.tickets import Ticket
 from polaris_relay.model.batch import DETECTION_BYTES, DetectorResult, DetectorStatus
 from polaris_relay.model.custody_messages import Chunk, CustodySignal, Urgency
 from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.ingest_messages import UploadQuery, create_upload_report
 from polaris_relay.model.manifest import DetectorTask
-from polaris_relay.model.network import Outgoing
+from polaris_relay.model.network import Envelope, Outgoing
 from polaris_relay.testbed.simulation.process import Environment, SimulatedProcess
 from polaris_relay.testbed.simulation.relay_store import DEFAULT_CAPACITY_BYTES, MemoryFileStore, RelayDisk
 
@@ -57,7 +58,12 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
     def store_upload(self, file: FileKey, ticket: Ticket) -> None:
         now = self._scheduler.now
         if self._store.write_blocks(file, file.all_blocks, Urgency.FRESH):
-            self.machine.handle_file_ingested(file, ticket.create_forwarding(file), now - ticket.age_s, now)
+            self.disk.uploads[ticket.submission_id, file] = None
+            self.machine.send_to_ledgers(
+                create_upload_report(file.object_key, [(ticket.submission_id, file)], is_complete=False)
+            )
+            forwarding = ticket.create_forwarding(file)
+            self.machine.handle_file_ingested(file, forwarding, ticket.urgency, now - ticket.age_s, now)
 
     def receive_chunk(self, peer: str, chunk: Chunk, is_valid: bool, sent_time: float) -> None:
         def store_chunk() -> None:
@@ -68,6 +74,15 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
             self.machine.handle_chunk_stored(peer, chunk, custody, sent_time, self._scheduler.now)
 
         self._scheduler.call_later(self._draw_sync_s(), self.create_callback(store_chunk))
+
+    def _handle_message(self, envelope: Envelope) -> None:
+        super()._handle_message(envelope)
+        if isinstance(query := envelope.message, UploadQuery):
+            key, disk = query.object_key, self.disk
+            entries = [
+                entry for entry in disk.uploads if entry[1].object_key == key and disk.is_complete(entry[1])
+            ]
+            self._outbox.send(envelope.source, create_upload_report(key, entries, is_complete=True))
 
     def _create_machine(self, rng: random.Random) -> None:
         config = self._environment.config

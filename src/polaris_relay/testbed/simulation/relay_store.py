@@ -23,6 +23,8 @@ class RelayDisk:
     corrupt_files: set[FileKey] = dataclasses.field(default_factory=set)
     manifests: dict[SequenceNumber, Manifest] = dataclasses.field(default_factory=dict)
     intact: SequenceSet = dataclasses.field(default_factory=SequenceSet)
+    uploads: dict[tuple[bytes, FileKey], None] = dataclasses.field(default_factory=dict)
+    """The upload log: a submission ID and a file."""
     capacity_bytes: int = DEFAULT_CAPACITY_BYTES
     confirmation_count: int = 0
     has_new_files: bool = True

@@ -2,7 +2,6 @@
 
 import contextlib
 import enum
-import itertools
 import random
 from collections.abc import Callable
 from typing import Any
@@ -11,13 +10,13 @@ from unittest import mock
 from msgspec.structs import replace
 
 from polaris_relay.ledger import eviction
-from polaris_relay.ledger.ingest.sealing import Sealer, Submission
+from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.custody_messages import Chunk, FileCustody
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.network import Envelope
 from polaris_relay.model.publication_messages import Ballot, Prepare, RecoveryReply, RecoveryRequest, Register
-from polaris_relay.model.sequence import EMPTY_SEQUENCES
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber
 from polaris_relay.publication.acceptor import Acceptor
 from polaris_relay.publication.proposer import Proposer
 from polaris_relay.publication.publisher import Publisher
@@ -116,10 +115,10 @@ def _merge_without_bytes(
     original(recovery, source, RecoveryReply(reply.incarnation, registers, EMPTY_SEQUENCES), now)
 
 
-def _continue_sequence(original: Original, sealer: Sealer, submission: Submission) -> None:
-    if newest := next(reversed(sealer._state.manifests.images), None):
-        sealer._epochs[True], sealer._counters[True] = newest.epoch, itertools.count(newest.counter + 1)
-    original(sealer, submission)
+def _continue_sequence(original: Original, allocator: SequenceAllocator, *, needs_batch: bool) -> object:
+    if newest := next(reversed(allocator._state.manifests.images), None):
+        allocator._next_numbers[True] = SequenceNumber(newest.epoch, newest.counter + 1)
+    return original(allocator, needs_batch=needs_batch)
 
 
 def _use_local_sequence(original: Original, publisher: Publisher, *arguments: object) -> None:
@@ -145,7 +144,7 @@ _WRAPPERS: dict[SeededBug, tuple[object, str, Callable[..., object]]] = {
     SeededBug.FENCE_BY_INCARNATION: (Voter, "handle_message", _fence_by_incarnation),
     SeededBug.ANSWER_ONLY_RECOVERED: (Recovery, "handle_request", _answer_only_recovered),
     SeededBug.MERGE_WITHOUT_BYTES: (Recovery, "handle_reply", _merge_without_bytes),
-    SeededBug.CONTINUE_SEQUENCE: (Sealer, "_seal", _continue_sequence),
+    SeededBug.CONTINUE_SEQUENCE: (SequenceAllocator, "create_sequence", _continue_sequence),
     SeededBug.LOCAL_SEQUENCE: (Publisher, "__init__", _use_local_sequence),
 }
 
@@ -158,4 +157,6 @@ def inject_bug(bug: SeededBug | None) -> contextlib.AbstractContextManager[objec
         return mock.patch.object(eviction, "REQUIRED_COPY_COUNT", 1)
     owner, name, wrapper = _WRAPPERS[bug]
     original = getattr(owner, name)
-    return mock.patch.object(owner, name, lambda *arguments: wrapper(original, *arguments))
+    return mock.patch.object(
+        owner, name, lambda *arguments, **keywords: wrapper(original, *arguments, **keywords)
+    )

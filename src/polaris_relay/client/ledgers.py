@@ -1,0 +1,68 @@
+"""Sends each request to whichever ledger replica of a site answers it.
+
+A dead replica refuses the connection, and an emptied one answers with an error, so the next is asked at once.
+A paused replica says nothing, so the next is asked after a short delay, while the first request stays open.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.errors import NotFoundError, RetryableError
+
+HEDGE_DELAY_S = 0.3
+"""Time without a reply after which the request also goes to the next replica."""
+
+T = TypeVar("T")
+
+
+class LedgerSelector:
+    def __init__(self, config: ClusterConfig) -> None:
+        self._ledgers = {site: config.list_ledgers(site) for site in config.sites}
+        """The replicas of each site, in the order in which they are asked."""
+
+    async def call_ledger(
+        self,
+        site: str,
+        send_request: Callable[[str], Awaitable[T]],
+        *,
+        hedge_delay_s: float | None = HEDGE_DELAY_S,
+    ) -> T:
+        """Return the first result of `send_request(ledger_name)`, which must be idempotent.
+
+        The replica that gave it is asked first from then on. With `hedge_delay_s=None`, the next replica is
+        asked only after a failure. Raises NotFoundError if a majority of the replicas does, and otherwise
+        RetryableError if every replica fails. Any other error is final.
+        """
+        ledgers = self._ledgers[site]
+        unasked = list(ledgers)
+        requests: dict[asyncio.Future[T], str] = {}
+        not_found_errors: list[NotFoundError] = []
+        retryable_errors: list[RetryableError] = []
+        try:
+            while unasked or requests:
+                if unasked:
+                    name = unasked.pop(0)
+                    requests[asyncio.ensure_future(send_request(name))] = name
+                finished, _ = await asyncio.wait(
+                    requests, timeout=hedge_delay_s if unasked else None, return_when=asyncio.FIRST_COMPLETED
+                )
+                for request in finished:
+                    name = requests.pop(request)
+                    try:
+                        result = request.result()
+                    except NotFoundError as error:
+                        not_found_errors.append(error)
+                    except RetryableError as error:
+                        retryable_errors.append(error)
+                    else:
+                        self._ledgers[site] = sorted(ledgers, key=lambda ledger: ledger != name)
+                        return result
+                if 2 * len(not_found_errors) > len(ledgers) and not unasked:
+                    raise not_found_errors[0]
+        finally:
+            for request in requests:
+                request.cancel()
+            await asyncio.gather(*requests, return_exceptions=True)
+        raise type(retryable_errors[0])("; ".join(map(str, [*retryable_errors, *not_found_errors])))

@@ -1,0 +1,124 @@
+"""What all the manifests of an object add up to, and which images still lack declared files."""
+
+import itertools
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.manifest import FileEntry, Manifest
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+
+_MAX_EXAMINED_PER_TICK = 8
+"""Bounds the work on a catalog of release 0.3.0, none of whose manifests has been examined."""
+
+
+@dataclass(frozen=True)
+class ObjectContents:
+    manifests: list[Manifest]
+    """The manifests of one camera's bytes. The first describes the object, and is no supplement."""
+    entries: dict[str, FileEntry]
+    """By file name."""
+    missing_names: frozenset[str]
+    """Declared files that no manifest lists and that are not abandoned."""
+    abandoned_names: frozenset[str]
+    is_contested: bool
+    """Another manifest has other bytes under one of the names, and no batch has chosen between them yet."""
+
+    @property
+    def is_sealed(self) -> bool:
+        return bool(self.manifests)
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether `manifests` are all that the camera waits for, so that their copies decide a milestone."""
+        return self.is_sealed and not self.missing_names and not self.is_contested
+
+    @property
+    def absent_names(self) -> frozenset[str]:
+        return self.missing_names | self.abandoned_names
+
+    @property
+    def sequences(self) -> list[SequenceNumber]:
+        return [manifest.sequence for manifest in self.manifests]
+
+
+def find_conflict(entries: dict[str, FileEntry], files: Iterable[FileKey]) -> FileKey | None:
+    """Return one of `files` whose name has other bytes in `entries`."""
+    return next((file for file in files if file.name in entries and entries[file.name].file != file), None)
+
+
+def get_object_contents(
+    state: SiteState, key: ObjectKey, committed_sequence: SequenceNumber | None
+) -> ObjectContents:
+    """Combine the manifests of `key`. Of two that conflict, the batch's stands, or else the older.
+
+    A lost disk can leave only supplements. They yield no batch, so the object then counts as unsealed.
+    """
+    candidates = sorted(
+        state.manifests.list_manifests(key),
+        key=lambda manifest: (manifest.sequence != committed_sequence, manifest.is_supplement),
+    )
+    if all(manifest.is_supplement for manifest in candidates):
+        candidates = []
+    manifests: list[Manifest] = []
+    entries: dict[str, FileEntry] = {}
+    for manifest in candidates:
+        if find_conflict(entries, (entry.file for entry in manifest.entries)) is None:
+            manifests.append(manifest)
+            entries = {entry.file.name: entry for entry in manifest.entries} | entries
+    abandoned_names = frozenset(name for m in manifests for name in m.abandoned_files if name not in entries)
+    missing_names = frozenset(name for m in manifests for name in m.missing_files if name not in entries)
+    is_contested = len(manifests) < len(candidates) and manifests[0].needs_batch and not committed_sequence
+    return ObjectContents(manifests, entries, missing_names - abandoned_names, abandoned_names, is_contested)
+
+
+class ContentsIndex:
+    """Remembers which manifests belong to a partial image, so that a listing need not read them all."""
+
+    def __init__(self, state: SiteState, find_committed: Callable[[str], SequenceNumber | None]) -> None:
+        self._state = state
+        self._find_committed = find_committed
+
+    @property
+    def incomplete(self) -> SequenceSet:
+        """The first manifest of each image that has missing files."""
+        return self._state.sets["contents/incomplete"]
+
+    def get_contents(self, key: ObjectKey) -> ObjectContents:
+        return get_object_contents(self._state, key, self._find_committed(key.object_id))
+
+    def is_whole(self, sequence: SequenceNumber) -> bool:
+        """Whether `sequence` is known to be its object's only manifest, and to list every declared file."""
+        return (
+            sequence in self._state.sets["contents/examined"]
+            and sequence not in self._state.sets["contents/irregular"]
+        )
+
+    def list_settled_sequences(self, key: ObjectKey) -> list[SequenceNumber]:
+        """Return the manifests that make up `key`, or none while it lacks a file or is contested."""
+        sequences = self._state.catalog.list_sequences(key)
+        if all(map(self.is_whole, sequences)):
+            return sequences
+        if any(sequence in self.incomplete for sequence in sequences):
+            return []
+        contents = self.get_contents(key)
+        return contents.sequences if contents.is_settled else []
+
+    def examine_object(self, key: ObjectKey) -> None:
+        """Call this when `key` has a new manifest."""
+        contents, sets = self.get_contents(key), self._state.sets
+        sequences = self._state.catalog.list_sequences(key)
+        is_irregular = len(sequences) > 1 or bool(contents.absent_names) or not contents.is_sealed
+        for sequence in sequences:
+            sets.set_membership("contents/examined", sequence, True)
+            sets.set_membership("contents/irregular", sequence, is_irregular)
+            is_incomplete = bool(contents.missing_names) and sequence == contents.manifests[0].sequence
+            sets.set_membership("contents/incomplete", sequence, is_incomplete)
+
+    def handle_tick(self, now: float) -> None:
+        manifests = self._state.manifests
+        unexamined = manifests.sequences - self._state.sets["contents/examined"]
+        for sequence in itertools.islice(reversed(unexamined), _MAX_EXAMINED_PER_TICK):
+            if manifest := manifests.get_manifest(sequence):
+                self.examine_object(manifest.object_key)

@@ -1,0 +1,139 @@
+"""A summit relay's side of sealing: it logs uploads, and tells its ledgers which of them it holds."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar, TypeVarTuple
+
+from cachetools import TTLCache
+
+from polaris_relay.client.declaration import create_declaration
+from polaris_relay.client.local_files import compute_file_key
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.errors import PolarisError
+from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.ingest_messages import UnloggedFile, UploadQuery, create_upload_report
+from polaris_relay.model.network import Envelope, Message, Priority
+from polaris_relay.runtime.tasks import TaskSet
+from polaris_relay.storage.file_store import FileStore
+from polaris_relay.storage.files.layout import StoreLayout, list_directory
+from polaris_relay.storage.upload_log import LogEntry, UploadLog
+
+logger = logging.getLogger(__name__)
+
+_MAX_FAILING_OBJECTS = 1024
+_WRITE_ERROR_TTL_S = 3.0
+
+T = TypeVar("T")
+Arguments = TypeVarTuple("Arguments")
+
+
+class UploadService:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        node_name: str,
+        store: FileStore,
+        send: Callable[[str, Message, Priority], None],
+    ) -> None:
+        node = config.nodes[node_name]
+        self._ledgers = config.list_ledgers(node.site)
+        self._keywords = config.keywords
+        self._store = store
+        self._send = send
+        self._layout = StoreLayout(Path(node.data_directory))
+        self._log = UploadLog(self._layout.root)
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="upload-log")
+        self._write_lock = asyncio.Lock()
+        self._unwritten_entries: list[LogEntry] = []
+        self._next_write: asyncio.Task[None] | None = None
+        """The write that will take `_unwritten_entries`."""
+        self._unreported_entries: dict[ObjectKey, list[LogEntry]] = {}
+        self._running_queries: set[tuple[str, UploadQuery]] = set()
+        self._failing_objects: TTLCache[ObjectKey, None] = TTLCache(_MAX_FAILING_OBJECTS, _WRITE_ERROR_TTL_S)
+        self._tasks = TaskSet()
+
+    async def close(self) -> None:
+        await self._tasks.close()
+        async with self._write_lock:
+            await self._run_in_thread(self._log.close)
+        self._executor.shutdown()
+
+    def log_upload(self, submission_id: bytes, file: FileKey) -> "asyncio.Task[None]":
+        """Return the write that makes the entry durable. Uploads that overlap share it, and its sync."""
+        self._unwritten_entries.append((submission_id, file))
+        if self._next_write is None:
+            self._next_write = asyncio.create_task(self._write_entries())
+            # Marks the exception as retrieved, in case every upload fails before it waits for the write.
+            self._next_write.add_done_callback(lambda task: task.cancelled() or task.exception())
+        return self._next_write
+
+    def report_upload(self, submission_id: bytes, file: FileKey) -> None:
+        """Tell the ledgers that `file` is durable, ahead of their next query."""
+        if not self._unreported_entries:
+            asyncio.get_running_loop().call_soon(self._send_new_entries)
+        self._unreported_entries.setdefault(file.object_key, []).append((submission_id, file))
+
+    def record_write_error(self, file: FileKey) -> None:
+        self._failing_objects[file.object_key] = None
+
+    def handle_message(self, envelope: Envelope) -> None:
+        ledger, query = envelope.source, envelope.message
+        is_query = ledger in self._ledgers and (ledger, query) not in self._running_queries
+        if isinstance(query, UploadQuery) and is_query:
+            self._running_queries.add((ledger, query))
+            self._tasks.start_task(self._answer_query(ledger, query))
+
+    async def _run_in_thread(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
+
+    async def _write_entries(self) -> None:
+        async with self._write_lock:
+            entries, self._unwritten_entries, self._next_write = self._unwritten_entries, [], None
+            await self._run_in_thread(self._log.add_entries, entries)
+
+    def _send_new_entries(self) -> None:
+        entries_by_key, self._unreported_entries = self._unreported_entries, {}
+        for key, entries in entries_by_key.items():
+            report = create_upload_report(key, entries, is_complete=False)
+            for ledger in self._ledgers:
+                self._send(ledger, report, Priority.CONTROL)
+
+    async def _answer_query(self, ledger: str, query: UploadQuery) -> None:
+        key = query.object_key
+        try:
+            entries = await self._run_in_thread(self._log.list_entries, key)
+            unlogged_files = []
+            if names := set(query.missing_names) - {file.name for _, file in entries}:
+                creation_time = await self._run_in_thread(self._log.get_creation_time)
+                unlogged_files = await asyncio.to_thread(self._find_older_files, key, names, creation_time)
+            files = {file for _, file in entries} | {item.file for item in unlogged_files}
+            custodies = await self._store.get_custody(files, accepts_transit=False) if files else []
+            held_files = {custody.file for custody in custodies if custody.is_complete}
+            report = create_upload_report(
+                key,
+                [entry for entry in entries if entry[1] in held_files],
+                is_complete=True,
+                unlogged_files=[item for item in unlogged_files if item.file in held_files],
+                has_write_errors=key in self._failing_objects,
+            )
+            self._send(ledger, report, Priority.CONTROL)
+        except (PolarisError, OSError) as error:
+            logger.warning("cannot list the uploads of %s: %s", key, error, extra={"image_id": key.object_id})
+        finally:
+            self._running_queries.remove((ledger, query))
+
+    def _find_older_files(self, key: ObjectKey, names: set[str], unix_time: float) -> list[UnloggedFile]:
+        """Describe the files among `names` that were stored before `unix_time`, as their camera did."""
+        directory = self._layout.get_object_directory(key)
+        paths = [directory / name for name in sorted(list_directory(directory))]
+        older_names = {path.name for path in paths if path.name in names and path.stat().st_mtime < unix_time}
+        # A detector's label depends on the other files' headers, so all stored files are described.
+        descriptions = create_declaration(key, paths, keywords=self._keywords).files if older_names else []
+        return [
+            UnloggedFile(compute_file_key(key, directory / description.name), description)
+            for description in descriptions
+            if description.name in older_names
+        ]

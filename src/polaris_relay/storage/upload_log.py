@@ -1,0 +1,86 @@
+"""A summit relay's record of which submission each uploaded file belongs to.
+
+An entry is written while its file is still arriving, so that the two syncs overlap. It therefore does not
+prove that the file is stored: a reader also asks the file store.
+"""
+
+import contextlib
+import logging
+import sqlite3
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.storage.database import Database, DatabaseLostError
+
+logger = logging.getLogger(__name__)
+
+LogEntry = tuple[bytes, FileKey]
+"""A submission ID and one of its files."""
+
+MAX_ENTRY_COUNT = 200_000
+"""A night's files. A client uploads a file again if its entry is dropped before it is sealed."""
+_SCHEMA_VERSION = 1
+_SCHEMA = """
+CREATE TABLE uploads (
+    object_key TEXT NOT NULL, submission_id BLOB NOT NULL, name TEXT NOT NULL, size INTEGER NOT NULL,
+    digest BLOB NOT NULL, UNIQUE (object_key, submission_id, name, digest)
+);
+CREATE TABLE creation (unix_time REAL NOT NULL);
+INSERT INTO creation VALUES ({creation_time})
+"""
+
+
+class UploadLog:
+    """Methods block, and raise RetryableError on an I/O error. Not thread-safe."""
+
+    def __init__(self, directory: Path) -> None:
+        self._path = directory / "uploads.sqlite"
+        self._database: Database | None = None
+
+    def close(self) -> None:
+        if self._database is not None:
+            self._database.close()
+
+    def add_entries(self, entries: Iterable[LogEntry]) -> None:
+        """Return when `entries` are durable."""
+        with self._open_database() as database:
+            for submission_id, file in entries:
+                row = (str(file.object_key), submission_id, file.name, file.size, file.digest)
+                database.write("INSERT OR IGNORE INTO uploads VALUES (?, ?, ?, ?, ?)", row)
+            statement = "DELETE FROM uploads WHERE rowid <= (SELECT max(rowid) FROM uploads) - ?"
+            database.write(statement, (MAX_ENTRY_COUNT,))
+            database.commit()
+
+    def list_entries(self, key: ObjectKey) -> list[LogEntry]:
+        """Return the entries of one object, oldest first."""
+        statement = (
+            "SELECT submission_id, name, size, digest FROM uploads WHERE object_key = ? ORDER BY rowid"
+        )
+        with self._open_database() as database:
+            rows = database.query(statement, (str(key),))
+            try:
+                return [(submission_id, FileKey(key, *values)) for submission_id, *values in rows]
+            except (TypeError, ValueError, AttributeError) as error:
+                raise database.discard(str(error)) from error
+
+    def get_creation_time(self) -> float:
+        """Return the Unix time from which every upload has had an entry."""
+        with self._open_database() as database:
+            return float(database.query("SELECT unix_time FROM creation")[0][0])
+
+    @contextlib.contextmanager
+    def _open_database(self) -> Iterator[Database]:
+        try:
+            if self._database is None:
+                schema = _SCHEMA.format(creation_time=time.time())
+                self._database = Database(self._path, schema, _SCHEMA_VERSION)
+            yield self._database
+        except DatabaseLostError as error:
+            logger.error("starting an empty upload log: %s", error)
+            self._database = None
+            raise RetryableError(str(error)) from error
+        except (sqlite3.OperationalError, OSError) as error:
+            raise RetryableError(f"cannot open the upload log: path={self._path}: {error}") from error
