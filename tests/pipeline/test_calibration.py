@@ -25,6 +25,8 @@ def calibrate_pair(science_cards, reference_cards, **measurements):
     [
         ({"EXPTIME": 100, "BUNIT": "adu"}, COMMON_KEYWORDS, None),
         ({"MAGZP": 28.0, "EXPTIME": 100}, COMMON_KEYWORDS, 28),
+        ({"BUNIT": "-1 Jy"}, COMMON_KEYWORDS, None),
+        ({"BUNIT": "mag(AB)"}, COMMON_KEYWORDS, None),
         ({"MAGZERO": 30.0, "MAGZPT": 25.0, "EXPTIME": 100}, COMMON_KEYWORDS, 30),
         ({"ZP": (25.0, "magnitude of 1 ADU/s"), "EXPTIME": 100}, COMMON_KEYWORDS, 30),
         ({"MAGZPT": 25.0, "EXPTIME": 100, "BUNIT": "electrons/s"}, COMMON_KEYWORDS, 25),

@@ -66,6 +66,7 @@ def test_random_headers_agree_with_astropy():
         {"DATE-OBS": "2024-12-20", "MJD-OBS": 60664.0, "UT": "03:00:00"},
         {"DATE-OBS": "2024-12-20T03:00:10", "MJD-OBS": START.mjd},
         {"DATE_OBS": START.isot},
+        {"DATE-OBS": "2024-12-20T00:00:00.0", "TIME-OBS": "03:00:00"},
         {"MJD-OBS": Verbatim("6.0664125D+04")},
         {"MJD-OBS": 0.0, **DATE},
         {"DATE-END": "2024-12-19T00:00:00", **DATE},

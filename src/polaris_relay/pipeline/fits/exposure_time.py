@@ -191,7 +191,9 @@ def _parse_instant(header: Header, keyword: str, clock_keyword: str | None, scal
                 if match["year"]
                 else (f"19{match['old_year']}", match["old_month"], match["old_day"])
             )
-            if match["clock"]:
+            # Some cameras pad a date with midnight, and give the time of day in another card.
+            has_clock_card = clock_keyword is not None and ":" in (header.get_text(clock_keyword) or "")
+            if match["clock"] and (match["clock"].strip("0:.Z") or not has_clock_card):
                 instant = _parse_date(date, match["clock"], keyword, scale)
             elif clock_keyword:
                 used_keywords.append(clock_keyword)

@@ -56,12 +56,15 @@ def _read_card(header: Header, keyword: str, keywords: KeywordMap) -> float | No
 @functools.lru_cache(maxsize=16)
 def _convert_to_jansky(unit_name: str, pixel_steradians: float | None) -> float | None:
     """Return the flux density of a pixel value of 1, or None unless `unit_name` is a calibrated unit."""
-    unit = units.Unit(_UNIT_SYNONYMS.get(unit_name.lower(), unit_name), parse_strict="silent")
-    if unit.is_equivalent(units.Jy):
-        return float(unit.to(units.Jy))
-    if pixel_steradians and pixel_steradians > 0 and unit.is_equivalent(units.Jy / units.sr):
-        return float(unit.to(units.Jy / units.sr)) * pixel_steradians
-    return None
+    try:
+        unit = units.Unit(_UNIT_SYNONYMS.get(unit_name.lower(), unit_name))
+        if pixel_steradians and unit.is_equivalent(units.Jy / units.sr):
+            unit *= units.Unit(pixel_steradians * units.sr)
+        # A logarithmic unit, such as mag(AB), converts to Jy but is no UnitBase.
+        jansky = float(unit.to(units.Jy)) if isinstance(unit, units.UnitBase) else 0
+    except (ArithmeticError, TypeError, ValueError):
+        return None
+    return jansky if 0 < jansky < math.inf else None
 
 
 def _derive_from_flux_calibration(header: Header, keywords: KeywordMap) -> float | None:
