@@ -35,9 +35,11 @@ def list_descendants(process_id: int) -> list[int]:
     parents = {}
     for path in Path("/proc").glob("[0-9]*/stat"):
         try:
-            parents[int(path.parent.name)] = int(path.read_text().rpartition(")")[2].split()[1])
+            state, parent = path.read_text().rpartition(")")[2].split()[:2]
         except OSError:
             continue
+        if state != "Z":  # The worker that checked the pipelines has exited, and has no memory to read.
+            parents[int(path.parent.name)] = int(parent)
     return [child for child, parent in parents.items() if process_id in (parent, parents.get(parent))]
 
 
