@@ -15,16 +15,12 @@ def list_late_entries(
 ) -> list[FileEntry]:
     """Return an entry with a unique detector name for each science file that `committed` lists as missing.
 
-    `manifests` are all those of the image. `detectors` names the files that a manifest lists without a name.
+    `manifests` are those that agree with `committed`. `detectors` names the files that they leave unnamed.
     """
-    files = {name: entry.file for name, entry in attempted.items()}
-    missing_names = set(committed.missing_files) - files.keys()
+    missing_names = set(committed.missing_files) - attempted.keys()
     used_names = {entry.detector for entry in attempted.values()}
     late_entries = []
     for manifest in manifests:
-        # After the loss of the summit's disks, another submission may have used the ID for other bytes.
-        if any(files.get(entry.file.name, entry.file) != entry.file for entry in manifest.entries):
-            continue
         for entry in manifest.entries:
             name = entry.file.name
             if name in missing_names and (detector := entry.detector or detectors.get(name)):

@@ -9,6 +9,7 @@ import itertools
 import logging
 from typing import NamedTuple
 
+from polaris_relay.ledger.ingest.contents import get_object_contents
 from polaris_relay.ledger.ingest.pairing import has_lone_image, pair_entries
 from polaris_relay.ledger.ingest.pinning import get_active_pipeline
 from polaris_relay.ledger.references.knowledge import ReferenceKnowledge, list_voting_sites
@@ -166,7 +167,9 @@ class SupplementSealer:
         state = self._state
         if parent.reference_id and (reference := find_named_reference(state, parent.reference_id)):
             detectors = infer_detectors(parent, reference) | detectors
-        manifests = state.manifests.list_manifests(parent.object_key)
+        # A ledger can hold the batch before the manifest, and other bytes under the same ID must not mix in.
+        state.manifests.add_manifest(parent)
+        manifests = get_object_contents(state, parent.object_key, parent.sequence).manifests
         return list_late_entries(parent, manifests, coverage.attempted, detectors)
 
     def _check_preconditions(self, now: float) -> None:
