@@ -14,19 +14,27 @@ from numpy.typing import NDArray
 
 from polaris_relay.model.errors import ConfigError
 from polaris_relay.pipeline.plugin import Detections, Image, Parameters, accept_any_reference_shape
-from polaris_subtraction.background import subtract_background
+from polaris_subtraction.background import compute_median, subtract_background
 from polaris_subtraction.border import fit_border_sources, get_border_noise_factor
 from polaris_subtraction.difference import Difference, subtract_images
 from polaris_subtraction.matching import Match
 from polaris_subtraction.peaks import find_peaks
 from polaris_subtraction.registration import register_and_match
 from polaris_subtraction.registration.transforms import measure_scale
+from polaris_subtraction.reliability import rate_peaks
 from polaris_subtraction.residuals import predict_residuals
 from polaris_subtraction.saturation import Column
+from polaris_subtraction.sensitivity import SensitivityProbes
+from polaris_subtraction.stars import get_points, measure_aperture_ratios
 from polaris_subtraction.surfaces import Shape
 
 _EXTENDED_AREA_RATIO = 8
 """A peak is extended if its area at half maximum is this multiple of a point source's."""
+_APERTURE_STAR_COUNT = 12
+_MIN_APERTURE_STAR_COUNT = 3
+_APERTURE_CORRECTION_RANGE = (0.8, 1.5)
+_MIN_FIELD_SOURCES = 12
+_BLANK_SIGMA = 7
 _MIN_NOISE_RATIO = 0.1
 _MAX_NOISE_RATIO = 5.0
 """Measured over expected noise. Resampled images, whose pixels are correlated, stay below this."""
@@ -55,6 +63,26 @@ def _bound_noise(
     return np.maximum(np.minimum(noise, max(highest, peak / (2 * threshold))), lowest)
 
 
+def _measure_aperture_correction(science: Image, match: Match) -> float:
+    """Return the total flux of a star over its Gaussian flux, which lacks the wings of a real profile."""
+    if match.point_source_positions is None:
+        return 1.0
+    positions = np.ascontiguousarray(match.point_source_positions[:_APERTURE_STAR_COUNT])
+    ratios = measure_aperture_ratios(science.pixels, positions, float(np.prod(match.psf_variance) ** 0.5))
+    ratios = np.sort(ratios[np.isfinite(ratios)])
+    if len(ratios) < _MIN_APERTURE_STAR_COUNT:
+        return 1.0
+    # Neighbors raise more ratios than they lower, so the estimate is below the median.
+    ratio = ratios[2 * len(ratios) // 5]
+    error = 2 * compute_median(np.abs(ratios - ratio)) / math.sqrt(len(ratios))
+    return float(np.clip(ratio, *_APERTURE_CORRECTION_RANGE)) if abs(ratio - 1) > 2 * error else 1.0
+
+
+def _is_blank(difference: Difference) -> bool:
+    template = difference.template
+    return bool(template.max() - np.median(template) <= _BLANK_SIGMA * difference.expected_noise)
+
+
 def _create_detections(
     difference: Difference, match: Match, x: Column, y: Column, fluxes: Column, errors: Column
 ) -> Detections:
@@ -67,7 +95,7 @@ def _create_detections(
 
 def _relate_to_reference(detections: Detections, match: Match, shape: Shape) -> Detections:
     """Add the position in the stored reference and the flux scale of each detection."""
-    points = np.asarray(detections.x) + 1j * np.asarray(detections.y)
+    points = get_points(np.array([detections.x, detections.y], np.float32).T.astype(np.float64))
     flux_scales = match.flux_scale * (
         match.flux_variation(points) if match.flux_variation else np.ones(len(points))
     )
@@ -87,21 +115,35 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
         raise ConfigError(f"invalid parameters of the built-in pipeline: {error}") from error
     threshold = settings.threshold_sigma
     reference, match = register_and_match(science, reference)
+    aperture_correction = _measure_aperture_correction(science, match)
+    probes = SensitivityProbes(science)
     difference = subtract_images(science, reference, match)
     background = subtract_background(difference.score, difference.is_undefined)
     cell_noise = _bound_noise(background.noise, difference, match, threshold)
 
-    flux_per_score = 2 * math.pi * difference.source_sigma**2
-    extended_area = _EXTENDED_AREA_RATIO * math.log(2) * flux_per_score
+    flux_per_score = 2 * math.pi * difference.point_sigma**2 * aperture_correction
+    extended_area = _EXTENDED_AREA_RATIO * math.log(2) * 2 * math.pi * difference.source_sigma**2
     peaks = find_peaks(difference.score, cell_noise, threshold, extended_area, background.level_range)
     x, y, scores, noise = np.ascontiguousarray(peaks.T)
     height, width = difference.score.shape
     noise *= get_border_noise_factor(x, width, difference.filter_variance[0])
     noise *= get_border_noise_factor(y, height, difference.filter_variance[1])
+    # The probes share one call with the peaks, because a call has a high fixed cost.
+    probe_x, probe_y = probes.locate_probes(difference)
+    points = np.hstack([[x, y, scores], [probe_x, probe_y, np.ones(len(probe_x))]])
     residuals = predict_residuals(
-        difference, match, x, y, scores, cell_noise.min(), settings.min_relative_change
+        difference, match, points[0], points[1], points[2], cell_noise.min(), settings.min_relative_change
     )
-    is_change = np.abs(scores) > np.hypot(threshold * noise, residuals)
+    is_change = np.abs(scores) > np.hypot(threshold * noise, residuals[: len(x)])
+    probe_limits = np.hypot(threshold * compute_median(cell_noise.ravel()), residuals[len(x) :])
+    warning = probes.describe_insensitivity(probe_limits, threshold * difference.science_noise)
+    if not match.is_measured and is_change.sum() >= _MIN_FIELD_SOURCES and _is_blank(difference):
+        warning = f"the reference shows no source, so all {is_change.sum()} sources are reported as changes"
     columns = np.array([x, y, scores * flux_per_score, noise * flux_per_score])
-    detections = _create_detections(difference, match, *columns[:, is_change])
+    reliability = rate_peaks(difference, match, x[is_change], y[is_change], scores[is_change])
+    detections = replace(
+        _create_detections(difference, match, *columns[:, is_change]),
+        reliability=reliability,
+        warning=warning,
+    )
     return _relate_to_reference(detections, match, science.pixels.shape) if match.is_measured else detections

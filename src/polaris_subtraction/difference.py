@@ -21,17 +21,24 @@ from polaris_subtraction.saturation import BrightPixels
 from polaris_subtraction.transparency import apply_flux_variation
 
 _MIN_FILTER_VARIANCE = 1.0
+_MAX_FILTER_RATIO = 2.5
+"""A filter of this multiple of a point source's variance loses 10% of its signal-to-noise ratio."""
 _MAX_FILTER_VARIANCE = 16.0
+"""Without stars to measure, the width may be that of a galaxy."""
 
 
 @dataclass(frozen=True)
 class Difference:
-    """The arrays cover the region where the two images overlap."""
+    """`score`, `template` and `is_undefined` cover the region where the two images overlap."""
 
+    science: Pixels
+    """The whole unfiltered image, with its undefined pixels filled. So is `reference`."""
+    reference: Pixels
     bright_science: BrightPixels
     bright_reference: BrightPixels
     origin: Vector
-    """Science (x, y) of the first pixel of the arrays."""
+    """Science (x, y) of the first pixel of that region."""
+    reference_origin: Vector
     score: Pixels
     """Filtered science image minus `template`."""
     template: Pixels
@@ -40,7 +47,11 @@ class Difference:
     """Pixels that are not finite in one of the images. None if there are none."""
     filter_variance: Vector
     source_sigma: float
+    """Width of a typical bright source in `score`, which is the reach of its residuals."""
+    point_sigma: float
     """Width of a point source in `score`."""
+    science_noise: float
+    """The part of `expected_noise` from the science image."""
     expected_noise: float
     """Standard deviation of `score` if the noise of all pixels of both images is independent."""
 
@@ -93,12 +104,14 @@ def _get_filtered_noise(pixel_noise: float, variance: Vector) -> float:
 
 
 def subtract_images(science: Image, reference: Image, match: Match) -> Difference:
-    """Overwrites both images: the first use of two more arrays would cost more than the whole subtraction."""
+    """Overwrites both images if they have undefined pixels or the flux scale varies."""
     shift = np.rint(match.offset)
     science_region = _get_overlap(science, reference, shift)
     reference_region = _get_overlap(reference, science, -shift)
     lowest_variance = _MIN_FILTER_VARIANCE + np.maximum(-match.excess_variance, 0)
-    filter_variance = np.maximum(np.minimum(match.psf_variance, _MAX_FILTER_VARIANCE), lowest_variance)
+    highest_variance = _MAX_FILTER_RATIO * match.psf_variance if match.is_measured else _MAX_FILTER_VARIANCE
+    filter_variance = np.maximum(np.minimum(match.source_variance, highest_variance), lowest_variance)
+    source_variance = np.minimum(match.source_variance, _MAX_FILTER_RATIO * match.psf_variance)
     template_variance = filter_variance + match.excess_variance
     science_filter = GaussianFilter(filter_variance, np.zeros(2))
     template_filter = GaussianFilter(template_variance, match.offset - shift, match.flux_scale)
@@ -115,20 +128,26 @@ def subtract_images(science: Image, reference: Image, match: Match) -> Differenc
         is_undefined = _fill_undefined(
             science.pixels[science_region], reference.pixels[reference_region], match
         )
-    template = template_filter.apply_in_place(reference.pixels, reference_region)
-    score = science_filter.apply_in_place(science.pixels, science_region)
+    template = template_filter.apply(reference.pixels, reference_region)
+    score = science_filter.apply(science.pixels, science_region)
     score -= template
+    science_noise = _get_filtered_noise(match.science_sky.noise, filter_variance)
     return Difference(
+        science.pixels,
+        reference.pixels,
         bright_science,
         bright_reference,
         origin=origin,
+        reference_origin=origin - shift,
         score=score,
         template=template,
         is_undefined=is_undefined,
         filter_variance=filter_variance,
-        source_sigma=float(np.prod(filter_variance + match.psf_variance) ** 0.25),
+        source_sigma=float(np.prod(filter_variance + source_variance) ** 0.25),
+        point_sigma=float(np.prod(filter_variance + match.psf_variance) ** 0.25),
+        science_noise=science_noise,
         expected_noise=math.hypot(
-            _get_filtered_noise(match.science_sky.noise, filter_variance),
+            science_noise,
             _get_filtered_noise(match.reference_sky.noise * match.flux_scale, template_variance),
         ),
     )

@@ -81,8 +81,6 @@ def _filter_region(
     line = np.empty(width + weights_x.size, np.float32)
     center = line[radius_x : radius_x + width]
     column_offsets, row_offsets = np.empty(weights_x.size, np.uint64), np.empty(weights_y.size, np.uint64)
-    # `result` overlaps `pixels`, so a row waits here until no later row reads the pixels that it replaces.
-    pending_rows = np.empty((radius_y + 1, width), np.float32)
     for row in range(height):
         for tap in range(weights_y.size):
             source_row = _mirror_index(row + min(tap - radius_y, radius_y), height)
@@ -91,13 +89,7 @@ def _filter_region(
         for tap in range(weights_x.size):
             x = tap if tap < radius_x else width + tap
             line[x], column_offsets[tap] = center[_mirror_index(x - radius_x, width)], tap
-        _correlate(line, column_offsets, weights_x, pending_rows[row % len(pending_rows)])
-        for finished_row in range(
-            max(row - radius_y, 0), height if row == height - 1 else row - radius_y + 1
-        ):
-            values, output = pending_rows[finished_row % len(pending_rows)], result[finished_row]
-            for x in range(width):
-                output[x] = values[x]
+        _correlate(line, column_offsets, weights_x, result[row])
 
 
 class GaussianFilter:
@@ -107,8 +99,8 @@ class GaussianFilter:
         self._kernel_x = _pad_kernel(_create_kernel(variance[0], shift[0]))
         self._kernel_y = _pad_kernel(_create_kernel(variance[1], shift[1]) * scale)
 
-    def apply_in_place(self, pixels: Pixels, region: Region = np.s_[0:, 0:]) -> Pixels:
-        """Return the filtered `pixels[region]`, mirrored beyond its border, in the memory of `pixels`."""
-        result = pixels.ravel()[: pixels[region].size].reshape(pixels[region].shape)
+    def apply(self, pixels: Pixels, region: Region = np.s_[0:, 0:]) -> Pixels:
+        """Return the filtered `pixels[region]`, mirrored beyond its border."""
+        result = np.empty(pixels[region].shape, np.float32)
         _filter_region(pixels, region[1].start, region[0].start, self._kernel_x, self._kernel_y, result)
         return result

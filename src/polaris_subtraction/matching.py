@@ -34,11 +34,14 @@ _MIN_ALIGNED_STARS = 5
 _MIN_ALIGNED_SHARE = 0.6
 _MIN_UNANIMOUS_STARS = 3
 """Enough if the reference has no other, and none of them can be a hot pixel."""
-_STAR_COUNT = 40
+STAR_COUNT = 40
 _DEFAULT_PSF_VARIANCE = 1.5**2
 _FLUX_RATIO_TOLERANCE = 0.1
 _MIN_SHAPE_CHANGE = 0.4
 _MIN_OFFSET_VOTES = 5
+_MAX_POINT_SOURCE_RATIO = 1.6
+"""Second moments of a point source over those of the narrowest sources."""
+_MIN_POINT_SOURCE_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -51,8 +54,10 @@ class Match:
     """Science position minus reference position."""
     psf_variance: Vector
     """Second moments of a point source in the science image."""
+    source_variance: Vector
+    """Second moments of a typical bright source, which may be a galaxy."""
     excess_variance: Vector
-    """`psf_variance` minus that of the reference. Negative if the science image is sharper."""
+    """Science minus reference second moments. Negative if the science image is sharper."""
     star_positions: NDArray[np.float64]
     """Science (x, y) of the stars that did not change, brightest first."""
     flux_scale_error: float = 0.0
@@ -65,10 +70,17 @@ class Match:
     """Fraction of a pixel by which the displacement between the files' grids departs from `offset`."""
     resampling_error: float = 0.0
     """Bound on the error of a resampled reference, relative to a star's brightness."""
-    is_measured: bool = False
-    """Whether stars that did not change gave `flux_scale` and `offset`. Otherwise both are assumed."""
+    star_count: int = 0
+    """Resolved stars that agree on `flux_scale`."""
+    point_source_positions: NDArray[np.float64] | None = None
+    """Science (x, y) of the stars that gave `psf_variance`, brightest first."""
     resampling_transform: Surface | None = None
     """Maps a science point to the reference's stored pixels, if they were resampled."""
+
+    @property
+    def is_measured(self) -> bool:
+        """Whether stars gave `flux_scale` and `offset`. Otherwise both are assumed."""
+        return self.star_count >= 2
 
 
 def _select_usable(stars: Stars) -> NDArray[np.bool_]:
@@ -78,14 +90,14 @@ def _select_usable(stars: Stars) -> NDArray[np.bool_]:
 
 
 def _measure_image(
-    image: Image, sky: SkyLevel, positions: NDArray[np.float64], count: int = _STAR_COUNT
+    image: Image, sky: SkyLevel, positions: NDArray[np.float64], count: int = STAR_COUNT
 ) -> Stars:
     return measure_stars(image.pixels, image.saturation, sky.min_plateau_pixels, positions, count)
 
 
 def _find_stars(image: Image, sky: SkyLevel) -> Stars:
     stars = _measure_image(image, sky, find_star_candidates(image.pixels, sky.noise))
-    stars = stars[_select_usable(stars)][:_STAR_COUNT]
+    stars = stars[_select_usable(stars)][:STAR_COUNT]
     # A star on the boundary of two blocks is a candidate in both.
     points = get_points(stars)
     is_duplicate = np.tril(np.abs(points[:, None] - points) < 1, -1).any(axis=1)
@@ -136,7 +148,16 @@ def _estimate_ratio_errors(
     return np.asarray(np.hypot(science_errors, reference_errors))
 
 
+def _select_point_sources(after: Stars, before: Stars) -> NDArray[np.bool_]:
+    """Select the narrowest sources. Galaxies, blends and stars that bleed are wider, and often brighter."""
+    sizes = (after + before)[:, VARIANCE].max(axis=1)
+    narrow_size = np.sort(sizes)[:_MIN_POINT_SOURCE_COUNT][-1]
+    return np.asarray(sizes <= _MAX_POINT_SOURCE_RATIO * narrow_size)
+
+
 def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars) -> Match:
+    star_count = int(np.count_nonzero(before[:, VARIANCE].min(axis=1) > MIN_RESOLVED_VARIANCE))
+    point_sources = after[_select_point_sources(after, before)]
     # The brighter half has the smaller measurement errors.
     count = max(len(after) // 2, 9)
     after, before = after[:count], before[:count]
@@ -146,11 +167,13 @@ def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars)
         *skies,
         flux_scale=float(compute_median(after[:, FLUX] / before[:, FLUX])),
         offset=change[POSITION],
-        psf_variance=compute_median(after[:, VARIANCE].T),
+        psf_variance=compute_median(point_sources[:count, VARIANCE].T),
+        source_variance=compute_median(after[:, VARIANCE].T),
         excess_variance=change[VARIANCE],
         star_positions=after[:, POSITION],
         flux_scale_error=float(ratio_error / len(after) ** 0.5),
-        is_measured=len(after) >= 2,
+        point_source_positions=point_sources[:, POSITION],
+        star_count=star_count,
         # A rotation displaces the corners twice as far as the median star.
         offset_variation=2 * float(compute_median(np.abs(get_points(after - before - change)))),
     )
@@ -166,7 +189,7 @@ def _is_uniform(science_stars: Stars, reference_stars: Stars, offset: Vector) ->
 
 
 def _create_default_match(skies: tuple[SkyLevel, SkyLevel], psf_variance: Vector, offset: Vector) -> Match:
-    return Match(*skies, 1.0, offset, psf_variance, np.zeros(2), np.zeros((0, 2)))
+    return Match(*skies, 1.0, offset, psf_variance, psf_variance, np.zeros(2), np.zeros((0, 2)))
 
 
 def match_images(science: Image, reference: Image) -> Match:
@@ -188,7 +211,9 @@ def match_images(science: Image, reference: Image) -> Match:
             psf_variance = compute_median(variances) if variances.size else np.full(2, _DEFAULT_PSF_VARIANCE)
             return _create_default_match(skies, psf_variance, np.zeros(2))
     match = _create_match(skies, after, before)
-    return replace(match, is_uniform=_is_uniform(counterparts, reference_stars, match.offset))
+    # Hot pixels are aligned wherever the telescope points.
+    is_uniform = match.is_measured and _is_uniform(counterparts, reference_stars, match.offset)
+    return replace(match, is_uniform=is_uniform)
 
 
 def match_known_stars(
@@ -204,7 +229,14 @@ def match_known_stars(
     ratio_errors = _estimate_ratio_errors(skies, after, before)
     if variation := fit_flux_variation(after, before, ratio_errors, science.pixels.shape):
         before[:, FLUX] *= variation(get_points(after))
-    after, before = _pair_constant_stars(after[:_STAR_COUNT], before[:_STAR_COUNT])
-    if len(after) == 0:
+    constant_stars = _pair_constant_stars(after[:STAR_COUNT], before[:STAR_COUNT])
+    if len(constant_stars[0]) == 0:
         return _create_default_match(skies, previous.psf_variance, offset)
-    return replace(_create_match(skies, after, before), flux_variation=variation)
+    match = replace(_create_match(skies, *constant_stars), flux_variation=variation)
+    # All of the brightest stars may bleed. The fainter ones then give the point sources.
+    sizes = after[:, VARIANCE].max(axis=1)
+    if match.psf_variance.max() > (size_limit := _MAX_POINT_SOURCE_RATIO * compute_median(sizes)):
+        point_sources = after[sizes <= size_limit][:STAR_COUNT]
+        psf_variance = compute_median(point_sources[:, VARIANCE].T)
+        return replace(match, psf_variance=psf_variance, point_source_positions=point_sources[:, POSITION])
+    return match

@@ -19,9 +19,13 @@ from polaris_subtraction.matching import Match
 from polaris_subtraction.saturation import Column
 
 _UNRELIABLE_TOLERANCE = 0.9
-"""Applies near saturated or undefined pixels. Below 1, so that a star that vanishes is still reported."""
+"""Applies near saturated pixels. Below 1, so that a star that vanishes is still reported."""
 _SATURATION_TOLERANCE = 5.0
 """Applies where the image in which a star seems fainter is saturated, and so understates it."""
+_MASK_TOLERANCE = 3.0
+_MIN_VISIBLE_SHARE = 0.35
+"""Of a new source beside undefined pixels. A smaller share may be the wing of a star that they hide."""
+_COUNTERPART_WEIGHT = 4.0
 _WING_WIDTH = 2.3
 """Scale of the Moffat profile that weights a star's brightness, in widths of a point source."""
 _TOLERANCE_PER_MEDIAN_RESIDUAL = 5.0
@@ -75,6 +79,57 @@ def _get_reference_brightness(difference: Difference, x: Column, y: Column) -> C
     return _measure_brightness(difference.template, x, y, floors, difference.source_sigma)
 
 
+@compile_loop
+def _measure_mask_windows(
+    is_undefined: NDArray[np.bool_], pixels: Pixels, left: int, top: int, x: Column, y: Column, sigma: float
+) -> NDArray[np.float64]:
+    """Return two rows: the undefined share of each source, and the peak of the defined `pixels` near it."""
+    results, radius = np.zeros((2, x.size)), int(3 * sigma)
+    for index in range(x.size):
+        row_start, column_start = max(round(y[index]) - radius, 0), max(round(x[index]) - radius, 0)
+        window, highest, total, count = (
+            _get_window(is_undefined, x[index], y[index], radius),
+            -math.inf,
+            0.0,
+            0,
+        )
+        for row in range(row_start, row_start + window.shape[0]):
+            for column in range(column_start, column_start + window.shape[1]):
+                if is_undefined[row, column]:
+                    distance_squared = (column - x[index]) ** 2 + (row - y[index]) ** 2
+                    results[0, index] += math.exp(-0.5 * distance_squared / sigma**2) / (
+                        2 * math.pi * sigma**2
+                    )
+                else:
+                    value = pixels[top + row, left + column]
+                    highest, total, count = max(highest, value), total + value, count + 1
+        results[1, index] = highest - total / count if count else math.inf
+    return results
+
+
+def _measure_mask_edges(
+    difference: Difference, match: Match, x: Column, y: Column, scores: Column
+) -> tuple[Column, Column]:
+    """Return the undefined share of each peak, and its height in the image where it is fainter."""
+    assert difference.is_undefined is not None
+    shares, counterparts = np.zeros((2, x.size))
+    for rows, pixels, (left, top), scale, sky in (
+        (
+            scores > 0,
+            difference.reference,
+            difference.reference_origin,
+            match.flux_scale,
+            match.reference_sky,
+        ),
+        (scores <= 0, difference.science, difference.origin, 1.0, match.science_sky),
+    ):
+        shares[rows], heights = _measure_mask_windows(
+            difference.is_undefined, pixels, int(left), int(top), x[rows], y[rows], difference.source_sigma
+        )
+        counterparts[rows] = scale * np.maximum(heights - _EXPECTED_NOISE_PEAK_SIGMA * sky.noise, 0)
+    return shares, counterparts
+
+
 def _calibrate_tolerance(difference: Difference, match: Match, noise: float) -> float:
     if len(match.star_positions) < _MIN_CALIBRATION_STARS:
         return 0.0
@@ -106,17 +161,26 @@ def predict_residuals(
     radius = int(3 * difference.source_sigma)
     left, top = difference.origin
     is_science_saturated = difference.bright_science.flag_saturated(x + left, y + top, radius)
-    left, top = difference.origin - np.rint(match.offset)
+    left, top = difference.reference_origin
     is_reference_saturated = difference.bright_reference.flag_saturated(x + left, y + top, radius)
-    is_unreliable = is_science_saturated | is_reference_saturated
     is_unmeasured = (border_distances < 1.5) & (mismatch > 0.1)
+    highest_tolerances = np.full(x.size, max(min_tolerance, _UNRELIABLE_TOLERANCE))
+    brightness = _get_reference_brightness(difference, x, y)
     if difference.is_undefined is not None:
-        mask = difference.is_undefined.view(np.uint8)
-        is_unreliable |= _measure_windows(mask, x, y, radius)[1] > 0
-        is_unmeasured |= _measure_windows(mask, x, y, int(difference.source_sigma))[0] > 0
-    tolerances[is_unreliable] = math.inf
-    tolerances = np.minimum(tolerances, max(min_tolerance, _UNRELIABLE_TOLERANCE))
+        shares, counterparts = _measure_mask_edges(difference, match, x, y, scores)
+        tolerances += _MASK_TOLERANCE * (mismatch + 0.1) * np.sqrt(shares)
+        # Undefined pixels were filled from the other image, so `brightness` may be that of the change itself.
+        highest = _MIN_VISIBLE_SHARE + _COUNTERPART_WEIGHT * counterparts / np.maximum(brightness, 1e-300)
+        highest_tolerances = np.where(
+            shares > 0, np.minimum(highest_tolerances, np.maximum(highest, min_tolerance)), highest_tolerances
+        )
+        is_unmeasured |= (
+            _measure_windows(difference.is_undefined.view(np.uint8), x, y, int(difference.source_sigma))[0]
+            > 0
+        )
+    tolerances[is_science_saturated | is_reference_saturated] = math.inf
+    tolerances = np.minimum(tolerances, highest_tolerances)
     tolerances[np.where(scores > 0, is_reference_saturated, is_science_saturated)] = _SATURATION_TOLERANCE
-    residuals: Column = tolerances * _get_reference_brightness(difference, x, y)
+    residuals: Column = tolerances * brightness
     residuals[is_unmeasured] = math.inf
     return residuals

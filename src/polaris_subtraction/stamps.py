@@ -43,8 +43,8 @@ def cut_stamps(
     for (x, y), factor in zip(centers.astype(int).tolist(), factors.astype(np.float32), strict=True):
         science_stamp = _extract_stamp(science.pixels, x, y, size)
         reference_stamp = _extract_stamp(reference.pixels, x - int(shift[0]), y - int(shift[1]), size)
-        difference = science_filter.apply_in_place(_subtract_level(science_stamp, match.science_sky.level))
-        difference -= factor * reference_filter.apply_in_place(
+        difference = science_filter.apply(_subtract_level(science_stamp, match.science_sky.level))
+        difference -= factor * reference_filter.apply(
             _subtract_level(reference_stamp, match.reference_sky.level)
         )
         difference[~np.isfinite(science_stamp + reference_stamp)] = np.nan

@@ -19,6 +19,8 @@ MIN_RESOLVED_VARIANCE = 0.15
 """A narrower source is a hot pixel or a cosmic ray."""
 _MAX_VARIANCE = 150.0
 _MAX_DRIFT_PIXELS = 4.0
+_APERTURE_SIGMA = 7.0
+"""This radius holds 97% of a Moffat profile with an exponent of 2.5."""
 _BLOCK_PIXELS = 16
 _MIN_CONTRAST_SIGMA = 7.0
 _MAX_CANDIDATE_COUNT = 1000
@@ -116,6 +118,39 @@ def _refine_star(pixels: Pixels, saturation: float, star: NDArray[np.float64]) -
     star[FLUX] = total * math.sqrt(gain_x * gain_y)
     width_change = abs((star[2] + 1) / window_x - 1) + abs((star[3] + 1) / window_y - 1)
     return float(abs(mean_x) + abs(mean_y) + width_change)
+
+
+@compile_loop
+def measure_aperture_ratios(
+    pixels: Pixels, positions: NDArray[np.float64], variance: float
+) -> NDArray[np.float64]:
+    """Return the flux in a wide aperture over the flux of the best Gaussian of `variance`, for each star.
+
+    The ratio is NaN for a star near the border or undefined pixels.
+    """
+    ratios, radius = np.full(len(positions), math.nan), _APERTURE_SIGMA * math.sqrt(variance)
+    reach = int(1.3 * radius) + 1
+    for index in range(len(positions)):
+        x, y = positions[index, 0], positions[index, 1]
+        if not (reach <= round(x) < pixels.shape[1] - reach and reach <= round(y) < pixels.shape[0] - reach):
+            continue
+        # The sky is the median of eight sectors of a ring, which ignores a neighboring star.
+        sums, counts = np.zeros(8), np.zeros(8)
+        total = area = product = weight_sum = 0.0
+        for row in range(round(y) - reach, round(y) + reach + 1):
+            for column in range(round(x) - reach, round(x) + reach + 1):
+                dx, dy, value = column - x, row - y, pixels[row, column]
+                if dx * dx + dy * dy >= radius * radius:
+                    sector = 4 * (dx > 0) + 2 * (dy > 0) + (abs(dx) > abs(dy))
+                    sums[sector], counts[sector] = sums[sector] + value, counts[sector] + 1
+                    continue
+                total, area = total + value, area + 1
+                if dx * dx + dy * dy < 16 * variance:
+                    weight = math.exp(-0.5 * (dx * dx + dy * dy) / variance)
+                    product, weight_sum = product + weight * value, weight_sum + weight
+        sky = np.median(sums / counts)
+        ratios[index] = (total - sky * area) / (2 * (product - sky * weight_sum))
+    return ratios
 
 
 @compile_loop

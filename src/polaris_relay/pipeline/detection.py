@@ -29,7 +29,7 @@ _ROW_FIELDS = np.dtype(
 
 Rows = NDArray[np.void]
 Columns = dict[str, NDArray[np.float64]]
-"""The fields of `Detections` that are not None."""
+"""The columns of `Detections` that are not None."""
 
 logger = logging.getLogger(__name__)
 
@@ -39,7 +39,7 @@ def _validate_detections(detections: Detections) -> Columns:
     columns = {
         name: np.asarray(values, np.float64)
         for name, values in vars(detections).items()
-        if values is not None
+        if values is not None and name != "warning"
     }
     if any(column.shape != (columns["x"].size,) for column in columns.values()):
         shapes = [column.shape for column in columns.values()]
@@ -87,7 +87,8 @@ def _process_extension(
     files: FilePair, index: int, pipeline: Pipeline, parameters: Parameters
 ) -> tuple[Rows, tuple[str, ...]]:
     science, reference = files.read_images(index)
-    columns = _validate_detections(_call_pipeline(pipeline, science, reference, parameters))
+    detections = _call_pipeline(pipeline, science, reference, parameters)
+    columns = _validate_detections(detections)
     rows = np.zeros(len(columns["x"]), _ROW_FIELDS)
     for field, name in (
         ("x", "x"),
@@ -98,7 +99,8 @@ def _process_extension(
     ):
         rows[field] = columns[name]
     rows["reliability"], rows["extension_index"] = columns.get("reliability", np.nan), index
-    return rows, _calibrate_detections(files, index, columns, rows)
+    warnings = (str(detections.warning)[:_MAX_REASON_LENGTH],) if detections.warning else ()
+    return rows, warnings + _calibrate_detections(files, index, columns, rows)
 
 
 def _isolate_exceptions(process: Callable[[], tuple[Rows, tuple[str, ...]]]) -> tuple[Rows, tuple[str, ...]]:

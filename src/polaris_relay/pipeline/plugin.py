@@ -65,6 +65,8 @@ class Detections:
 
     None unless it was measured.
     """
+    warning: str | None = None
+    """Why the detections may be incomplete. Subscribers see it among the batch's problems."""
 
 
 Pipeline = Callable[[Image, Image, Parameters], Detections]

@@ -1,13 +1,16 @@
 """Brings a reference onto the pixel grid of a science image. See journal/registration.md."""
 
+import contextlib
 from dataclasses import replace
 
 import numpy as np
 
+from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.pipeline.plugin import Image
-from polaris_subtraction.matching import Match, match_images, match_known_stars
+from polaris_subtraction.matching import STAR_COUNT, Match, match_images, match_known_stars
+from polaris_subtraction.registration.binning import bin_image, unbin_match
 from polaris_subtraction.registration.resampling import resample_image
-from polaris_subtraction.registration.search import find_registration
+from polaris_subtraction.registration.search import Registration, find_registration
 from polaris_subtraction.registration.transforms import get_translation, measure_scale
 from polaris_subtraction.stars import get_positions
 
@@ -15,6 +18,11 @@ __all__ = ["register_and_match", "register_reference"]
 
 _ERROR_PER_NYQUIST_AMPLITUDE = 2.0
 _MAX_SUBPIXEL_SHIFT = 0.5
+_BINNING_FACTORS = (2, 4, 8, 16)
+_MIN_BINNED_SIDE = 32
+_MIN_STAR_COUNT = 4
+_MIN_MEASURED_SHARE = 0.4
+"""If a smaller share of the sources can be measured as stars, they may be parts of defocused stars."""
 
 
 def _bound_resampling_error(match: Match, scale: float) -> float:
@@ -26,15 +34,9 @@ def _bound_resampling_error(match: Match, scale: float) -> float:
     return float(_ERROR_PER_NYQUIST_AMPLITUDE * np.exp(-(np.pi**2) * reference_variance / 2))
 
 
-def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
-    """Return a reference that differs from the grid of `science` by the returned match's `offset` only.
-
-    That is `reference` itself, unless it needs resampling. Raises InvalidInputError for another field.
-    """
-    match = match_images(science, reference)
-    if match.is_uniform:
-        return reference, match
-    registration = find_registration(science, reference, match)
+def _match_by_search(
+    science: Image, reference: Image, match: Match, registration: Registration
+) -> tuple[Image, Match]:
     transform, points, shape = registration.transform, registration.paired_sources, science.pixels.shape
     if (offset := get_translation(transform, shape)) is not None:
         return reference, match_known_stars(science, reference, match, points, offset)
@@ -50,8 +52,58 @@ def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
     )
 
 
+def _match_binned_images(science: Image, reference: Image, match: Match) -> Match | None:
+    """Return the match at the binning factor that measures the most stars, if it measures enough."""
+    best = None
+    for factor in _BINNING_FACTORS:
+        if min(science.pixels.shape + reference.pixels.shape) < factor * _MIN_BINNED_SIDE:
+            break
+        images = bin_image(science, factor), bin_image(reference, factor)
+        with contextlib.suppress(InvalidInputError):
+            binned = match_images(*images)
+            if not binned.is_uniform:
+                binned = _match_by_search(*images, binned, find_registration(*images, binned))[1]
+            if binned.is_measured and binned.star_count >= (best.star_count + 1 if best else _MIN_STAR_COUNT):
+                best = unbin_match(binned, factor, match)
+    return best
+
+
+def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
+    """Return a reference that differs from the grid of `science` by the returned match's `offset` only.
+
+    That is `reference` itself, unless it needs resampling. Raises InvalidInputError for another field.
+    """
+    match = match_images(science, reference)
+    if match.is_uniform:
+        return reference, match
+    try:
+        registration = find_registration(science, reference, match)
+    except InvalidInputError:
+        if (binned := _match_binned_images(science, reference, match)) is None:
+            raise
+    else:
+        registered, refined = _match_by_search(science, reference, match, registration)
+        source_count = min(registration.science_count, registration.reference_count)
+        if source_count < _MIN_STAR_COUNT or refined.star_count >= _MIN_MEASURED_SHARE * min(
+            source_count, STAR_COUNT
+        ):
+            return registered, refined
+        binned = _match_binned_images(science, reference, match)
+        if binned is None or binned.star_count <= refined.star_count:
+            return registered, refined
+    if binned.resampling_transform:
+        reference = resample_image(
+            reference, match.reference_sky, binned.resampling_transform, science.pixels.shape
+        )
+    return reference, binned
+
+
 def register_reference(science: Image, reference: Image) -> Image:
     """For plug-ins: return `reference` on the pixel grid of `science`, with NaN where it has no pixels."""
-    match = match_images(science, reference)
-    transform = find_registration(science, reference, match).transform
-    return resample_image(reference, match.reference_sky, transform, science.pixels.shape)
+    registered, match = register_and_match(science, reference)
+    if match.resampling_transform:
+        return registered
+    offset = complex(*match.offset)
+    return resample_image(
+        reference, match.reference_sky, lambda points: points - offset, science.pixels.shape
+    )

@@ -1,19 +1,22 @@
 """Chooses the transform from science pixels to reference pixels that the most stars confirm.
 
-The candidates are the two WCS solutions, the measured offset, and each of them corrected by similar
-triangles of stars. A header can be wrong, so it decides alone only where there are too few stars.
+The candidates are the two WCS solutions, the measured offset, each of them corrected by similar triangles of
+stars, and the peak of the cross-correlation. A header can be wrong, so it decides alone only where there are
+too few stars.
 """
 
 import math
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.pipeline.plugin import Image
+from polaris_subtraction.gaussian_filter import Region
 from polaris_subtraction.matching import Match
+from polaris_subtraction.registration.correlation import correlate_images
 from polaris_subtraction.registration.sources import find_sources
 from polaris_subtraction.registration.transforms import (
     Transform,
@@ -40,6 +43,9 @@ _CHANCE_RADIUS_PIXELS = 1.5
 """Above the confirmation radius, because a fit pulls chance pairs together."""
 _MAX_CHANCE_PROBABILITY = 1e-4
 _TRIANGLES_PER_STAR = 10
+_MIN_CROPPED_AREA_RATIO = 2
+_SEARCH_MARGIN = 0.25
+"""Of the size of the frame, on each side."""
 _MIN_UNPAIRED_REFERENCE_SOURCES = 8
 _MIN_UNPAIRED_SOURCES = 12
 """Fewer sources without a counterpart, in the reference or in both images, may all be real changes."""
@@ -88,11 +94,29 @@ def _count_defined(image: Image, points: Points) -> int:
     return int(np.isfinite(image.pixels[inside.imag.astype(int), inside.real.astype(int)]).sum())
 
 
+def _get_search_region(shape: Shape, reference_shape: Shape, prior: Transform | None) -> Region:
+    if prior is None or math.prod(reference_shape) < _MIN_CROPPED_AREA_RATIO * math.prod(shape):
+        return np.s_[0:, 0:]
+    footprint = prior(create_grid(shape))
+    rows, columns = (
+        slice(*(max(int(limit), 0) for limit in (axis.min() - margin, axis.max() + margin)))
+        for axis in (footprint.imag, footprint.real)
+        for margin in [_SEARCH_MARGIN * np.ptp(axis)]
+    )
+    return rows, columns
+
+
 class _StarLists:
-    def __init__(self, science: Image, reference: Image, match: Match) -> None:
+    def __init__(self, science: Image, reference: Image, match: Match, prior: Transform | None) -> None:
+        """If the reference is much larger than the frame, only its sources near `prior`'s footprint count."""
         self._science, self._reference, self._shape = science, reference, science.pixels.shape
         self._sources, self._source_uncertainties = find_sources(science, match.science_sky)
-        self._targets, self._target_uncertainties = find_sources(reference, match.reference_sky)
+        rows, columns = _get_search_region(self._shape, reference.pixels.shape, prior)
+        pixels = np.ascontiguousarray(reference.pixels[rows, columns])
+        targets, self._target_uncertainties = find_sources(
+            replace(reference, pixels=pixels), match.reference_sky
+        )
+        self._targets, self._searched_area = targets + complex(columns.start, rows.start), max(pixels.size, 1)
 
     def _pair_stars(self, transform: Transform, radius: float) -> tuple[Points, Points, NDArray[np.float64]]:
         """Return the sources within `radius` of a target, their errors and the errors' uncertainties."""
@@ -105,7 +129,7 @@ class _StarLists:
         is_paired = np.abs(errors) < radius
         return self._sources[is_paired], errors[is_paired], uncertainties[is_paired]
 
-    def _refine_transform(self, initial: Transform, fitted_count: int) -> Registration:
+    def refine_transform(self, initial: Transform, fitted_count: int) -> Registration:
         """`fitted_count` is the number of pairs that `initial` was computed from."""
         transform, fitted_sources = initial, self._sources[:0]
         for radius in _PAIR_RADII_PIXELS:
@@ -119,7 +143,7 @@ class _StarLists:
             transform = add_transforms(initial, fit_surface(sources, errors, uncertainties, self._shape))
         inverse = fit_affine(transform(grid := create_grid(self._shape)), grid)
         science_count = _count_defined(self._reference, transform(self._sources))
-        covered_share = len(self._targets) * math.pi * _CHANCE_RADIUS_PIXELS**2 / self._reference.pixels.size
+        covered_share = len(self._targets) * math.pi * _CHANCE_RADIUS_PIXELS**2 / self._searched_area
         trial_count = _TRIANGLES_PER_STAR * len(self._sources) if fitted_count else 1
         return Registration(
             transform,
@@ -136,12 +160,12 @@ class _StarLists:
     def generate_solutions(self, priors: list[Transform]) -> Iterator[Registration]:
         """Yield the refined `priors`, and then their more costly corrections by triangles."""
         for prior in priors:
-            yield (solution := self._refine_transform(prior, 0))
+            yield (solution := self.refine_transform(prior, 0))
             if len(solution.paired_sources) >= len(self._targets):
                 return  # No other transform can pair more.
         if min(len(self._sources), len(self._targets)) > _TRIANGLE_STAR_COUNT:
             for prior in priors:
-                yield self._refine_transform(self._correct_by_triangles(prior), _TRIANGLE_STAR_COUNT)
+                yield self.refine_transform(self._correct_by_triangles(prior), _TRIANGLE_STAR_COUNT)
 
 
 def _measure_separation_degrees(science: Image, reference: Image) -> float:
@@ -161,10 +185,18 @@ def find_registration(science: Image, reference: Image, match: Match) -> Registr
     if wcs_transform and flag_inside(wcs_transform(create_grid(shape)), reference.pixels.shape).any():
         priors.insert(0, wcs_transform)
     solutions = []
-    for solution in _StarLists(science, reference, match).generate_solutions(priors):
+    star_lists = _StarLists(science, reference, match, priors[0] if wcs_transform in priors else None)
+    for solution in star_lists.generate_solutions(priors):
         if solution.is_confirmed(_CONCLUSIVE_SHARE):
             return solution
         solutions.append(solution)
+    if (
+        min(solutions[0].science_count, solutions[0].reference_count) > _TRIANGLE_STAR_COUNT
+        or shape != reference.pixels.shape
+    ):
+        shift = correlate_images(science, reference)
+        star_lists = _StarLists(science, reference, match, lambda points: points - shift)
+        solutions.append(star_lists.refine_transform(lambda points: points - shift, _TRIANGLE_STAR_COUNT))
     if confirmed := [solution for solution in solutions if solution.is_confirmed(_MIN_CONFIRMED_SHARE)]:
         return max(confirmed, key=lambda solution: solution.significant_count)
     if wcs_transform and wcs_transform not in priors:

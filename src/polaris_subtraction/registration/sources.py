@@ -53,7 +53,7 @@ def find_sources(image: Image, sky: SkyLevel) -> Sources:
     if bins.size == 0:
         return Sources(np.zeros(0, np.complex128), np.zeros(0))
     _bin_pixels(image.pixels, np.float32(sky.level), bins)
-    bins = GaussianFilter(np.ones(2), np.zeros(2)).apply_in_place(bins)
+    bins = GaussianFilter(np.ones(2), np.zeros(2)).apply(bins)
     is_undefined = ~np.isfinite(image.pixels[1::2, 1::2])
     noise = np.maximum(subtract_background(bins, is_undefined).noise, bins.max() / _MAX_DYNAMIC_RANGE)
     peaks = find_peaks(np.maximum(bins, 0, out=bins), noise, _THRESHOLD_SIGMA, _MAX_AREA_BINS, math.inf)

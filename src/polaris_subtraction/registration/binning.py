@@ -1,0 +1,55 @@
+"""Binned images, in which a defocused star is as compact as an ordinary one."""
+
+import math
+from dataclasses import replace
+
+import cv2
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.pipeline.plugin import Image, Pixels
+from polaris_subtraction.matching import Match
+from polaris_subtraction.surfaces import Points
+
+
+def bin_pixels(pixels: Pixels, factor: int) -> Pixels:
+    """Return the mean of each whole block of `factor` x `factor` pixels; NaN if one of them is NaN."""
+    height, width = (length // factor for length in pixels.shape)
+    blocks = pixels[: height * factor, : width * factor]
+    return np.asarray(cv2.resize(blocks, (width, height), interpolation=cv2.INTER_AREA), np.float32)
+
+
+def bin_image(image: Image, factor: int) -> Image:
+    """Return `image` binned, and without its hot pixels and cosmic rays, which would pass for stars."""
+
+    def compute_sky_positions(positions: NDArray[np.float64]) -> NDArray[np.float64]:
+        return image.compute_sky_positions(factor * positions + (factor - 1) / 2)
+
+    is_undefined = ~np.isfinite(image.pixels)
+    pixels = np.asarray(cv2.medianBlur(np.where(is_undefined, -np.inf, image.pixels), 3), np.float32)
+    pixels[np.isinf(pixels)] = math.nan
+    return replace(image, pixels=bin_pixels(pixels, factor), compute_sky_positions=compute_sky_positions)
+
+
+def unbin_match(binned: Match, factor: int, unbinned: Match) -> Match:
+    """Convert `binned` to the original pixels. `unbinned` supplies their sky levels."""
+    center, positions = (factor - 1) / 2, binned.point_source_positions
+    variation, transform = binned.flux_variation, binned.resampling_transform
+
+    def bin_points(points: Points) -> Points:
+        return (points - complex(center, center)) / factor
+
+    return replace(
+        binned,
+        science_sky=unbinned.science_sky,
+        reference_sky=unbinned.reference_sky,
+        offset=factor * binned.offset,
+        psf_variance=factor**2 * binned.psf_variance,
+        source_variance=factor**2 * binned.source_variance,
+        excess_variance=factor**2 * binned.excess_variance,
+        star_positions=factor * binned.star_positions + center,
+        point_source_positions=None if positions is None else factor * positions + center,
+        flux_variation=variation and (lambda points: variation(bin_points(points))),
+        resampling_transform=transform
+        and (lambda points: factor * transform(bin_points(points)) + complex(center, center)),
+    )
