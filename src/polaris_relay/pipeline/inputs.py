@@ -5,8 +5,8 @@ import errno
 import mmap
 import os
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager
-from functools import partial
+from contextlib import ExitStack, contextmanager, suppress
+from functools import cached_property, partial
 from pathlib import Path
 
 import numpy as np
@@ -60,6 +60,10 @@ def _read_image(key: FileKey, file: FitsFile, hdu: Hdu) -> Image:
         image = file.read_image(hdu)
     mask_non_sky_pixels(image)
     return dataclasses.replace(image, compute_sky_positions=partial(compute_sky_positions, file, hdu))
+
+
+def _is_constant(image: Image) -> bool:
+    return bool(np.ptp(image.pixels[len(image.pixels) // 2]) == 0 and np.ptp(image.pixels) == 0)
 
 
 def _compute_center_direction(file: FitsFile, hdu: Hdu) -> NDArray[np.float64]:
@@ -116,7 +120,20 @@ class FilePair:
     def read_images(self, extension_index: int) -> tuple[Image, Image]:
         """Return the science image and the reference image, with NaN in the pixels that are not sky."""
         science, reference = self.get_file_images(extension_index)
-        return _read_image(self.task.science, *science), _read_image(self.task.reference, *reference)
+        reference_image = _read_image(self.task.reference, *reference)
+        if self.is_mosaic and _is_constant(reference_image) and not self._is_reference_blank:
+            raise NoReferenceExtensionError(
+                f"this extension of reference {self.task.reference.name} is dead: every pixel is "
+                f"{reference_image.pixels[0, 0]:g}"
+            )
+        return _read_image(self.task.science, *science), reference_image
+
+    @cached_property
+    def _is_reference_blank(self) -> bool:
+        """A reference that is constant in every extension is deliberate: it makes every source an alert."""
+        with suppress(InvalidInputError):
+            return all(_is_constant(self.reference.read_image(hdu)) for hdu in self.reference.science_hdus)
+        return False
 
 
 @contextmanager
