@@ -1,7 +1,8 @@
 """The latency of one ordinary subscriber while another token sends costly but valid requests, on loopback.
 
-A mock ledger feeds one real gateway with one stream worker. Both tokens have the default limits.
-Usage: python benchmarks/costly_subscribers.py [CASE...]
+A mock ledger feeds one real gateway with one stream worker. Both tokens have the default limits,
+unless --shared-token gives both clients the cluster's token.
+Usage: python benchmarks/costly_subscribers.py [--shared-token] [CASE...]
 """
 
 import argparse
@@ -63,10 +64,10 @@ def commit_batch(harness: GatewayHarness, index: int, age_s: float) -> None:
     harness.commit_batch(create_committed_batch(batch, SequenceNumber(1, index), time.time() - age_s), age_s)
 
 
-async def measure_latencies(harness: GatewayHarness, image_count: int) -> list[float]:
+async def measure_latencies(harness: GatewayHarness, token: str, image_count: int) -> list[float]:
     """Return the seconds from each commit to its delivery. A timeout is infinite and ends the list."""
     urls, _, ca_path = harness.access
-    token, latencies = issue_token(harness.config, "ordinary"), []
+    latencies = []
     async with (
         AsyncSubscriber(urls, token, ca_path, filter="snr > 20") as subscriber,
         contextlib.aclosing(aiter(subscriber)) as batches,
@@ -86,17 +87,21 @@ async def measure_latencies(harness: GatewayHarness, image_count: int) -> list[f
     return latencies
 
 
-async def run_case(case: str, image_count: int) -> list[float]:
+async def run_case(case: str, image_count: int, is_token_shared: bool) -> list[float]:
     with tempfile.TemporaryDirectory() as directory:
         async with GatewayHarness(Path(directory), 1, 1) as harness:
             for index in range(STORED_BATCH_COUNT):
                 commit_batch(harness, index, 1000.0)
             await asyncio.sleep(1)
-            (url,), _, ca_path = harness.access
+            (url,), cluster_token, ca_path = harness.access
+            token, costly_token = (
+                cluster_token if is_token_shared else issue_token(harness.config, name)
+                for name in ("ordinary", "costly")
+            )
             async with aiohttp.ClientSession(
                 url,
                 connector=aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=ca_path)),
-                headers={"Authorization": f"Bearer {issue_token(harness.config, 'costly')}"},
+                headers={"Authorization": f"Bearer {costly_token}"},
                 auto_decompress=False,
             ) as session:
                 serial_numbers = itertools.count()
@@ -105,7 +110,7 @@ async def run_case(case: str, image_count: int) -> list[float]:
                     for _ in range(CASES[case][0])
                 ]
                 try:
-                    return await measure_latencies(harness, image_count)
+                    return await measure_latencies(harness, token, image_count)
                 finally:
                     for task in tasks:
                         task.cancel()
@@ -115,10 +120,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", metavar="CASE", help=", ".join(CASES))
     parser.add_argument("--images", type=int, default=4)
+    parser.add_argument("--shared-token", action="store_true")
     options = parser.parse_args()
     logging.getLogger("polaris_relay.client").setLevel(logging.ERROR)
     for case in options.cases or CASES:
-        latencies = uvloop.run(run_case(case, options.images))
+        latencies = uvloop.run(run_case(case, options.images, options.shared_token))
         print(f"{case}: latency_s={' '.join(f'{latency:.2f}' for latency in latencies)}", flush=True)
 
 

@@ -57,8 +57,9 @@ async def test_token_with_many_costly_jobs_takes_one_slice_before_another_token(
 
 
 async def test_cheap_job_overtakes_a_costly_one_of_the_same_token(worker):
-    await asyncio.gather(worker.start_job("shared", "costly", 50), worker.start_job("shared", "cheap", 1))
-    assert worker.log.index("cheap") == 1
+    jobs = [worker.start_job("shared", "costly", 50) for _ in range(3)]
+    await asyncio.gather(*jobs, worker.start_job("shared", "cheap", 3))
+    assert worker.log[: 4 * 4].count("cheap") == 3
 
 
 async def test_bulk_work_and_work_beyond_the_budget_pause_for_a_fresh_batch(worker):

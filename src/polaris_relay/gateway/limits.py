@@ -19,17 +19,17 @@ class CpuBudget:
 
     def __init__(self, claims: TokenClaims) -> None:
         self._core_count = _CORES_PER_STREAM * max(claims.max_streams, DEFAULT_MAX_STREAMS)
-        self.refill_time = -math.inf
+        self._refill_time = -math.inf
         """The time at which the bucket is full again."""
 
     def charge_time(self, cpu_s: float, now: float) -> None:
         """The debt is bounded, so that a token is within its budget again soon after a long overrun."""
-        refill_time = max(self.refill_time, now) + cpu_s / self._core_count
-        self.refill_time = min(refill_time, now + 2 * _BURST_INTERVAL_S)
+        refill_time = max(self._refill_time, now) + cpu_s / self._core_count
+        self._refill_time = min(refill_time, now + 2 * _BURST_INTERVAL_S)
 
     def get_delay_s(self, now: float) -> float:
         """Return the time until the token is within its budget."""
-        return max(0.0, self.refill_time - now - _BURST_INTERVAL_S)
+        return max(0.0, self._refill_time - now - _BURST_INTERVAL_S)
 
 
 def check_queue_length(claims: TokenClaims, waiting_count: int) -> None:

@@ -5,7 +5,7 @@ time slices and charges each slice to an account of the subscriber's token.
 
 Invariants:
 - Urgent work within its token's budget waits for at most one slice of any other kind of work.
-- Otherwise, the account that has used the least of its budget goes next.
+- Accounts of one kind take slices in round-robin order.
 - Deferrable work, which is bulk work and work beyond a budget, pauses while a fresh batch is delivered.
 """
 
@@ -15,9 +15,8 @@ import heapq
 import itertools
 import math
 import time
-from collections import deque
 from collections.abc import AsyncIterator, Callable, Generator
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, NamedTuple, TypeVar
 
 from polaris_relay.gateway.limits import CpuBudget, check_queue_length
 from polaris_relay.model.tokens import TokenClaims
@@ -32,6 +31,8 @@ _QUIET_INTERVAL_S = 0.25
 """Deferrable work resumes this long after the last urgent write, by when sibling workers have finished."""
 _MAX_PAUSE_S = 1.0
 """The longest pause. Pauses are also _QUIET_INTERVAL_S apart, so they cannot starve deferrable work."""
+_MAX_STARTED_JOBS = 64
+"""Bounds the memory of the unfinished computations of one account."""
 _MAX_BULK_TURNS = 8
 """Bounds the batches in memory for bulk work, and its reads from the store. A token has one of them."""
 
@@ -75,6 +76,17 @@ def _call_in_one_step(function: Callable[[], T]) -> Steps[T]:
     return function()
 
 
+class _Job(NamedTuple):
+    """An entry of a multilevel feedback queue, in which a cheap job overtakes the costly ones."""
+
+    level: int
+    """It rises after 1, 4, 16 and so on slices."""
+    serial_number: int
+    slice_count: int
+    computation: Computation[Any]
+    completion: asyncio.Future[None]
+
+
 class Account:
     """The budget and the queue of one token's urgent work, or of its bulk work."""
 
@@ -84,9 +96,9 @@ class Account:
         self.waiting_count = 0
         self._scheduler = scheduler
         self._turn_lock = asyncio.Lock()
-        self._new_jobs: deque[tuple[Computation[Any], asyncio.Future[None]]] = deque()
-        """They precede `_started_jobs`, so a costly filter does not delay cheap ones of the same token."""
-        self._started_jobs: deque[tuple[Computation[Any], asyncio.Future[None]]] = deque()
+        self._serial_numbers = itertools.count()
+        self._new_jobs: list[_Job] = []
+        self._started_jobs: list[_Job] = []
 
     @property
     def has_jobs(self) -> bool:
@@ -96,7 +108,7 @@ class Account:
         if not self.has_jobs:
             self._scheduler.enqueue_account(self)
         completion = asyncio.get_running_loop().create_future()
-        self._new_jobs.append((computation, completion))
+        heapq.heappush(self._new_jobs, _Job(0, next(self._serial_numbers), 0, computation, completion))
         with self._count_waiter():
             await completion
         return computation.get_result()
@@ -127,18 +139,19 @@ class Account:
             self.waiting_count -= 1
 
     def run_slice(self) -> None:
-        jobs = self._new_jobs or self._started_jobs
-        computation, completion = jobs[0]
-        if not completion.cancelled():
-            start_cpu_s = time.thread_time()
-            computation.run_until(time.monotonic() + _SLICE_S)
-            self.budget.charge_time(time.thread_time() - start_cpu_s, time.monotonic())
-            if computation.is_done:
-                completion.set_result(None)
-        if completion.done():
-            jobs.popleft()
-        elif jobs is self._new_jobs:
-            self._started_jobs.append(jobs.popleft())
+        can_start = self._new_jobs and len(self._started_jobs) < _MAX_STARTED_JOBS
+        job = heapq.heappop(self._new_jobs if can_start else self._started_jobs)
+        if job.completion.cancelled():
+            return
+        start_cpu_s = time.thread_time()
+        job.computation.run_until(time.monotonic() + _SLICE_S)
+        self.budget.charge_time(time.thread_time() - start_cpu_s, time.monotonic())
+        if job.computation.is_done:
+            job.completion.set_result(None)
+            return
+        slice_count = job.slice_count + 1
+        level = (slice_count.bit_length() + 1) // 2
+        heapq.heappush(self._started_jobs, job._replace(level=level, slice_count=slice_count))
 
 
 class WorkScheduler:
@@ -147,8 +160,8 @@ class WorkScheduler:
         self.over_budget_count = 0
         """Slices of urgent work that were deferred because their token had used its budget."""
         self._accounts: dict[tuple[str, bool], Account] = {}
-        self._queue: list[tuple[bool, float, int, Account]] = []
-        """A heap of the accounts with jobs, by whether they are deferrable and then by budget use."""
+        self._queue: list[tuple[bool, int, Account]] = []
+        """A heap of the accounts with jobs, by whether they are deferrable and then by arrival."""
         self._serial_numbers = itertools.count()
         self._has_change = asyncio.Event()
         self._pause_limit_time = -math.inf
@@ -177,11 +190,9 @@ class WorkScheduler:
         self._resume_time = min(now + _QUIET_INTERVAL_S, self._pause_limit_time)
 
     def enqueue_account(self, account: Account) -> None:
-        now = time.monotonic()
-        is_deferrable = account.is_bulk or account.budget.get_delay_s(now) > 0
+        is_deferrable = account.is_bulk or account.budget.get_delay_s(time.monotonic()) > 0
         self.over_budget_count += is_deferrable and not account.is_bulk
-        priority = is_deferrable, max(account.budget.refill_time, now)
-        heapq.heappush(self._queue, (*priority, next(self._serial_numbers), account))
+        heapq.heappush(self._queue, (is_deferrable, next(self._serial_numbers), account))
         self._has_change.set()
 
     async def run_jobs(self) -> None:
@@ -202,7 +213,7 @@ class WorkScheduler:
         for slice_count in itertools.count():
             if not self._queue:
                 return None
-            is_deferrable, *_, account = self._queue[0]
+            is_deferrable, _, account = self._queue[0]
             if is_deferrable and (slice_count or start_time < self._resume_time):
                 return max(0.0, self._resume_time - time.monotonic())
             heapq.heappop(self._queue)
