@@ -79,7 +79,7 @@ def test_corrupt_copy_is_skipped_by_fetch_and_repaired_after_verify(cluster, tmp
         (["ingest", __file__, "--image-id", "a", "--readout-time", "tonight"], "--readout-time 'tonight'"),
         (["ingest", __file__, "--image-id", "a", "--reference-id", "absent"], "'absent'"),
         (["ingest", __file__, "--image-id", "../a"], "invalid image ID"),
-        (["subscribe", "--filter", "magnitude < 20"], "magnitude"),
+        (["subscribe", "--filter", "brightness < 20"], "brightness"),
         (["subscribe", "--cursor", "nonsense"], "cursor"),
     ],
 )
