@@ -44,7 +44,7 @@ async def test_page_follows_images_through_faults_that_its_buttons_inject(page, 
     ):
         await page.goto(url)
         await camera.add_reference(sky.write_reference(tmp_path / "reference"), "reference")
-        await expect(page.locator("#health")).to_have_text("All sites and links up")
+        await expect(page.locator("#health")).to_contain_text("All sites and links up")
         await ingest_image(0)
         await expect(page.locator(".copy.held")).to_have_count(4)
         await expect(page.locator("#alerts img")).to_have_count(18)
@@ -54,18 +54,20 @@ async def test_page_follows_images_through_faults_that_its_buttons_inject(page, 
         await click_button("Cut base-main-primary")
         await expect(page.locator("[data-link=base-main-primary]")).to_have_attribute("data-state", "down")
         await click_button("Kill main")
-        await expect(page.locator("[data-site=main] .badge")).to_have_text("unreachable")
+        await expect(page.locator("[data-site=main]")).to_have_attribute("data-state", "down")
         await ingest_image(1)
-        await expect(page.locator("[data-site=base] .badge")).to_contain_text("publishing")
-        await expect(page.locator("[data-copies=main] .unknown")).to_have_count(2)
-        await expect(page.locator("#summary")).to_contain_text("of 2 batches")
-        await expect(page.locator("[data-site=summit]")).to_contain_text("full in")
+        await expect(page.locator("[data-site=base] .badges")).to_contain_text("publishing")
+        await expect(page.locator("[data-copy-site=main].unknown")).to_have_count(2)
+        await expect(page.locator("#summary")).to_contain_text("of 2 images")
+        await expect(page.locator("[data-figure=disk]")).to_contain_text("-relay-0")
 
         await click_button("Start main")
         await click_button("Restore base-main-primary")
         await expect(page.locator(".copy.held")).to_have_count(8)
-        await expect(page.locator("#health")).to_have_text("All sites and links up")
+        await expect(page.locator("#health")).to_contain_text("All sites and links up")
         assert errors == []
-    await expect(page.locator("#error")).to_contain_text("This page is not updating")
+    await expect(page.locator("#error")).to_contain_text(
+        "not updating. The dashboard server does not answer."
+    )
     assert "token" not in page.url
     assert [request_url for request_url in request_urls if not request_url.startswith(page.url)] == []

@@ -3,7 +3,6 @@ from types import SimpleNamespace
 import pytest
 
 from polaris_relay.dashboard import estimates
-from polaris_relay.dashboard.snapshot import Backlog
 from polaris_relay.model.api import LinkStatus, NodeStatus
 from polaris_relay.model.config import NodeRole
 from polaris_relay.model.manifest import Exposure
@@ -26,15 +25,6 @@ def test_link_rate_follows_the_counter(sent_bytes, expected_rate):
 def test_observing_rate_is_steady_between_images_and_decays_after_the_last(now, expected_rate):
     images = [SimpleNamespace(exposure=Exposure(time), total_bytes=3500) for time in (0, 35, 70)]
     assert estimates.estimate_observing_rate(images, now) == expected_rate
-
-
-@pytest.mark.parametrize("reported_count", [1, 4], ids=["partitioned", "awaiting manifests"])
-def test_backlog_counts_each_image_without_a_manifest_once(reported_count):
-    status = SimpleNamespace(
-        image_count=7, held_count=6, evicted_count=0, backlog_count=reported_count, backlog_bytes=100
-    )
-    assert estimates.estimate_backlog(status, 10, 100, net_bytes_per_s=50) == Backlog(4, 400, 8)
-    assert estimates.estimate_backlog(status, 10, 100, net_bytes_per_s=-1).drain_s is None
 
 
 def test_disk_forecast_subtracts_each_relays_share_of_the_backlog():

@@ -20,6 +20,7 @@ async def test_every_route_requires_the_token(config):
         "GET /static/main.js",
         "GET /api/snapshot",
         "GET /api/cutout",
+        "GET /api/image",
         "PUT /api/sites/main/down",
     ]
     async with serve_dashboard(config) as url, aiohttp.ClientSession(URL(url).origin()) as session:
@@ -33,13 +34,11 @@ async def test_snapshot_names_unreachable_sites_and_faults_are_off_by_default(co
     async with serve_dashboard(config) as url, asyncio.timeout(30):
         headers = {"Authorization": f"Bearer {URL(url).query['token']}"}
         async with aiohttp.ClientSession(URL(url).origin(), headers=headers) as session:
-            snapshot = {"changes": []}
-            while len(snapshot["changes"]) < len(config.sites):
-                await asyncio.sleep(0.1)
-                snapshot = await (await session.get("/api/snapshot")).json()
+            snapshot = await (await session.get("/api/snapshot")).json()
             assert (await session.put("/api/sites/main/down")).status == 404
-    assert all("is unreachable" in site["error"] for site in snapshot["sites"])
-    assert {link["is_up"] for link in snapshot["links"]} == {None}
+    assert all("is unreachable" in site["error"] for site in snapshot["health"]["sites"].values())
+    assert snapshot["health"]["state"] == "critical"
+    assert {link["is_up"] for link in snapshot["health"]["links"]} == {None}
     assert snapshot["faults"] is None
 
 

@@ -9,6 +9,7 @@ from polaris_relay.cli.options import JsonOption, OptionalConfigOption, create_a
 from polaris_relay.cli.output import print_json, print_table
 from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption, parse_time_range
 from polaris_relay.client.subscriber import Subscriber
+from polaris_relay.health.notes import format_image_note
 from polaris_relay.model.stream import ImageListing
 from polaris_relay.model.times import format_time, parse_time
 
@@ -20,6 +21,22 @@ def _format_latency(image: ImageListing) -> str | None:
         return None
     commit_time = parse_time(image.commit_time or image.publication_time, "commit_time")
     return f"{commit_time - parse_time(image.readout_time, 'readout_time'):.1f} s"
+
+
+def _format_state(image: ImageListing) -> str:
+    if image.outcome and image.outcome.is_failure:
+        return "failed"
+    return "partial" if image.partial else image.state
+
+
+def _format_note(image: ImageListing) -> str | None:
+    note = format_image_note(
+        partial=image.partial,
+        missing_file_count=image.missing_file_count,
+        outcome=image.outcome,
+        failover_reason=image.failover_reason,
+    )
+    return note or None
 
 
 @app.command()
@@ -51,11 +68,12 @@ def list_images(
         (
             image.image_id,
             image.readout_time,
-            image.state,
+            _format_state(image),
             image.alert_count,
             image.processing_site,
             _format_latency(image),
+            _format_note(image),
         )
         for image in images
     )
-    print_table(["IMAGE", "READOUT", "BATCH", "ALERTS", "PROCESSED AT", "LATENCY"], rows)
+    print_table(["IMAGE", "READOUT", "BATCH", "ALERTS", "PROCESSED AT", "LATENCY", "NOTES"], rows)

@@ -1,4 +1,4 @@
-"""The dashboard's own subscription: measures alert latency and keeps the latest alerts with their cutouts."""
+"""The dashboard's own subscription: keeps the latest alerts with their cutouts."""
 
 import asyncio
 import contextlib
@@ -6,11 +6,11 @@ import heapq
 from collections import deque
 from operator import attrgetter
 
-from cachetools import FIFOCache
+from cachetools import LRUCache
 
 from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
-from polaris_relay.dashboard.snapshot import AlertView, Delivery, DeliveryTotals
+from polaris_relay.dashboard.snapshot import AlertView
 from polaris_relay.model.alerts import Alert
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import PolarisError
@@ -18,7 +18,8 @@ from polaris_relay.model.gateway_messages import CUTOUT_KINDS
 
 _SHOWN_BATCH_COUNT = 2
 _SHOWN_ALERT_COUNT = 6
-_MAX_DELIVERIES = 5000
+_MAX_CUTOUT_COUNT = 10 * _SHOWN_ALERT_COUNT
+"""Above the shown alerts, so that a page that is a few seconds behind can still enlarge its cutouts."""
 _CUTOUT_POLL_INTERVAL_S = 0.5
 _CUTOUT_TIMEOUT_S = 8.0
 """After this an alert is shown without cutouts, and they are requested again."""
@@ -27,19 +28,19 @@ _RESUBSCRIBE_DELAY_S = 5.0
 
 class AlertFeed:
     def __init__(self, config: ClusterConfig) -> None:
-        self.totals = DeliveryTotals()
-        self.deliveries: FIFOCache[str, Delivery] = FIFOCache(_MAX_DELIVERIES)
-        """By image ID."""
         self.error: str | None = None
         """Why the subscription failed, such as a revoked token. Cleared by the next batch."""
         self._config = config
         self._batches: deque[AlertBatch] = deque(maxlen=_SHOWN_BATCH_COUNT)
-        self._alerts: list[Alert] = []
-        self._cutouts: dict[str, dict[str, bytes]] = {}
+        self._alerts: list[tuple[AlertBatch, Alert]] = []
+        self._cutouts: LRUCache[str, dict[str, bytes]] = LRUCache(_MAX_CUTOUT_COUNT)
         """PNG files by alert ID and kind."""
 
     def list_alerts(self) -> list[AlertView]:
-        return [AlertView(alert, alert.alert_id in self._cutouts) for alert in self._alerts]
+        return [
+            AlertView(alert, batch.image_id, batch.readout_time, alert.alert_id in self._cutouts)
+            for batch, alert in self._alerts
+        ]
 
     def get_cutout(self, alert_id: str, kind: str) -> bytes | None:
         return self._cutouts.get(alert_id, {}).get(kind)
@@ -57,15 +58,6 @@ class AlertFeed:
             await asyncio.sleep(_RESUBSCRIBE_DELAY_S)
 
     def _record_batch(self, batch: AlertBatch) -> None:
-        delivery = Delivery(batch.image_id, batch.lag_s, batch.late, batch.processing_site)
-        self.deliveries[batch.image_id] = delivery
-        self.totals = DeliveryTotals(
-            batch_count=self.totals.batch_count + 1,
-            late_count=self.totals.late_count + batch.late,
-            alert_count=self.totals.alert_count + batch.alert_count,
-            max_latency_s=max(self.totals.max_latency_s, delivery.latency_s),
-            latest=delivery,
-        )
         self.error = None
         if batch.alert_count:
             self._batches.appendleft(batch)
@@ -76,11 +68,9 @@ class AlertFeed:
             if not self._batches:
                 await self._load_latest_batch(subscriber)
             alerts = await asyncio.to_thread(_select_alerts, list(self._batches))
-            alert_ids = {alert.alert_id for alert in alerts}
-            missing_ids = alert_ids - self._cutouts.keys()
+            missing_ids = {alert.alert_id for _, alert in alerts} - self._cutouts.keys()
             await asyncio.gather(*(self._load_cutouts(subscriber, alert_id) for alert_id in missing_ids))
             self._alerts = alerts
-            self._cutouts = {key: files for key, files in self._cutouts.items() if key in alert_ids}
             await asyncio.sleep(_CUTOUT_POLL_INTERVAL_S)
 
     async def _load_latest_batch(self, subscriber: AsyncSubscriber) -> None:
@@ -97,10 +87,10 @@ class AlertFeed:
             self._cutouts[alert_id] = dict(zip(CUTOUT_KINDS, files, strict=True))
 
 
-def _select_alerts(batches: list[AlertBatch]) -> list[Alert]:
+def _select_alerts(batches: list[AlertBatch]) -> list[tuple[AlertBatch, Alert]]:
     """Return the most significant alerts of each of `batches`."""
     return [
-        alert
+        (batch, alert)
         for batch in batches
         for alert in heapq.nlargest(_SHOWN_ALERT_COUNT // len(batches), batch.alerts, key=attrgetter("snr"))
     ]

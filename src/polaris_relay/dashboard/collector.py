@@ -1,167 +1,111 @@
-"""Polls every ledger and assembles the snapshot. Each site has its own task, so none delays another."""
+"""Observes the cluster's health once a second, and adds the rates and history that need several samples."""
 
 import asyncio
 import time
-from collections import deque
-from dataclasses import dataclass, field
-from statistics import fmean
+from collections import defaultdict, deque
 
-from polaris_relay.client.listing import merge_summaries
+from msgspec.structs import replace
+
+from polaris_relay.client.observer import NEWEST_IMAGE_COUNT, HealthObserver
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.dashboard import estimates
-from polaris_relay.dashboard.alert_feed import AlertFeed
-from polaris_relay.dashboard.snapshot import (
-    HistoryPoint,
-    ImageView,
-    LinkView,
-    SiteView,
-    Snapshot,
-    StateChange,
-)
-from polaris_relay.model.api import ObjectSummary, SiteStatus
+from polaris_relay.dashboard.snapshot import Descriptions, Event, HistoryPoint, SiteForecast, Snapshot
+from polaris_relay.health.cluster import ClusterHealth
+from polaris_relay.health.notes import describe_image
+from polaris_relay.health.problems import HealthProblem
+from polaris_relay.health.timeliness import describe_counts, format_share
+from polaris_relay.model.batch_outcome import format_problem_counts
 from polaris_relay.model.config import SiteRole
-from polaris_relay.model.errors import PolarisError
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.network import Priority
 
 POLL_INTERVAL_S = 1.0
-IMAGE_COUNT = 48
 _HISTORY_POINT_COUNT = 600
-_CHANGE_COUNT = 50
-
-
-@dataclass
-class _SiteReport:
-    """The latest reply of one ledger."""
-
-    status: SiteStatus | None = None
-    error: str | None = None
-    images: list[ObjectSummary] = field(default_factory=list)
-    rates: estimates.CounterRates = field(default_factory=estimates.CounterRates)
+_EVENT_COUNT = 100
 
 
 class Collector:
-    def __init__(self, client: AsyncOperatorClient, feed: AlertFeed) -> None:
-        self._client = client
+    def __init__(self, client: AsyncOperatorClient) -> None:
         self._config = client.config
-        self._feed = feed
-        sites = sorted(
-            self._config.sites, key=lambda site: list(SiteRole).index(self._config.sites[site].role)
-        )
-        self._reports = {site: _SiteReport() for site in sites}
+        self._observer = HealthObserver(client)
+        self._rates: dict[str, estimates.CounterRates] = defaultdict(estimates.CounterRates)
         self._history: deque[HistoryPoint] = deque(maxlen=_HISTORY_POINT_COUNT)
-        self._changes: deque[StateChange] = deque(maxlen=_CHANGE_COUNT)
-        self._states: dict[str, str] = {}
+        self._events: deque[Event] = deque(maxlen=_EVENT_COUNT)
+        self._problems: dict[tuple[str, str], HealthProblem] = {}
+        self._publishing_site: str | None = self._config.get_site(SiteRole.PRIMARY)
+        self._has_snapshot = asyncio.Event()
+
+    async def get_snapshot(self) -> Snapshot:
+        await self._has_snapshot.wait()
+        return self._snapshot
 
     async def run_polling(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            for site in self._reports:
-                tasks.create_task(self._poll_site(site))
-            while True:
-                await asyncio.sleep(POLL_INTERVAL_S)
-                self._record_history(self.create_snapshot())
-
-    def create_snapshot(self) -> Snapshot:
-        now = time.time()
-        images = self._merge_images()
-        batches = [image.batch for image in images if image.batch]
-        return Snapshot(
-            time=now,
-            deadline_s=self._config.cluster.deadline_s,
-            publishing_site=batches[-1].processing_site if batches else None,
-            sites=[self._create_site_view(site, images, now) for site in self._reports],
-            # Ledgers report the links of their relays only.
-            links=[
-                self._create_link_view(name)
-                for name, link in self._config.links.items()
-                if link.role == "relay"
-            ],
-            images=[
-                ImageView(image, self._feed.deliveries.get(image.object_key.object_id)) for image in images
-            ],
-            totals=self._feed.totals,
-            alerts=self._feed.list_alerts(),
-            subscriber_error=self._feed.error,
-            history=list(self._history),
-            changes=list(self._changes),
-        )
-
-    async def _poll_site(self, site: str) -> None:
         while True:
-            try:
-                status = await self._client.get_site_status(site)
-                rates = self._reports[site].rates
-                rates.add_status(status, time.monotonic())
-                images = await self._client.list_objects(site, ObjectKind.IMAGE, limit=IMAGE_COUNT)
-                self._reports[site] = _SiteReport(status, None, images, rates)
-            except PolarisError as error:
-                self._reports[site] = _SiteReport(error=str(error))
-            # Polls are aligned, so that the sites' image counts refer to the same instant.
-            await asyncio.sleep(POLL_INTERVAL_S - time.monotonic() % POLL_INTERVAL_S)
+            start_time = time.monotonic()
+            health = await self._observer.observe_health()
+            self._record_samples(health)
+            self._record_events(health)
+            self._snapshot = self._create_snapshot(
+                replace(health, images=health.images[-NEWEST_IMAGE_COUNT:])
+            )
+            self._has_snapshot.set()
+            await asyncio.sleep(start_time + POLL_INTERVAL_S - time.monotonic())
 
-    def _merge_images(self) -> list[ObjectSummary]:
-        summaries: dict[ObjectKey, dict[str, ObjectSummary]] = {}
-        for site, report in self._reports.items():
-            for image in report.images:
-                summaries.setdefault(image.object_key, {})[site] = image
-        errors = {site: report.error or "" for site, report in self._reports.items() if not report.status}
-        images = [merge_summaries(by_site, list(self._reports), errors) for by_site in summaries.values()]
-        return sorted(images, key=lambda image: image.exposure.readout_time)[-IMAGE_COUNT:]
+    def _record_samples(self, health: ClusterHealth) -> None:
+        for name, site in health.sites.items():
+            if site.status:
+                self._rates[name].add_status(site.status, time.monotonic())
+            else:
+                self._rates.pop(name, None)
+        counts = {name: site.backlog.image_count for name, site in health.sites.items() if site.backlog}
+        self._history.append(HistoryPoint(health.time, counts))
 
-    def _create_site_view(self, site: str, images: list[ObjectSummary], now: float) -> SiteView:
-        report, role = self._reports[site], self._config.sites[site].role
-        if report.status is None:
-            return SiteView(site, role, None, report.error, None, {})
-        observing_rate = estimates.estimate_observing_rate(images, now)
-        storing_rate = sum(report.rates.get_rate((node.name, "stored_bytes")) for node in report.status.nodes)
-        backlog = estimates.estimate_backlog(
-            report.status,
-            cluster_image_count=max(
-                other.status.image_count for other in self._reports.values() if other.status
-            ),
-            mean_image_bytes=fmean([image.total_bytes for image in images] or [0]),
-            net_bytes_per_s=storing_rate - observing_rate,
-        )
-        disk_full_s = estimates.estimate_disk_full_times(report.status, backlog.size_bytes, observing_rate)
-        return SiteView(site, role, report.status, None, backlog, disk_full_s)
+    def _record_events(self, health: ClusterHealth) -> None:
+        problems = {(problem.kind.value, problem.subject): problem for problem in health.problems}
+        for key, problem in self._problems.items():
+            if key not in problems:
+                self._events.appendleft(Event(health.time, problem.message, "resolved"))
+        for key, problem in problems.items():
+            if key not in self._problems:
+                self._events.appendleft(Event(health.time, problem.message, problem.severity))
+        if (site := health.publishing.site) != self._publishing_site:
+            text = f"{site or 'No site'} publishes: {health.publishing.reason}"
+            self._events.appendleft(Event(health.time, text, "publishing"))
+        self._problems, self._publishing_site = problems, site
 
-    def _create_link_view(self, name: str) -> LinkView:
-        sites = self._config.links[name].sites
-        reports = [self._reports[site] for site in sites]
-        ends = [end for report in reports if report.status for end in report.status.links if end.name == name]
+    def _create_snapshot(self, health: ClusterHealth) -> Snapshot:
+        summaries = [image.summary for image in health.images]
+        observing_rate = estimates.estimate_observing_rate(summaries, health.time)
+        notes = {summary.object_key.object_id: describe_image(summary) for summary in summaries}
         priorities = [priority.name.lower() for priority in Priority]
-        return LinkView(
-            name=name,
-            sites=sites,
-            is_up=all(end.is_up for end in ends) if ends else None,
-            rtt_s=min((end.rtt_s for end in ends if end.rtt_s is not None), default=None),
-            bytes_per_s={
-                key: sum(report.rates.get_rate((name, key)) for report in reports) for key in priorities
+        return Snapshot(
+            health=health,
+            descriptions=Descriptions(
+                on_time_share=format_share(health.timeliness),
+                on_time_counts=describe_counts(health.timeliness),
+                detector_problems=format_problem_counts(health.timeliness.detector_problems),
+                image_notes={image_id: note for image_id, note in notes.items() if note},
+            ),
+            forecasts={name: self._create_forecast(health, name, observing_rate) for name in health.sites},
+            link_rates={
+                link.name: {
+                    priority: sum(self._rates[site].get_rate((link.name, priority)) for site in link.sites)
+                    for priority in priorities
+                }
+                for link in health.links
             },
+            history=list(self._history),
+            events=list(self._events),
         )
 
-    def _record_history(self, snapshot: Snapshot) -> None:
-        backlog_counts = {site.name: site.backlog.object_count for site in snapshot.sites if site.backlog}
-        self._history.append(HistoryPoint(snapshot.time, backlog_counts))
-        for subject, state in _list_states(snapshot).items():
-            if state != self._states.get(subject, "up"):
-                self._changes.appendleft(StateChange(snapshot.time, subject, state))
-            self._states[subject] = state
-
-
-def _list_states(snapshot: Snapshot) -> dict[str, str]:
-    """Return the state of everything whose state is known, by subject."""
-    states = {
-        f"link {link.name}": "up" if link.is_up else "down"
-        for link in snapshot.links
-        if link.is_up is not None
-    }
-    for site in snapshot.sites:
-        if site.status:
-            states[f"site {site.name}"] = "up"
-            states |= {f"node {node.name}": "up" if node.is_up else "down" for node in site.status.nodes}
-        elif site.error:
-            states[f"site {site.name}"] = "unreachable"
-    if snapshot.publishing_site:
-        states["publishing site"] = snapshot.publishing_site
-    return states
+    def _create_forecast(self, health: ClusterHealth, name: str, observing_rate: float) -> SiteForecast:
+        site = health.sites[name]
+        if site.status is None or site.backlog is None:
+            return SiteForecast(None, {})
+        net_rate = sum(self._rates[name].get_rate((node.name, "stored_bytes")) for node in site.nodes)
+        net_rate -= observing_rate
+        return SiteForecast(
+            drain_s=site.backlog.size_bytes / net_rate if net_rate > 0 else None,
+            disk_full_s=estimates.estimate_disk_full_times(
+                site.status, site.backlog.size_bytes, observing_rate
+            ),
+        )

@@ -3,7 +3,6 @@
 from collections import Counter, deque
 from collections.abc import Sequence
 
-from polaris_relay.dashboard.snapshot import Backlog
 from polaris_relay.model.api import ObjectSummary, SiteStatus
 from polaris_relay.model.config import NodeRole
 
@@ -51,18 +50,6 @@ def estimate_observing_rate(images: Sequence[ObjectSummary], now: float) -> floa
     # The second term takes over when the next image is overdue, so the rate decays after the last one.
     duration_s = max(times[-1] - times[0], now - times[1], 1.0)
     return sum(image.total_bytes for image in recent[1:]) / duration_s
-
-
-def estimate_backlog(
-    status: SiteStatus, cluster_image_count: int, mean_image_bytes: float, net_bytes_per_s: float
-) -> Backlog:
-    """Return what the site lacks, including the images of which it has not yet received a manifest."""
-    unknown_count = cluster_image_count - status.image_count
-    size_bytes = status.backlog_bytes + round(unknown_count * mean_image_bytes)
-    drain_s = size_bytes / net_bytes_per_s if net_bytes_per_s > 0 else None
-    # `backlog_count` already includes the unknown images of which the site has seen a sequence number.
-    max_count = max(status.backlog_count, cluster_image_count - status.held_count - status.evicted_count)
-    return Backlog(min(status.backlog_count + unknown_count, max_count), size_bytes, drain_s)
 
 
 def estimate_disk_full_times(

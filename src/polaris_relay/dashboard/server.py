@@ -9,9 +9,7 @@ import contextlib
 import secrets
 import ssl
 from collections.abc import AsyncIterator
-from pathlib import Path
 
-import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 from yarl import URL
@@ -20,14 +18,13 @@ from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.dashboard.alert_feed import AlertFeed
 from polaris_relay.dashboard.collector import Collector
 from polaris_relay.dashboard.faults import FaultController
-from polaris_relay.dashboard.snapshot import FaultStates
+from polaris_relay.dashboard.routes import DashboardRoutes
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.config_file import LOOPBACK_HOSTS
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.runtime.http import serve_requests
 from polaris_relay.runtime.tasks import TaskSet
 
-_STATIC_DIRECTORY = Path(__file__).with_name("static")
 _RESPONSE_HEADERS = {
     "Content-Security-Policy": "default-src 'self'; frame-ancestors 'none'; base-uri 'none'",
     "Referrer-Policy": "no-referrer",
@@ -51,9 +48,9 @@ async def serve_dashboard(
     token = secrets.token_urlsafe(18)
     async with AsyncOperatorClient(config) as client:
         feed = AlertFeed(config)
-        collector = Collector(client, feed)
+        collector = Collector(client)
         app = web.Application(middlewares=[_create_authentication_middleware(token)])
-        _Handlers(config, collector, feed, faults).add_routes(app)
+        DashboardRoutes(client, collector, feed, faults).add_routes(app)
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0)
         tasks = TaskSet(is_essential=True)
         tasks.start_task(collector.run_polling())
@@ -88,48 +85,3 @@ def _create_authentication_middleware(token: str) -> Middleware:
         return response
 
     return authenticate_request
-
-
-class _Handlers:
-    def __init__(
-        self, config: ClusterConfig, collector: Collector, feed: AlertFeed, faults: FaultController | None
-    ) -> None:
-        self._config = config
-        self._collector = collector
-        self._feed = feed
-        self._faults = faults
-
-    def add_routes(self, app: web.Application) -> None:
-        app.router.add_get("/", self._get_page)
-        app.router.add_static("/static", _STATIC_DIRECTORY)
-        app.router.add_get("/api/snapshot", self._get_snapshot)
-        app.router.add_get("/api/cutout", self._get_cutout)
-        app.router.add_put("/api/{kind:links|sites}/{name}/{state:up|down}", self._set_fault)
-
-    async def _get_page(self, request: web.Request) -> web.StreamResponse:
-        return web.FileResponse(_STATIC_DIRECTORY / "index.html")
-
-    async def _get_snapshot(self, request: web.Request) -> web.Response:
-        snapshot = self._collector.create_snapshot()
-        if self._faults is not None:
-            snapshot.faults = FaultStates(
-                links={name: self._faults.is_link_up(name) for name in self._config.links},
-                sites={name: self._faults.is_site_up(name) for name in self._config.sites},
-            )
-        response = web.Response(body=msgspec.json.encode(snapshot), content_type="application/json")
-        response.enable_compression()
-        return response
-
-    async def _get_cutout(self, request: web.Request) -> web.Response:
-        cutout = self._feed.get_cutout(request.query.get("alert_id", ""), request.query.get("kind", ""))
-        if cutout is None:
-            raise web.HTTPNotFound
-        return web.Response(body=cutout, content_type="image/png")
-
-    async def _set_fault(self, request: web.Request) -> web.Response:
-        name, is_link = request.match_info["name"], request.match_info["kind"] == "links"
-        if self._faults is None or name not in (self._config.links if is_link else self._config.sites):
-            raise web.HTTPNotFound
-        set_state = self._faults.set_link_up if is_link else self._faults.set_site_up
-        await set_state(name, request.match_info["state"] == "up")
-        return web.Response(status=204)

@@ -18,8 +18,8 @@ class ImageLister:
     def __init__(self, config: ClusterConfig, node_name: str, replica: BatchReplica) -> None:
         self._replica = replica
         self._context = create_client_context(config, node_name)
-        ledger = config.nodes[config.get_ledger(config.nodes[node_name].site)]
-        self._ledger_url = msgspec.structs.replace(ledger, public_host=None).url
+        ledgers = (config.nodes[name] for name in config.list_ledgers(config.nodes[node_name].site))
+        self._ledger_urls = [msgspec.structs.replace(ledger, public_host=None).url for ledger in ledgers]
 
     async def list_images(
         self, since: float | None, until: float | None, limit: int
@@ -34,21 +34,27 @@ class ImageLister:
             for header in headers
         ]
         by_image_id = {listing.image_id: listing for listing in listings}
+        for summary in summaries or []:
+            image_id = summary.object_key.object_id
+            by_image_id[image_id] = msgspec.structs.replace(
+                by_image_id[image_id], partial=summary.partial, missing_file_count=summary.missing_file_count
+            )
         newest_first = sorted(by_image_id.values(), key=lambda listing: listing.readout_time, reverse=True)
         return newest_first[:limit], summaries is not None
 
     async def _fetch_summaries(self, query: dict[str, float | None]) -> list[ObjectSummary] | None:
         parameters = {name: value for name, value in query.items() if value is not None}
-        try:
-            async with (
-                aiohttp.ClientSession(
-                    self._ledger_url, timeout=_LEDGER_TIMEOUT, raise_for_status=True
-                ) as session,
-                session.get("/v1/objects/image", params=parameters, ssl=self._context) as response,
-            ):
-                return msgspec.json.decode(await response.read(), type=list[ObjectSummary])
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError):
-            return None
+        for url in list(self._ledger_urls):
+            try:
+                async with (
+                    aiohttp.ClientSession(url, timeout=_LEDGER_TIMEOUT, raise_for_status=True) as session,
+                    session.get("/v1/objects/image", params=parameters, ssl=self._context) as response,
+                ):
+                    return msgspec.json.decode(await response.read(), type=list[ObjectSummary])
+            except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+                # The next request tries this ledger last.
+                self._ledger_urls.sort(key=url.__eq__)
+        return None
 
 
 def _describe_pending(summary: ObjectSummary) -> ImageListing:
@@ -67,4 +73,6 @@ def _describe_published(header: BatchHeader, commit_time: float | None) -> Image
         processing_site=header.summary.processing_site,
         publication_time=format_time(header.summary.publication_time),
         commit_time=format_time(commit_time) if commit_time else None,
+        outcome=header.summary.outcome,
+        failover_reason=header.summary.failover_reason,
     )

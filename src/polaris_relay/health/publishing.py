@@ -31,14 +31,14 @@ def find_publishing_site(config: ClusterConfig, sites: dict[str, SiteHealth]) ->
     if primary_obstacle and standby_obstacle:
         return Publishing(None, f"{primary_obstacle}, and {standby_obstacle}")
     if primary_obstacle:
-        return Publishing(standby, f"{primary_obstacle}, so {standby} takes over")
+        return Publishing(standby, f"{primary_obstacle}; {standby} takes over")
     statuses = [site.status for site in sites.values() if site.status]
     batches = max(statuses, key=lambda status: status.batch_count).recent_batches
     newest = next(iter(batches.values()), None)
     if standby_obstacle or newest is None or newest.processing_site == primary:
         return Publishing(primary, "the primary site")
     reason = newest.failover_reason and describe_failover(newest.failover_reason, primary)
-    return Publishing(standby, f"the newest batch failed over{f': {reason}' if reason else ''}")
+    return Publishing(standby, f"failover: {reason}" if reason else "the newest batch failed over")
 
 
 def _find_obstacle(config: ClusterConfig, name: str, sites: dict[str, SiteHealth]) -> str | None:
@@ -55,5 +55,5 @@ def _find_obstacle(config: ClusterConfig, name: str, sites: dict[str, SiteHealth
         if all((active_id or config.cluster.pipeline_id) in relay.pipeline_errors for relay in relays):
             return f"no relay of {name} can run the pipeline"
     if summit_status and name in summit_status.unreachable_sites:
-        return f"{name} is cut off from {summit}"
+        return f"{name} is cut off"
     return None

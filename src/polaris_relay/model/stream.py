@@ -14,6 +14,7 @@ import msgspec
 
 from polaris_relay.model.alert_fields import SCHEMA_VERSION
 from polaris_relay.model.batch import DetectorStatus, TimeSource
+from polaris_relay.model.batch_outcome import BatchOutcome
 
 STREAM_PATH = "/v1/batches/stream"
 """Query: start=earliest|latest|ISO_TIME, filter=EXPR, format=sse|avro, codec=deflate|zstandard."""
@@ -140,3 +141,9 @@ class ImageListing(msgspec.Struct, frozen=True):
     processing_site: str | None = None
     publication_time: str | None = None
     commit_time: str | None = None
+    outcome: BatchOutcome | None = None
+    """Counts of the detectors that are failed, skipped, missing or truncated, each with a reason."""
+    failover_reason: str | None = None
+    partial: bool = False
+    """A declared file is missing or abandoned."""
+    missing_file_count: int = 0

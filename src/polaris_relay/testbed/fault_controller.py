@@ -1,7 +1,8 @@
 """Connects the dashboard's fault buttons to a local cluster."""
 
+from polaris_relay.dashboard.faults import FaultStates, TargetKind
 from polaris_relay.testbed.cluster import LocalCluster
-from polaris_relay.testbed.network.conditions import LinkChange
+from polaris_relay.testbed.network.conditions import DIRECTIONS, LinkChange
 
 
 class ClusterFaultController:
@@ -10,19 +11,25 @@ class ClusterFaultController:
     def __init__(self, cluster: LocalCluster) -> None:
         self._cluster = cluster
 
-    def is_link_up(self, name: str) -> bool:
-        forward = self._cluster.get_link_conditions(name, "forward")
-        reverse = self._cluster.get_link_conditions(name, "reverse")
-        return forward.state == reverse.state == "up"
+    def get_states(self) -> FaultStates:
+        cluster = self._cluster
+        return FaultStates(
+            links={
+                name: all(
+                    cluster.get_link_conditions(name, direction).state == "up" for direction in DIRECTIONS
+                )
+                for name in cluster.config.links
+            },
+            sites={
+                site: any(cluster.get_node_state(node) == "running" for node in cluster.list_nodes(site))
+                for site in cluster.config.sites
+            },
+        )
 
-    def is_site_up(self, site: str) -> bool:
-        return all(self._cluster.get_node_state(node) == "running" for node in self._cluster.list_nodes(site))
-
-    async def set_link_up(self, name: str, is_up: bool) -> None:
-        await self._cluster.change_link(name, LinkChange(state="up" if is_up else "blackhole"))
-
-    async def set_site_up(self, site: str, is_up: bool) -> None:
-        if is_up:
-            await self._cluster.start_nodes(site)
+    async def set_state(self, kind: TargetKind, name: str, is_up: bool) -> None:
+        if kind == "links":
+            await self._cluster.change_link(name, LinkChange(state="up" if is_up else "blackhole"))
+        elif is_up:
+            await self._cluster.start_nodes(name)
         else:
-            await self._cluster.kill_nodes(site)
+            await self._cluster.kill_nodes(name)

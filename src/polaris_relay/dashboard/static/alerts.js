@@ -4,12 +4,14 @@ import { createElement } from "./dom.js";
 
 const CUTOUT_KINDS = ["science", "reference", "difference"];
 
-function renderCutout({ alert, has_cutouts }, kind) {
-  const src = `api/cutout?${new URLSearchParams({ alert_id: alert.alertId, kind })}`;
-  const image = has_cutouts
-    ? createElement("img", { src, alt: `${kind} cutout of ${alert.alertId}` })
-    : createElement("div", { class: "placeholder", title: "Waiting for the gateway" });
-  return createElement("figure", {}, image, createElement("figcaption", {}, kind));
+export function renderCutouts({ alert, has_cutouts }) {
+  return CUTOUT_KINDS.map((kind) => {
+    const src = `api/cutout?${new URLSearchParams({ alert_id: alert.alertId, kind })}`;
+    const image = has_cutouts
+      ? createElement("img", { src, alt: `${kind} cutout` })
+      : createElement("span", { class: "placeholder" }, "pending");
+    return createElement("span", {}, image, createElement("small", {}, kind));
+  });
 }
 
 function renderAlert(view) {
@@ -21,12 +23,13 @@ function renderAlert(view) {
     "article",
     {},
     createElement(
-      "div",
-      { class: "cutouts" },
-      CUTOUT_KINDS.map((kind) => renderCutout(view, kind)),
+      "button",
+      { class: "cutouts", "data-alert-id": alertId, "aria-label": `Enlarge the cutouts of ${alertId}` },
+      renderCutouts(view),
     ),
-    createElement("h3", { title: alertId }, alertId),
+    createElement("h3", {}, alertId),
     createElement("p", {}, details.filter(Boolean).join(" · ")),
+    createElement("time", {}, `${view.readout_time.slice(0, 19).replace("T", " ")} UTC`),
     createElement("small", {}, position),
   );
 }

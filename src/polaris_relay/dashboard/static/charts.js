@@ -1,153 +1,141 @@
-// The SVG charts: latency above the grid of copies, and backlog over time. Lengths are viewBox units.
+// The chart of latency and copies by image, and each site's backlog over time.
+// Text is HTML and only shapes scale, so the charts are readable at every width.
 
 import { createElement, renderLegend } from "./dom.js";
-import { formatBytes, formatDuration, formatTime } from "./format.js";
+import { formatDuration, formatTime } from "./format.js";
 
-const IMAGE_CHART = { left: 62, right: 900, top: 10, bottom: 170, rowHeight: 20, minColumns: 24 };
-const BACKLOG_CHART = { left: 34, right: 420, top: 8, bottom: 92, minDurationSeconds: 120 };
 const MIN_LATENCY_SECONDS = 0.1;
+const LATENCY_TICKS_SECONDS = [0.1, 1, 10, 600, 36000];
+const MIN_TICK_DISTANCE_PERCENT = 11;
+const LABEL_WIDTH_PX = 64;
+const MIN_COLUMN_WIDTH_PX = 16;
+const MAX_COLUMN_WIDTH_PX = 60;
+const TIME_LABEL_WIDTH_PX = 96;
+const MIN_HISTORY_SECONDS = 120;
 
-function renderText(x, y, text, anchor = "end", className = null) {
-  return createElement("text", { x, y, "text-anchor": anchor, class: className }, text);
+function getBarClass({ state, summary }, sites) {
+  return state === "on_time" ? sites[summary.batch.processing_site]?.role : state;
 }
 
-function renderGridLine({ left, right }, y, label, className = "grid") {
+function describeImage({ state, summary, elapsed_s, is_available }, note) {
+  const time = `${formatDuration(elapsed_s)}${is_available ? "" : " so far"}`;
+  const origin = summary.batch ? ` from ${summary.batch.processing_site}` : "";
+  return `${summary.object_key[1]}: ${state.replace("_", " ")}${origin}, ${time}${note ? `; ${note}` : ""}`;
+}
+
+function renderColumn({ health, descriptions }, image, getPercent) {
+  const { object_key, copies, batch, partial } = image.summary;
+  const label = describeImage(image, descriptions.image_notes[object_key[1]]);
+  const hasLosses = partial || batch?.outcome?.problems.some(({ status }) => status !== "ok");
+  const bar = createElement(
+    "span",
+    { class: `bar ${getBarClass(image, health.sites)}`, style: `height: ${getPercent(image.elapsed_s)}%` },
+    hasLosses && createElement("b", { class: "mark" }, "!"),
+  );
   return createElement(
-    "g",
-    { class: className },
-    createElement("line", { x1: left, x2: right, y1: y, y2: y }),
-    renderText(left - 8, y, label),
-  );
-}
-
-function renderRectangle(attributes, tooltip) {
-  return createElement("rect", { rx: 2, ...attributes }, createElement("title", {}, tooltip));
-}
-
-/** A batch that preceded the dashboard's subscription has only its commit time. */
-function getLatency({ summary: { batch, exposure }, delivery }, { sites, time }) {
-  const siteName = (delivery ?? batch)?.processing_site;
-  const role = sites.find(({ name }) => name === siteName)?.role;
-  if (delivery) {
-    const label = `processed at ${siteName}, delivered after`;
-    return { seconds: delivery.latency_s, className: delivery.late ? "down" : role, label };
-  }
-  if (batch) {
-    const label = `processed at ${siteName}, published after`;
-    const seconds = (batch.commit_time ?? batch.publication_time) - exposure.readout_time;
-    return { seconds, className: `${role} earlier`, label };
-  }
-  return { seconds: time - exposure.readout_time, className: "pending", label: "no batch after" };
-}
-
-function renderLatencies(snapshot, getColumn) {
-  const { top, bottom, left } = IMAGE_CHART;
-  const latencies = snapshot.images.map((image) => getLatency(image, snapshot));
-  const maxSeconds = 2 * Math.max(snapshot.deadline_s, 1, ...latencies.map(({ seconds }) => seconds));
-  const getDecades = (seconds) => Math.log10(Math.max(seconds / MIN_LATENCY_SECONDS, 1));
-  const getY = (seconds) => bottom - ((bottom - top) * getDecades(seconds)) / getDecades(maxSeconds);
-  const deadlineY = getY(snapshot.deadline_s);
-  const ticks = [0.1, 1, 10, 600, 36000].filter(
-    (tick) => tick < maxSeconds && Math.abs(getY(tick) - deadlineY) > 12,
-  );
-  const renderBar = ({ seconds, className, label }, index) => {
-    const height = Math.max(bottom - getY(seconds), 2);
-    const tooltip = `${snapshot.images[index].summary.object_key[1]}: ${label} ${formatDuration(seconds)}`;
-    return renderRectangle(
-      { ...getColumn(index), y: bottom - height, height, class: `latency ${className}` },
-      tooltip,
-    );
-  };
-  return [
-    ticks.map((tick) => renderGridLine(IMAGE_CHART, getY(tick), formatDuration(tick))),
-    latencies.map(renderBar),
-    renderGridLine(IMAGE_CHART, deadlineY, formatDuration(snapshot.deadline_s), "deadline"),
-    renderText(left + 4, deadlineY - 9, "deadline", "start", "deadline"),
-  ];
-}
-
-function renderCopies({ images }, site, y, getColumn) {
-  const height = IMAGE_CHART.rowHeight - 4;
-  const renderCell = ({ summary }, index) => {
-    const state = summary.copies[site.name];
-    const details = `${formatBytes(summary.total_bytes)}, ${summary.saved ? "saved" : "not saved"}`;
-    const tooltip = `${summary.object_key[1]} (${details}): ${state} at ${site.name}`;
-    return renderRectangle({ ...getColumn(index), y, height, class: `copy ${state}` }, tooltip);
-  };
-  return createElement(
-    "g",
-    { "data-copies": site.name },
-    renderText(IMAGE_CHART.left - 8, y + height / 2, site.name),
-    images.map(renderCell),
-  );
-}
-
-export function renderImageChart(snapshot) {
-  const { images, sites } = snapshot;
-  const { left, right, bottom, rowHeight, minColumns } = IMAGE_CHART;
-  const columnWidth = (right - left) / Math.max(images.length, minColumns);
-  const getColumn = (index) => ({ x: left + index * columnWidth + 2, width: columnWidth - 4 });
-  const getRowY = (index) => bottom + 14 + index * rowHeight;
-  const axisY = getRowY(sites.length) + 8;
-  const renderReadoutTime = ({ summary }, index) =>
-    index % 6 === 0 &&
-    getColumn(index).x < right - 50 &&
-    renderText(getColumn(index).x, axisY, formatTime(summary.exposure.readout_time), "start");
-  const processingSites = sites.filter(({ role }) => role === "primary" || role === "standby");
-  return [
-    createElement(
-      "svg",
-      {
-        viewBox: `0 0 ${right} ${axisY + 10}`,
-        role: "img",
-        "aria-label": "Alert latency and copies by image",
-      },
-      createElement("g", {}, renderLatencies(snapshot, getColumn)),
-      sites.map((site, index) => renderCopies(snapshot, site, getRowY(index), getColumn)),
-      images.map(renderReadoutTime),
-      !images.length && renderText((left + right) / 2, bottom / 2, "No images yet.", "middle"),
+    "button",
+    { "data-image-id": object_key[1], "data-state": image.state, "aria-label": label, title: label },
+    createElement("span", { class: "plot" }, bar),
+    Object.keys(health.sites).map((site) =>
+      createElement("span", { class: `copy ${copies[site]}`, "data-copy-site": site }),
     ),
+  );
+}
+
+function renderAxis({ sites, timeliness: { deadline_s } }, getPercent) {
+  const renderTick = (seconds, className = "") =>
     createElement(
       "div",
-      { class: "legends" },
-      renderLegend([
-        ...processingSites.map(({ role, name }) => [role, `from ${name}`]),
-        ["down", "late"],
-        ["pending", "no batch yet"],
-      ]),
-      renderLegend(["held", "missing", "evicted", "unknown"].map((state) => [state, state])),
+      { class: `tick ${className}`, style: `bottom: ${getPercent(seconds)}%` },
+      createElement("span", {}, formatDuration(seconds)),
+    );
+  const isSeparate = (seconds) =>
+    Math.abs(getPercent(seconds) - getPercent(deadline_s)) > MIN_TICK_DISTANCE_PERCENT;
+  const ticks = LATENCY_TICKS_SECONDS.filter((seconds) => getPercent(seconds) < 100 && isSeparate(seconds));
+  return createElement(
+    "div",
+    { class: "axis" },
+    createElement(
+      "div",
+      { class: "plot" },
+      ticks.map((seconds) => renderTick(seconds)),
+      renderTick(deadline_s, "deadline"),
     ),
-  ];
+    Object.keys(sites).map((site) => createElement("div", { class: "site-label" }, site)),
+  );
 }
 
-/** Returns path data with a gap wherever `site` did not answer. */
-function createBacklogPath(history, site, getX, getY) {
-  const createSegment = ({ time, backlog_counts }, index) => {
-    if (!(site in backlog_counts)) return "";
-    const command = index > 0 && site in history[index - 1].backlog_counts ? "L" : "M";
-    return `${command}${getX(time).toFixed(1)},${getY(backlog_counts[site]).toFixed(1)}`;
-  };
-  return history.map(createSegment).join("");
+function renderLegends({ sites }) {
+  const processingSites = Object.entries(sites).filter(([, { role }]) => ["primary", "standby"].includes(role));
+  return createElement(
+    "div",
+    { class: "legends" },
+    renderLegend([
+      ...processingSites.reverse().map(([name, { role }]) => [role, `from ${name}`]),
+      ["late", "late"],
+      ["failed", "failed"],
+      ["overdue", "overdue or undelivered"],
+      ["pending", "pending"],
+      ["mark", "detector problems"],
+    ]),
+    renderLegend(["held", "missing", "evicted", "unknown"].map((state) => [state, state])),
+  );
 }
 
-export function renderBacklogChart({ history, sites, time }) {
-  const { left, right, top, bottom, minDurationSeconds } = BACKLOG_CHART;
-  const startTime = Math.min(history[0]?.time ?? time, time - minDurationSeconds);
-  const maxCount =
-    2 * Math.ceil(Math.max(4, ...history.flatMap((point) => Object.values(point.backlog_counts))) / 2);
-  const getX = (pointTime) => left + ((right - left) * (pointTime - startTime)) / (time - startTime);
-  const getY = (count) => bottom - ((bottom - top) * count) / maxCount;
+/** Shows as many of the newest images as fit in `widthPixels`. */
+export function renderImageChart(snapshot, widthPixels) {
+  const { health } = snapshot;
+  const plotWidth = Math.max(widthPixels - LABEL_WIDTH_PX, MIN_COLUMN_WIDTH_PX);
+  const images = health.images.slice(-Math.floor(plotWidth / MIN_COLUMN_WIDTH_PX));
+  const columnCount = Math.max(images.length, Math.ceil(plotWidth / MAX_COLUMN_WIDTH_PX));
+  const maxSeconds = 2.5 * Math.max(health.timeliness.deadline_s, 1, ...images.map((image) => image.elapsed_s));
+  const getDecades = (seconds) => Math.log10(Math.max(seconds / MIN_LATENCY_SECONDS, 1));
+  const getPercent = (seconds) => (100 * getDecades(seconds)) / getDecades(maxSeconds);
+  const labelStride = Math.ceil((TIME_LABEL_WIDTH_PX * columnCount) / plotWidth);
+  const renderReadoutTime = ({ summary }, index) =>
+    index % labelStride === 0 &&
+    index + labelStride <= columnCount &&
+    createElement(
+      "time",
+      { style: `grid-column: ${index + 1} / span ${labelStride}` },
+      formatTime(summary.exposure.readout_time),
+    );
   return [
     createElement(
-      "svg",
-      { viewBox: `0 0 ${right} ${bottom + 22}`, role: "img", "aria-label": "Backlog by site over time" },
-      [0, maxCount / 2, maxCount].map((count) => renderGridLine(BACKLOG_CHART, getY(count), count)),
-      sites.map(({ name, role }) =>
-        createElement("path", { class: role, d: createBacklogPath(history, name, getX, getY) }),
+      "div",
+      { class: "image-chart", style: `--column-count: ${columnCount}; --label-width: ${LABEL_WIDTH_PX}px` },
+      renderAxis(health, getPercent),
+      createElement(
+        "div",
+        { class: "columns" },
+        images.map((image) => renderColumn(snapshot, image, getPercent)),
       ),
-      renderText(left, bottom + 14, formatTime(startTime), "start"),
-      renderText(right, bottom + 14, formatTime(time)),
+      createElement("div", { class: "times" }, images.map(renderReadoutTime)),
     ),
-    renderLegend(sites.map(({ role, name }) => [role, name])),
+    renderLegends(health),
   ];
+}
+
+/** All sites share one scale. */
+export function renderBacklogHistory({ history, health: { time } }, site) {
+  const startTime = Math.min(history[0].time, time - MIN_HISTORY_SECONDS);
+  const maxCount = Math.max(4, ...history.flatMap(({ backlog_counts }) => Object.values(backlog_counts)));
+  const getX = (pointTime) => ((100 * (pointTime - startTime)) / (time - startTime)).toFixed(2);
+  const createStep = ({ time: endTime, backlog_counts }, index) => {
+    if (!backlog_counts[site]) return "";
+    const top = 100 - (100 * backlog_counts[site]) / maxCount;
+    return `M${getX(history[index].time)},100V${top.toFixed(1)}H${getX(endTime)}V100Z`;
+  };
+  const peakCount = Math.max(0, ...history.map(({ backlog_counts }) => backlog_counts[site] ?? 0));
+  const label = `last ${formatDuration(time - startTime)}: peak ${peakCount}`;
+  return createElement(
+    "figure",
+    { class: "history" },
+    createElement(
+      "svg",
+      { viewBox: "0 0 100 100", preserveAspectRatio: "none", "aria-hidden": "true" },
+      createElement("path", { d: history.slice(1).map(createStep).join("") }),
+    ),
+    createElement("figcaption", {}, label),
+  );
 }

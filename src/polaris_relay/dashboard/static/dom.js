@@ -1,6 +1,6 @@
 // Builds and updates DOM trees. Strings always become text nodes, never markup.
 
-const SVG_TAGS = new Set(["svg", "g", "line", "path", "rect", "text", "title"]);
+const SVG_TAGS = new Set(["svg", "path"]);
 
 function setAttribute(element, name, value) {
   // The content security policy forbids the style attribute, but not the style object.

@@ -1,32 +1,33 @@
-// Polls the snapshot, renders each panel from it, and handles the fault buttons.
+// Polls the snapshot, renders each panel from it, and handles the buttons and the search form.
 
 import { renderAlerts } from "./alerts.js";
-import { renderBacklogChart, renderImageChart } from "./charts.js";
-import { updateContent } from "./dom.js";
+import { sendRequest } from "./api.js";
+import { renderImageChart } from "./charts.js";
+import { showAlert, showImage } from "./details.js";
+import { createElement, updateContent } from "./dom.js";
 import { formatTime } from "./format.js";
-import { renderChanges, renderHealth, renderSummary } from "./summary.js";
+import { renderEvents, renderHealth, renderProblems, renderScript } from "./status.js";
+import { renderSummary } from "./summary.js";
 import { renderTopology } from "./topology.js";
 
 const POLL_INTERVAL_MS = 500;
-const REQUEST_TIMEOUT_MS = 5000;
+const FAULT_ERROR_DURATION_MS = 5000;
 const RENDERERS = {
-  clock: (snapshot) => `${formatTime(snapshot.time)} UTC`,
+  clock: ({ health }) => `${formatTime(health.time)} UTC`,
   health: renderHealth,
   summary: renderSummary,
+  script: renderScript,
   topology: renderTopology,
   images: renderImageChart,
-  backlog: renderBacklogChart,
-  changes: renderChanges,
+  problems: renderProblems,
+  events: renderEvents,
   alerts: renderAlerts,
+  "image-ids": ({ health }) =>
+    health.images.map(({ summary }) => createElement("option", { value: summary.object_key[1] })),
 };
 
+let snapshot = null;
 let faultError = null;
-
-async function sendRequest(method, path) {
-  const response = await fetch(path, { method, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (!response.ok) throw new Error(await response.text());
-  return response;
-}
 
 function showError(message, isStale) {
   const banner = document.getElementById("error");
@@ -36,30 +37,40 @@ function showError(message, isStale) {
 }
 
 async function pollSnapshot() {
-  try {
-    const snapshot = await (await sendRequest("GET", "api/snapshot")).json();
-    for (const [id, render] of Object.entries(RENDERERS)) {
-      updateContent(document.getElementById(id), render(snapshot));
-    }
-    const subscriberError = snapshot.subscriber_error && `No alert stream: ${snapshot.subscriber_error}`;
-    showError(faultError ?? subscriberError, false);
-  } catch (error) {
-    showError(`This page is not updating: ${error.message}`, true);
-  }
+  const reply = await sendRequest("GET", "api/snapshot");
   setTimeout(pollSnapshot, POLL_INTERVAL_MS);
+  if (reply.error) {
+    const age = snapshot ? ` It shows the state at ${formatTime(snapshot.health.time)} UTC.` : "";
+    showError(`This page is not updating. ${reply.error}${age}`, true);
+    return;
+  }
+  snapshot = reply;
+  for (const [id, render] of Object.entries(RENDERERS)) {
+    const container = document.getElementById(id);
+    updateContent(container, render(snapshot, container.clientWidth));
+  }
+  const subscriberError = snapshot.subscriber_error && `No alert stream: ${snapshot.subscriber_error}`;
+  showError(faultError ?? subscriberError, false);
 }
 
 async function handleClick({ target }) {
-  if (!target.dataset.faultPath) return;
-  try {
-    await sendRequest("PUT", target.dataset.faultPath);
-    faultError = null;
-  } catch (error) {
-    faultError = `${target.ariaLabel} failed: ${error.message}`;
+  const { faultPath, imageId, alertId } = target.closest("button")?.dataset ?? {};
+  if (imageId) showImage(imageId);
+  else if (alertId) showAlert(snapshot.alerts.find(({ alert }) => alert.alertId === alertId));
+  else if (faultPath) {
+    faultError = (await sendRequest("PUT", faultPath)).error ?? null;
+    if (faultError) setTimeout(() => (faultError = null), FAULT_ERROR_DURATION_MS);
   }
+}
+
+function handleSearch(event) {
+  event.preventDefault();
+  // An alert ID is IMAGE_ID:DETECTOR:INDEX, and an image ID has no colon.
+  showImage(new FormData(event.target).get("id").trim().split(":")[0]);
 }
 
 // The cookie now holds the token, so it can leave the address bar and the history.
 history.replaceState(null, "", location.pathname);
 document.addEventListener("click", handleClick);
+document.getElementById("search").addEventListener("submit", handleSearch);
 pollSnapshot();

@@ -1,103 +1,83 @@
-// The health badge, the headline figures and the event list.
+// The headline figures.
 
 import { createElement } from "./dom.js";
-import { formatBytes, formatCount, formatDuration, formatInteger, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatInteger } from "./format.js";
 
-function listSiteProblems({ name, status }) {
-  if (!status) return [`${name} unreachable`];
-  const problems = status.nodes.filter((node) => !node.is_up).map((node) => `${node.name} down`);
-  return status.is_recovered ? problems : [...problems, `${name} recovering`];
-}
+const ON_TIME_TARGET = 0.99;
+const LATENCY_NOTES = {
+  on_time: "readout to gateway, newest image",
+  late: "the newest image was late",
+  undelivered: "alerts are not being delivered",
+  overdue: "the newest due image has no batch",
+};
 
-export function renderHealth({ sites, links, images, time, deadline_s }) {
-  const problems = [
-    ...sites.flatMap(listSiteProblems),
-    ...links.filter((link) => link.is_up === false).map((link) => `${link.name} down`),
-  ];
-  const overdue = images.filter(
-    ({ summary }) => !summary.batch && time - summary.exposure.readout_time > deadline_s,
-  );
-  if (overdue.length) problems.unshift(`${formatCount(overdue.length, "image")} past the deadline`);
-  if (!problems.length) return createElement("span", { class: "badge up" }, "All sites and links up");
-  return createElement(
-    "span",
-    { class: `badge ${overdue.length ? "down" : "warning"}` },
-    problems.join(" · "),
-  );
-}
-
-function renderFigure(label, value, note, className = "") {
+function renderFigure(name, label, value, note, className = null) {
   return createElement(
     "div",
-    { class: "panel figure" },
+    { class: "panel figure", "data-figure": name },
     createElement("h2", {}, label),
     createElement("strong", { class: className }, value),
     createElement("small", {}, note),
   );
 }
 
-function renderPublishingSite({ sites, publishing_site }) {
-  const site = sites.find(({ name }) => name === publishing_site);
-  if (!site) return renderFigure("Publishing site", "–", "no batch yet");
-  const note = site.role === "standby" ? "failover to the standby" : "the primary";
-  return renderFigure("Publishing site", site.name, note, site.role);
+function renderPublishingSite({ health: { sites, publishing } }) {
+  const className = sites[publishing.site]?.role ?? "critical";
+  return renderFigure("publishing", "Publishing site", publishing.site ?? "none", publishing.reason, className);
 }
 
-function renderDeliveries({ totals, deadline_s }) {
-  const deadlineLabel = `Within ${formatDuration(deadline_s)}`;
-  if (!totals.latest) {
-    const labels = ["Alert latency", deadlineLabel, "Alerts delivered"];
-    return labels.map((label) => renderFigure(label, "–", "waiting for the next batch"));
-  }
-  const { latest, batch_count, late_count } = totals;
-  const onTimeCount = batch_count - late_count;
-  const onTimePercent = Math.floor((1000 * onTimeCount) / batch_count) / 10;
-  const latencyNote = `latest; maximum ${formatDuration(totals.max_latency_s)}`;
-  const onTimeNote = `${formatInteger(onTimeCount)} of ${formatCount(batch_count, "batch", "batches")}`;
-  return [
-    renderFigure("Alert latency", formatDuration(latest.latency_s), latencyNote, latest.late ? "down" : ""),
-    renderFigure(deadlineLabel, `${onTimePercent}%`, onTimeNote, onTimePercent < 99 ? "down" : "up"),
-    renderFigure("Alerts delivered", formatInteger(totals.alert_count), "since the dashboard started"),
-  ];
+function renderLatency({ health: { images } }) {
+  const render = (...values) => renderFigure("latency", "Alert latency", ...values);
+  const image = images.findLast(({ state }) => state !== "pending");
+  if (!image) return render("–", "no batch yet");
+  if (image.state === "failed") return render("no alerts", "no detector was subtracted", "critical");
+  const value = `${image.is_available ? "" : "> "}${formatDuration(image.elapsed_s)}`;
+  return render(value, LATENCY_NOTES[image.state], image.state === "on_time" ? null : "critical");
 }
 
-function renderLargestBacklog({ sites }) {
-  const reachable = sites.filter((site) => site.backlog);
-  const [site] = reachable.sort((a, b) => b.backlog.object_count - a.backlog.object_count);
-  if (!site) return renderFigure("Largest backlog", "–", "no site answers");
-  const { object_count, size_bytes } = site.backlog;
-  if (!object_count)
-    return renderFigure("Largest backlog", "none", `at ${reachable.length} of ${sites.length} sites`);
-  const note = `${formatBytes(size_bytes)} at ${site.name}`;
-  return renderFigure(
-    "Largest backlog",
-    formatCount(object_count, "image"),
-    note,
-    object_count > 1 ? "warning" : "",
-  );
+function renderOnTimeShare({ health: { timeliness }, descriptions }) {
+  const label = `Within ${formatDuration(timeliness.deadline_s)}, last 24 h`;
+  if (timeliness.on_time_share === null) return renderFigure("on-time", label, "–", "no image is due");
+  const className = timeliness.on_time_share < ON_TIME_TARGET ? "critical" : "healthy";
+  return renderFigure("on-time", label, descriptions.on_time_share, descriptions.on_time_counts, className);
 }
 
-function renderFirstFullDisk({ sites }) {
-  const [first] = sites.flatMap((site) => Object.entries(site.disk_full_s)).sort((a, b) => a[1] - b[1]);
-  if (!first) return renderFigure("First disk full in", "–", "no recent images");
-  const [relay, seconds] = first;
-  return renderFigure("First disk full in", formatDuration(seconds), relay);
+function renderAlertCount({ health: { timeliness }, descriptions }) {
+  const hasLosses = timeliness.detector_problems.some(({ status }) => status !== "ok");
+  const detectors = formatCount(timeliness.detector_count, "detector");
+  const note = hasLosses ? `of ${detectors} ${descriptions.detector_problems}` : `from ${detectors}`;
+  const value = formatInteger(timeliness.alert_count);
+  return renderFigure("alerts", "Alerts, last 24 h", value, note, hasLosses ? "warning" : null);
+}
+
+function renderLargestBacklog({ health: { sites } }) {
+  const render = (...values) => renderFigure("backlog", "Largest backlog", ...values);
+  const unknownNames = Object.keys(sites).filter((name) => !sites[name].backlog);
+  const [largest] = Object.entries(sites)
+    .filter(([, { backlog }]) => backlog?.image_count)
+    .sort(([, first], [, second]) => second.backlog.image_count - first.backlog.image_count);
+  if (!largest && unknownNames.length) return render("unknown", `no data on ${unknownNames.join(", ")}`);
+  if (!largest) return render("none", "no site lacks an image");
+  const [name, { backlog }] = largest;
+  const note = `${formatBytes(backlog.size_bytes)} at ${name}${backlog.is_estimate ? ", estimated" : ""}`;
+  return render(formatCount(backlog.image_count, "image"), note, backlog.image_count > 1 ? "warning" : null);
+}
+
+function renderFirstFullDisk({ forecasts }) {
+  const [first] = Object.values(forecasts)
+    .flatMap(({ disk_full_s }) => Object.entries(disk_full_s))
+    .sort((a, b) => a[1] - b[1]);
+  const [value, note] = first ? [formatDuration(first[1]), first[0]] : ["–", "no recent images"];
+  return renderFigure("disk", "First disk full in", value, note);
 }
 
 export function renderSummary(snapshot) {
-  const renderers = [renderPublishingSite, renderDeliveries, renderLargestBacklog, renderFirstFullDisk];
-  return renderers.map((render) => render(snapshot));
-}
-
-export function renderChanges({ changes, sites }) {
-  if (!changes.length) return createElement("li", { class: "empty" }, "No state changes yet.");
-  return changes.map(({ time, subject, state }) =>
-    createElement(
-      "li",
-      {},
-      createElement("time", {}, formatTime(time)),
-      createElement("span", {}, subject),
-      createElement("b", { class: sites.find(({ name }) => name === state)?.role ?? state }, state),
-    ),
-  );
+  return [
+    renderPublishingSite,
+    renderLatency,
+    renderOnTimeShare,
+    renderAlertCount,
+    renderLargestBacklog,
+    renderFirstFullDisk,
+  ].map((render) => render(snapshot));
 }

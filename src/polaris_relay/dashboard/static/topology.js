@@ -1,9 +1,11 @@
-// The row of sites, with the links between neighbors beside them and every other link below.
+// The sites in a row (a column on a narrow screen), with the links between neighbors and the other links after.
 
+import { renderBacklogHistory } from "./charts.js";
 import { createElement } from "./dom.js";
 import { formatBytes, formatDuration, formatInteger, formatRate } from "./format.js";
 
 const FAULT_VERBS = { links: ["Cut", "Restore"], sites: ["Kill", "Start"] };
+const FULL_DISK_FRACTION = 0.9;
 
 function renderFaultButton({ faults }, kind, name) {
   if (!faults) return null;
@@ -11,133 +13,115 @@ function renderFaultButton({ faults }, kind, name) {
   const verb = FAULT_VERBS[kind][isUp ? 0 : 1];
   const attributes = {
     class: isUp ? null : "restore",
+    disabled: faults.is_locked && "",
     "aria-label": `${verb} ${name}`,
     "data-fault-path": `api/${kind}/${name}/${isUp ? "down" : "up"}`,
   };
   return createElement("button", attributes, verb);
 }
 
-function renderRow(label, value) {
+function renderRow(label, value, attributes = {}) {
   return createElement(
     "div",
-    { class: "row" },
+    { ...attributes, class: `row ${attributes.class ?? ""}` },
     createElement("span", {}, label),
     createElement("b", {}, value),
   );
 }
 
-function renderNode(site, node) {
-  const label = [
-    createElement("i", { class: `swatch round ${node.is_up ? "up" : "down"}` }),
-    node.name.replace(`${site.name}-`, ""),
-  ];
-  if (!node.is_up || node.role !== "relay" || !node.capacity_bytes) {
-    return renderRow(label, node.is_up ? "up" : "down");
-  }
-  const fullSeconds = site.disk_full_s[node.name];
-  const freeSpace = `${formatBytes(node.free_bytes)} free`;
-  const usedFraction = 1 - node.free_bytes / node.capacity_bytes;
-  const title = `${freeSpace} of ${formatBytes(node.capacity_bytes)}`;
-  const usage = createElement("progress", {
-    value: usedFraction,
-    title,
-    class: usedFraction > 0.9 ? "down" : null,
-  });
-  return renderRow(
-    [label, usage],
-    fullSeconds === undefined ? freeSpace : `full in ${formatDuration(fullSeconds)}`,
-  );
+/** Returns the class name and the text of the state of `node`. */
+function describeNode(node) {
+  if (!node.is_up) return ["critical", "down"];
+  if (node.storage_error) return ["critical", "disk failing"];
+  if (Object.keys(node.pipeline_errors).length) return ["critical", "cannot process"];
+  if (!node.capacity_bytes) return ["healthy", "up"];
+  const isFull = 1 - node.free_bytes / node.capacity_bytes > FULL_DISK_FRACTION;
+  return [isFull ? "warning" : "healthy", `${formatBytes(node.free_bytes)} free`];
 }
 
-function renderSiteDetails(site) {
-  if (!site.status) return createElement("p", { class: "empty" }, site.error ?? "Connecting…");
-  const { object_count, size_bytes, drain_s } = site.backlog;
-  const drainTime = drain_s === null ? "not draining" : formatDuration(drain_s);
-  return [
-    renderRow("Images held", formatInteger(site.status.held_count)),
-    renderRow(
-      "Backlog",
-      object_count ? `${formatInteger(object_count)} · ${formatBytes(size_bytes)}` : "none",
-    ),
-    renderRow("Time to drain", object_count ? drainTime : "–"),
-    createElement(
-      "div",
-      { class: "nodes" },
-      site.status.nodes.map((node) => renderNode(site, node)),
-    ),
-  ];
+function renderNode(siteName, node) {
+  const [className, text] = describeNode(node);
+  const label = [createElement("i", { class: "swatch round" }), node.name.replace(`${siteName}-`, "")];
+  return renderRow(label, text, { class: className, "data-node": node.name });
 }
 
-function renderSite(snapshot, site, index) {
-  const isPublishing = site.status !== null && site.name === snapshot.publishing_site;
-  const state = site.status ? site.role : "unreachable";
+function formatBacklog(backlog) {
+  if (!backlog) return "unknown";
+  if (!backlog.image_count) return "none";
+  const count = formatInteger(backlog.image_count);
+  return `${backlog.is_estimate ? "≈ " : ""}${count} · ${formatBytes(backlog.size_bytes)}`;
+}
+
+function renderSite(snapshot, name, index) {
+  const { role, state, status, backlog, nodes } = snapshot.health.sites[name];
+  const isPublishing = name === snapshot.health.publishing.site;
+  const { drain_s } = snapshot.forecasts[name];
+  const drainTime = drain_s === null ? "stalled" : formatDuration(drain_s);
   return createElement(
     "article",
-    {
-      class: `site ${state} ${isPublishing ? "publishing" : ""}`,
-      style: `grid-column: ${2 * index + 1}`,
-      "data-site": site.name,
-    },
+    { class: `site ${role}`, style: `--column: ${2 * index + 1}`, "data-site": name, "data-state": state },
     createElement(
       "div",
       { class: "row" },
-      createElement("h3", {}, site.name),
-      renderFaultButton(snapshot, "sites", site.name),
+      createElement("h3", {}, name),
+      renderFaultButton(snapshot, "sites", name),
     ),
-    createElement("span", { class: "badge" }, isPublishing ? `${state} · publishing` : state),
-    renderSiteDetails(site),
+    createElement(
+      "div",
+      { class: "badges" },
+      createElement("span", { class: "badge" }, isPublishing ? "publishing" : role),
+      state !== "up" && createElement("span", { class: `badge ${state}` }, state),
+    ),
+    renderRow("Images held", status ? formatInteger(status.held_count) : "unknown"),
+    renderRow("Backlog", formatBacklog(backlog)),
+    renderRow("Drains in", backlog?.image_count ? drainTime : "–"),
+    renderBacklogHistory(snapshot, name),
+    createElement(
+      "div",
+      { class: "nodes" },
+      nodes.map((node) => renderNode(name, node)),
+    ),
   );
 }
 
 function renderLink(snapshot, link, style = null) {
-  const state = { true: "up", false: "down", null: "unknown" }[link.is_up];
-  const activePriority = ["fresh", "bulk", "alert"].find((priority) => link.bytes_per_s[priority] > 0);
+  const rates = snapshot.link_rates[link.name];
+  const isBusy = link.is_up && rates.fresh + rates.bulk > 0;
+  const state = { true: isBusy ? "busy" : "up", false: "down", null: "unknown" }[link.is_up];
   const roundTrip = link.is_up && link.rtt_s !== null ? ` · ${Math.round(1000 * link.rtt_s)} ms` : "";
-  const renderRate = ([priority, rate]) =>
-    renderRow([createElement("i", { class: `swatch ${priority}` }), priority], rate ? formatRate(rate) : "–");
+  const renderRate = ([priority, rate]) => renderRow(priority, rate && link.is_up ? formatRate(rate) : "–");
   return createElement(
     "div",
-    { class: "link", style, "data-link": link.name, "data-state": state },
+    { class: `link ${style ? "bypass" : ""}`, style, "data-link": link.name, "data-state": state },
+    createElement("h3", {}, link.name),
     createElement(
       "div",
       { class: "row" },
-      createElement(
-        "span",
-        {},
-        createElement("h3", {}, link.name),
-        createElement("b", { class: state }, state + roundTrip),
-      ),
+      createElement("b", {}, state + roundTrip),
       renderFaultButton(snapshot, "links", link.name),
     ),
-    createElement("div", {
-      class: `line ${link.is_up && activePriority ? `active ${activePriority}` : state}`,
-    }),
-    createElement("div", { class: "rates" }, Object.entries(link.bytes_per_s).map(renderRate)),
+    createElement("div", { class: "line" }),
+    createElement("div", { class: "rates" }, Object.entries(rates).map(renderRate)),
   );
 }
 
 export function renderTopology(snapshot) {
-  const { sites, links } = snapshot;
-  const getIndexes = (link) =>
-    link.sites.map((name) => sites.findIndex((site) => site.name === name)).sort((a, b) => a - b);
-  const linksAfterSite = sites.slice(1).map(() => []);
+  const names = Object.keys(snapshot.health.sites);
+  const linksAfterSite = names.map(() => []);
   const bypassLinks = [];
-  for (const link of links) {
-    const [first, last] = getIndexes(link);
+  for (const link of snapshot.health.links) {
+    const [first, last] = link.sites.map((name) => names.indexOf(name)).sort((a, b) => a - b);
     if (last === first + 1) linksAfterSite[first].push(renderLink(snapshot, link));
     else {
-      const style = `grid-row: ${bypassLinks.length + 2}; grid-column: ${2 * first + 1} / ${2 * last + 2}`;
+      const style = `--row: ${bypassLinks.length + 2}; --column: ${2 * first + 1} / ${2 * last + 2}`;
       bypassLinks.push(renderLink(snapshot, link, style));
     }
   }
-  const columns = `repeat(${sites.length - 1}, var(--site-width) minmax(165px, 1fr)) var(--site-width)`;
-  return createElement(
-    "div",
-    { class: "diagram", style: `grid-template-columns: ${columns}` },
-    sites.map((site, index) => renderSite(snapshot, site, index)),
-    linksAfterSite.map((group, index) =>
-      createElement("div", { class: "links", style: `grid-column: ${2 * index + 2}` }, group),
-    ),
-    bypassLinks,
-  );
+  const renderSiteAndLinks = (name, index) => [
+    renderSite(snapshot, name, index),
+    index < names.length - 1 &&
+      createElement("div", { class: "links", style: `--column: ${2 * index + 2}` }, linksAfterSite[index]),
+  ];
+  const style = `--gap-count: ${names.length - 1}`;
+  return createElement("div", { class: "diagram", style }, names.map(renderSiteAndLinks), bypassLinks);
 }

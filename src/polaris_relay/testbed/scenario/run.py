@@ -13,7 +13,7 @@ from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.scenario.camera import Camera, get_image_key
 from polaris_relay.testbed.scenario.definition import Fault, Scenario, StageTrigger
 from polaris_relay.testbed.scenario.disk_monitor import DiskMonitor
-from polaris_relay.testbed.scenario.faults import apply_fault, list_reachable_sites, wait_for_stage
+from polaris_relay.testbed.scenario.faults import list_reachable_sites, wait_for_stage
 from polaris_relay.testbed.scenario.frames import Frame, score_alerts
 from polaris_relay.testbed.scenario.record import (
     COUNTER_LAG_S,
@@ -25,6 +25,7 @@ from polaris_relay.testbed.scenario.record import (
     RunEvent,
     RunRecord,
 )
+from polaris_relay.testbed.scenario.script import FaultScript
 from polaris_relay.testbed.scenario.subscribers import RecordingSubscriber, convert_load_logs
 from polaris_relay.testbed.subscriber_load import SubscriberLoad
 
@@ -40,12 +41,14 @@ class ScenarioRun:
         self,
         scenario: Scenario,
         cluster: LocalCluster,
+        script: FaultScript,
         operator: AsyncOperatorClient,
         frames: list[Frame],
         on_progress: ProgressCallback,
     ) -> None:
         self._scenario = scenario
         self._cluster = cluster
+        self._script = script
         self._operator = operator
         self._frames = frames
         self._on_progress = on_progress
@@ -58,8 +61,12 @@ class ScenarioRun:
     async def record_run(self, ingest_client: AsyncIngestClient, load: SubscriberLoad) -> RunRecord:
         camera = Camera(ingest_client, self._frames, self._monitor, self._clock)
         record, exposure_count = self._record, self._scenario.camera.exposure_count
+        self._script.start(self._clock, self._record_fault_event)
         async with self._tasks as tasks:
-            fault_tasks = [tasks.create_task(self._inject_fault(fault)) for fault in self._scenario.faults]
+            fault_tasks = [
+                tasks.create_task(self._inject_fault(index, fault))
+                for index, fault in enumerate(self._scenario.faults)
+            ]
             background_tasks = [
                 *self._start_subscribers(),
                 tasks.create_task(self._monitor_paths()),
@@ -69,6 +76,7 @@ class ScenarioRun:
             ]
             await _wait_until(lambda: len(record.images) == exposure_count)
             await _wait_until(lambda: all(task.done() for task in fault_tasks))
+            await self._script.finish()
             await self._wait_until_drained(load)
             # Subscribers stay connected meanwhile, so that a trailing duplicate is recorded.
             await asyncio.gather(self._collect_results(), asyncio.sleep(2 * COUNTER_LAG_S))
@@ -107,18 +115,11 @@ class ScenarioRun:
             f"after {delivery.received_s - image.readout_s:.2f} s{' (late)' if delivery.is_late else ''}"
         )
 
-    async def _inject_fault(self, fault: Fault) -> None:
+    async def _inject_fault(self, index: int, fault: Fault) -> None:
         if fault.after and not await self._wait_for_trigger(fault.after):
             self._record.problems.append(f"a fault was never triggered: {fault.after}")
             return
-        await asyncio.sleep(fault.at_s)
-        undo_actions = await apply_fault(self._cluster, fault)
-        self._record_fault_event(f"FAULT   {fault}", is_recovery=False)
-        if fault.duration_s is not None:
-            await asyncio.sleep(fault.duration_s)
-            for undo_action in undo_actions:
-                await undo_action()
-            self._record_fault_event(f"RESTORE {', '.join(fault.links + fault.nodes)}", is_recovery=True)
+        await self._script.play_fault(index)
 
     async def _wait_for_trigger(self, trigger: StageTrigger) -> bool:
         await _wait_until(lambda: get_image_key(trigger.image_index).object_id in self._record.images)
@@ -128,7 +129,7 @@ class ScenarioRun:
             return False
         return True
 
-    def _record_fault_event(self, description: str, *, is_recovery: bool) -> None:
+    def _record_fault_event(self, description: str, is_recovery: bool) -> None:
         self._record.fault_events.append(RunEvent(self._clock.elapsed_s, description, is_recovery))
         self._record_paths()
         self._report_progress(description)

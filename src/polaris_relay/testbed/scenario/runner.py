@@ -17,12 +17,12 @@ from polaris_relay.model.config import ClusterConfig, Settings
 from polaris_relay.model.errors import ConfigError, InvalidInputError, get_first_error
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
-from polaris_relay.testbed.fault_controller import ClusterFaultController
 from polaris_relay.testbed.precompilation import compile_pipeline
 from polaris_relay.testbed.scenario.definition import Scenario, check_choice, check_names
 from polaris_relay.testbed.scenario.frames import generate_frames
 from polaris_relay.testbed.scenario.report import Metrics, Report, create_report
 from polaris_relay.testbed.scenario.run import ProgressCallback, ScenarioRun
+from polaris_relay.testbed.scenario.script import FaultScript
 from polaris_relay.testbed.subscriber_load import SubscriberLoad
 from polaris_relay.testbed.subscriber_load.mix import create_standard_mix
 
@@ -58,8 +58,9 @@ async def run_scenario(
         on_progress(f"{len(config.nodes)} nodes are ready on {cluster.network_name} links")
         if cluster.network_notice:
             on_progress(cluster.network_notice)
+        script = FaultScript(cluster, scenario)
         if dashboard_port is not None:
-            dashboard = serve_dashboard(config, port=dashboard_port, faults=ClusterFaultController(cluster))
+            dashboard = serve_dashboard(config, port=dashboard_port, faults=script)
             on_progress(f"Dashboard: {await stack.enter_async_context(dashboard)}")
         operator = await stack.enter_async_context(AsyncOperatorClient(config))
         ingest_client = await stack.enter_async_context(AsyncIngestClient(config, directory / "camera"))
@@ -69,7 +70,7 @@ async def run_scenario(
         load = SubscriberLoad(get_gateway_access(config), filters, process_count=scenario.load.process_count)
         await stack.enter_async_context(load)
         try:
-            record = await ScenarioRun(scenario, cluster, operator, frames, on_progress).record_run(
+            record = await ScenarioRun(scenario, cluster, script, operator, frames, on_progress).record_run(
                 ingest_client, load
             )
         except ExceptionGroup as group:

@@ -1,0 +1,101 @@
+// The dialog with the details of one image, as `polaris status IMAGE_ID` gives them, or of one alert.
+
+import { renderCutouts } from "./alerts.js";
+import { sendRequest } from "./api.js";
+import { createElement, updateContent } from "./dom.js";
+import { formatBytes } from "./format.js";
+
+const REFRESH_INTERVAL_MS = 1000;
+const SIGNIFICANT_DIGITS = 11;
+
+const dialog = document.querySelector("dialog");
+const content = document.getElementById("details");
+let subjectCount = 0;
+
+/** Returns a function that tells whether the dialog still shows this subject. */
+function openDialog(title, initialContent) {
+  updateContent(document.getElementById("dialog-title"), title);
+  content.replaceChildren();
+  updateContent(content, initialContent);
+  if (!dialog.open) dialog.showModal();
+  content.focus();
+  const subjectIndex = ++subjectCount;
+  return () => dialog.open && subjectIndex === subjectCount;
+}
+
+function formatValue(value) {
+  if (typeof value === "boolean") return value ? "yes" : "no";
+  if (typeof value === "number") return String(Number(value.toPrecision(SIGNIFICANT_DIGITS)));
+  return Array.isArray(value) ? value.join(", ") : value;
+}
+
+function renderProperties(properties) {
+  const renderProperty = ([name, value]) =>
+    formatValue(value) && [createElement("dt", {}, name), createElement("dd", {}, formatValue(value))];
+  return createElement("dl", {}, Object.entries(properties).map(renderProperty));
+}
+
+function renderTable(caption, headers, rows) {
+  const renderRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell ?? "–")));
+  return (
+    rows.length > 0 &&
+    createElement(
+      "table",
+      {},
+      createElement("caption", {}, caption),
+      createElement("thead", {}, renderRow("th", headers)),
+      createElement("tbody", {}, rows.map((cells) => renderRow("td", cells))),
+    )
+  );
+}
+
+const formatSeconds = (seconds) => (seconds === null ? null : `${seconds.toFixed(3)} s`);
+
+function renderImage(details) {
+  const { summary, waiting_reasons, unreachable_sites } = details;
+  const properties = {
+    alerts: details.alert_state.replace("_", " "),
+    batch: details.batch_description,
+    ...details.properties,
+    total_bytes: formatBytes(summary.total_bytes),
+  };
+  const copies = Object.entries(summary.copies).map(([site, state]) => [
+    site,
+    createElement("span", { class: "nowrap" }, createElement("i", { class: `swatch ${state}` }), state),
+    site in unreachable_sites ? "no ledger of the site answers" : waiting_reasons[site],
+  ]);
+  const problems = details.detector_problems.map(({ detector, extension, status, reason }) => [
+    extension ? `${detector} [${extension}]` : detector,
+    status,
+    reason,
+  ]);
+  const stages = details.stages.map(({ age_s, site, stage, duration_s }) => [
+    formatSeconds(age_s),
+    site,
+    stage,
+    formatSeconds(duration_s),
+  ]);
+  return [
+    renderProperties(properties),
+    renderTable("Copies", ["Site", "Copy", "Waiting"], copies),
+    renderTable("Detector problems", ["Detector", "Status", "Reason"], problems),
+    renderTable("Stages", ["After readout", "Site", "Stage", "Duration"], stages),
+  ];
+}
+
+export async function showImage(imageId) {
+  const isShown = openDialog(`Image ${imageId}`, createElement("p", { class: "empty" }, "Asking every site…"));
+  while (isShown()) {
+    const reply = await sendRequest("GET", `api/image?${new URLSearchParams({ id: imageId })}`);
+    if (isShown()) updateContent(content, reply.error ? createElement("p", {}, reply.error) : renderImage(reply));
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+  }
+}
+
+export function showAlert(view) {
+  openDialog(`Alert ${view.alert.alertId}`, [
+    createElement("div", { class: "cutouts" }, renderCutouts(view)),
+    createElement("button", { "data-image-id": view.image_id }, `Show image ${view.image_id}`),
+    renderProperties({ readoutTime: view.readout_time, ...view.alert }),
+  ]);
+}
