@@ -17,7 +17,7 @@ from polaris_relay.pipeline.plugin import Detections, Image, Parameters, accept_
 from polaris_subtraction.background import compute_median, subtract_background
 from polaris_subtraction.border import fit_border_sources, get_border_noise_factor
 from polaris_subtraction.difference import Difference, subtract_images
-from polaris_subtraction.matching import Match
+from polaris_subtraction.matching import Match, Vector
 from polaris_subtraction.peaks import find_peaks
 from polaris_subtraction.registration import register_and_match
 from polaris_subtraction.registration.transforms import measure_scale
@@ -25,7 +25,7 @@ from polaris_subtraction.reliability import rate_peaks
 from polaris_subtraction.residuals import predict_residuals
 from polaris_subtraction.saturation import Column
 from polaris_subtraction.sensitivity import SensitivityProbes
-from polaris_subtraction.stars import get_points, measure_aperture_ratios
+from polaris_subtraction.stars import MIN_RESOLVED_VARIANCE, get_points, measure_aperture_ratios
 from polaris_subtraction.surfaces import Shape
 
 _EXTENDED_AREA_RATIO = 8
@@ -63,12 +63,9 @@ def _bound_noise(
     return np.maximum(np.minimum(noise, max(highest, peak / (2 * threshold))), lowest)
 
 
-def _measure_aperture_correction(science: Image, match: Match) -> float:
+def _measure_aperture_correction(image: Image, positions: NDArray[np.float64], psf_variance: Vector) -> float:
     """Return the total flux of a star over its Gaussian flux, which lacks the wings of a real profile."""
-    if match.point_source_positions is None:
-        return 1.0
-    positions = np.ascontiguousarray(match.point_source_positions[:_APERTURE_STAR_COUNT])
-    ratios = measure_aperture_ratios(science.pixels, positions, float(np.prod(match.psf_variance) ** 0.5))
+    ratios = measure_aperture_ratios(image.pixels, positions, float(np.prod(psf_variance) ** 0.5))
     ratios = np.sort(ratios[np.isfinite(ratios)])
     if len(ratios) < _MIN_APERTURE_STAR_COUNT:
         return 1.0
@@ -76,6 +73,18 @@ def _measure_aperture_correction(science: Image, match: Match) -> float:
     ratio = ratios[2 * len(ratios) // 5]
     error = 2 * compute_median(np.abs(ratios - ratio)) / math.sqrt(len(ratios))
     return float(np.clip(ratio, *_APERTURE_CORRECTION_RANGE)) if abs(ratio - 1) > 2 * error else 1.0
+
+
+def _measure_aperture_corrections(science: Image, reference: Image, match: Match) -> tuple[float, float]:
+    """Return the corrections of the science image and of the reference, from the same stars."""
+    if match.point_source_positions is None:
+        return 1.0, 1.0
+    positions = np.ascontiguousarray(match.point_source_positions[:_APERTURE_STAR_COUNT])
+    reference_variance = np.maximum(match.psf_variance - match.excess_variance, MIN_RESOLVED_VARIANCE)
+    return (
+        _measure_aperture_correction(science, positions, match.psf_variance),
+        _measure_aperture_correction(reference, positions - match.offset, reference_variance),
+    )
 
 
 def _is_blank(difference: Difference) -> bool:
@@ -115,7 +124,7 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
         raise ConfigError(f"invalid parameters of the built-in pipeline: {error}") from error
     threshold = settings.threshold_sigma
     reference, match = register_and_match(science, reference)
-    aperture_correction = _measure_aperture_correction(science, match)
+    aperture_correction, reference_correction = _measure_aperture_corrections(science, reference, match)
     probes = SensitivityProbes(science)
     difference = subtract_images(science, reference, match)
     background = subtract_background(difference.score, difference.is_undefined)
@@ -146,4 +155,6 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
         reliability=reliability,
         warning=warning,
     )
+    # Zero points refer to total fluxes, whose ratio differs from the Gaussian one if the wings differ.
+    match = replace(match, flux_scale=match.flux_scale * aperture_correction / reference_correction)
     return _relate_to_reference(detections, match, science.pixels.shape) if match.is_measured else detections
