@@ -1,0 +1,49 @@
+# Magnitudes
+
+**Problem.** The documented formula, `31.4 - 2.5 * log10(psfFlux)`, holds for fluxes in nanojansky, and `psfFlux` is in
+counts. A constant star of magnitude 17.25 read 21.6, 19.9 and 21.0.
+
+## Which zero point
+
+There are two estimates: the science header's, and the reference's plus the flux scale that the stars give.
+
+| Rule | Fails when |
+| --- | --- |
+| Always the science header's | It is absent, or it is a nominal value and the night is cloudy. |
+| Always the reference's | The reference was rescaled and kept its header. One test pair has pixels divided by 30, which gives 3.69 magnitudes. |
+| The lower of the two, because cloud only removes light | A calibrated science image meets a reference with a wrong, low value. |
+| The science header's, unless both headers hold one value and the science image is the fainter | Chosen. A nominal science value beside a different reference value is still used, but never in silence. |
+
+Any disagreement above 0.1 is a problem entry with both values, because the headers alone cannot settle it.
+
+`MAGZPT` is refused where the duration matters. The keyword is defined per second by some surveys and per count by
+others, and the wrong choice is 3.7 magnitudes off for a 30 s exposure.
+
+## The wings of stars
+
+The first version passed its tests, which had Gaussian stars. One pair with Moffat stars was 0.108 off, and a sweep with
+a bright source, over six combinations of seeing and transparency, showed a bias and not noise:
+
+| Moffat beta | Error without an aperture correction | With it |
+| --- | --- | --- |
+| Gaussian | -0.01 to 0.01 | -0.01 to 0.01 |
+| 4.5 | 0.04 to 0.07 | -0.03 to 0.01 |
+| 3 | 0.07 to 0.15 | -0.03 to 0.01 |
+| 2.5 | 0.12 to 0.21 | 0.01 to 0.02 |
+| 2 | 0.20 to 0.31 | 0.05 to 0.09 |
+
+Correcting the science flux was not enough, because the flux scale is also a ratio of Gaussian fluxes. On 120 synthetic
+fields with only the reference's zero point and a transparency of 0.1 to 1.6, half of them with different wings in the two
+images (beta 2.5 and 4.5), 36 magnitudes were more than 0.1 off. With the reference's correction too, one was, by 0.14.
+
+A second implementation took the wings as a median over four quadrants and required 2.5 standard errors. It was no
+better: it left 0.06 uncorrected in two of the beta 4.5 cases. It was dropped before it was committed.
+
+No real sample has both a zero point and a known magnitude, so the accuracy is measured on synthetic fields only.
+
+## Cost
+
+Parsing both headers and computing positions, magnitudes and the time for the 189 files of a stand-in image takes about
+74 ms of CPU, against 47 to 73 ms for release 0.3.0, which computed no magnitudes (three alternating runs on a loaded
+machine). The whole pipeline took 1,400 ms. The first version took 90 ms; caching parsed cards, most of which the files
+of an image share, gave the rest.
