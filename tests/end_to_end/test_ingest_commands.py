@@ -1,4 +1,5 @@
 import json
+import os
 import shutil
 
 from tests.end_to_end.cli_cluster import read_files
@@ -53,3 +54,33 @@ def test_watcher_survives_its_own_and_the_summits_restart_and_keeps_a_late_file(
         assert cluster.wait_for_archive("watched-1+2")["alerts"] == []
     cluster.read_output("fetch", "watched-1+2", "--output", tmp_path / "late")
     assert read_files(tmp_path / "late") == {"late.json": b"{}"}
+
+
+def test_watcher_publishes_each_exposure_once_and_archives_each_version(cluster, tmp_path):
+    (camera_directory := tmp_path / "camera").mkdir()
+    with cluster.start_command("ingest", "--watch", camera_directory, "--settle", "0.2", "--json") as watcher:
+
+        def read_image_id():
+            return json.loads(watcher.stdout.readline())["image_id"]
+
+        staged_directory = cluster.write_exposure(21)
+        (staged_directory / os.fsdecode(b"m\xe9t\xe9o.txt")).write_text("clear")
+        shutil.move(staged_directory, night_directory := camera_directory / "night")
+        assert read_image_id() == "night"
+        camera_directory.rename(moved_directory := tmp_path / "moved")
+        for path in cluster.write_exposure(22).iterdir():
+            shutil.move(path, moved_directory / "night" / f"second_{path.name}")
+        moved_directory.rename(camera_directory)
+        assert read_image_id() == "night_second"
+        (camera_directory / "latest").symlink_to("night")
+        path = night_directory / "D000.fits.fz"
+        path.write_bytes(path.read_bytes().replace(b"DATE-OBS=", b"DATE-BEG=", 1))
+        edited_id = read_image_id()
+    assert cluster.wait_for_archive("night")["alerts"]
+    assert cluster.wait_for_archive("night_second")["alerts"]
+    batch = cluster.wait_for_archive(edited_id)
+    assert (batch["alerts"], batch["empty_reason"]) == ([], "the files are only archived")
+    cluster.read_output("fetch", edited_id, "--output", tmp_path / "edited")
+    assert read_files(tmp_path / "edited") == {path.name: path.read_bytes()}
+    cluster.read_output("fetch", "night", "--output", tmp_path / "first")
+    assert read_files(tmp_path / "first")["m%E9t%E9o.txt"] == b"clear"

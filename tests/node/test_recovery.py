@@ -9,11 +9,11 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from polaris_relay.client import scanner
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
-from polaris_relay.client.watcher import DirectoryWatcher
+from polaris_relay.client.watch import planner, scanner
+from polaris_relay.client.watch.watcher import DirectoryWatcher
 from polaris_relay.model.api import CopyState
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.config import NodeRole
@@ -297,7 +297,8 @@ async def test_full_base_evicts_the_oldest_images_and_keeps_alerting(start_obser
 async def test_writer_that_resumes_after_the_truncation_timeout_completes_its_image(
     start_observatory, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(scanner, "STRAGGLER_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(planner, "QUIET_PERIOD_S", 0.2)
+    monkeypatch.setattr(planner, "DEADLINE_FRACTION", 0.0)
     monkeypatch.setattr(scanner, "TRUNCATION_TIMEOUT_S", 3.0)
     observatory = await start_observatory(seal_timeout_s=2.0)
     await observatory.set_links(["summit-base"], "down")
@@ -306,7 +307,7 @@ async def test_writer_that_resumes_after_the_truncation_timeout_completes_its_im
     for path in observatory.paths:
         (directory / path.name).write_bytes(path.read_bytes()[: 20_000 if path == stalled else None])
     held_statuses, tasks = asyncio.Queue(), TaskSet()
-    watcher = DirectoryWatcher(observatory.ingest, directory.parent, scanner.WatchOptions(settle_s=0.1))
+    watcher = DirectoryWatcher(observatory.ingest, directory.parent, planner.WatchOptions(settle_s=0.1))
     tasks.start_task(watcher.submit_images(held_statuses.put_nowait))
     try:
         async with asyncio.timeout(60):
@@ -314,6 +315,8 @@ async def test_writer_that_resumes_after_the_truncation_timeout_completes_its_im
         assert held_ids == {"image", "image+truncated"}
         (directory / stalled.name).write_bytes(stalled.read_bytes())
         await observatory.set_links(["summit-base"], "up")
+        async with asyncio.timeout(60):
+            assert (await held_statuses.get()).summary.object_key.object_id == "image"
         await observatory.wait_for_copies("image")
         (result,) = (await observatory.wait_for_batch("base", "image+truncated")).decode_batch().results
         assert result.status is DetectorStatus.FAILED

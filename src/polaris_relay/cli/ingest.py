@@ -12,8 +12,8 @@ from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import format_bytes, print_json, show_progress
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient, IngestClient
-from polaris_relay.client.scanner import WatchOptions
-from polaris_relay.client.watcher import DirectoryWatcher
+from polaris_relay.client.watch.planner import WatchOptions
+from polaris_relay.client.watch.watcher import DirectoryWatcher
 from polaris_relay.model.api import Milestone, ObjectStatus
 from polaris_relay.model.config_file import load_config
 from polaris_relay.model.identifiers import ObjectKind
@@ -67,6 +67,8 @@ def print_submission(status: ObjectStatus, as_json: bool) -> None:
     ]
     if manifest.reference_id is not None:
         details.append(f"reference {manifest.reference_id}")
+    elif not any(entry.detector for entry in manifest.entries):
+        details.append("only archived")
     elif object_key.kind is ObjectKind.IMAGE:
         details.append("calibration frame" if exposure.is_calibration else "no matching reference")
     typer.echo(
@@ -112,7 +114,9 @@ def ingest_image(
             "--settle", min=0, metavar="SECONDS", help="With --watch: how long files must be unchanged."
         ),
     ] = 2.0,
-    file_count: Annotated[int, typer.Option(min=1, help="With --watch: files to expect in an image.")] = 1,
+    file_count: Annotated[
+        int, typer.Option(min=1, help="With --watch: files in an image. Default: as in its reference.")
+    ] = 1,
     image_id_pattern: Annotated[
         str, typer.Option(metavar="REGEX", help="With --watch: the part of a name that is the image ID.")
     ] = ".+",

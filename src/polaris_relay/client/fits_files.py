@@ -1,4 +1,4 @@
-"""Reads the headers and the HDU structure of local FITS files, without reading pixels.
+"""Reads the headers and the HDU structure of local FITS files, without decoding pixels.
 
 Ingest needs a few keywords of every file before the first byte moves, and cannot afford astropy's import
 and parsing time (journal/ingest-client.md).
@@ -10,6 +10,9 @@ from collections.abc import Iterator
 from io import BufferedIOBase, BufferedReader, FileIO
 from pathlib import Path
 
+from blake3 import blake3
+
+from polaris_relay.client.local_files import READ_BYTES
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.file_compression import is_compressed, open_decompressor
 from polaris_relay.model.fits_header import (
@@ -63,6 +66,23 @@ def is_truncated(path: Path, *, requires_padding: bool = True) -> bool:
         return True
     # A file without any data ends between its primary header and its first extension.
     return data_bytes == 0
+
+
+def hash_image_data(path: Path) -> tuple[bytes, bool]:
+    """Return the digest of the data of the image HDUs in `path`, and whether any is tile-compressed."""
+    hasher, is_tile_compressed = blake3(), False
+    with contextlib.suppress(*_FORMAT_ERRORS), _open_decompressed(path) as file:
+        while True:
+            header = _read_header(file, b"")
+            has_tiles = header.get_text("ZIMAGE") == "T"
+            is_tile_compressed |= has_tiles
+            for offset in range(0, header.data_bytes, READ_BYTES):
+                if not (block := file.read(min(READ_BYTES, header.data_bytes - offset))):
+                    raise EOFError
+                if has_tiles or header.get_text("XTENSION") in (None, "IMAGE"):
+                    hasher.update(block)
+            file.read(round_up_to_block(header.data_bytes) - header.data_bytes)
+    return hasher.digest(), is_tile_compressed
 
 
 @contextlib.contextmanager

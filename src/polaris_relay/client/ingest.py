@@ -110,7 +110,7 @@ class AsyncIngestClient(AsyncClient):
         available_names = (name for name in ("ingest", "admin") if get_key_path(config, name).exists())
         self._connections = ConnectionPool(config, next(available_names, "ingest"))
         self.journal = IngestJournal(get_journal_path(config, journal_directory))
-        self.keywords = config.keywords
+        self.config = config
         self._unfinished_file_count = 0
         self._deadline_s = config.cluster.deadline_s
         self._scheduler = UploadScheduler()
@@ -159,7 +159,7 @@ class AsyncIngestClient(AsyncClient):
             field=field,
             band=band,
             is_calibration=is_calibration,
-            keywords=self.keywords,
+            keywords=self.config.keywords,
         )
         return await self.submit_object(declaration, files, Milestone(wait), resubmit, timeout_s, on_progress)
 
@@ -178,7 +178,7 @@ class AsyncIngestClient(AsyncClient):
         object_key = ObjectKey(ObjectKind.REFERENCE, reference_id)
         files = await asyncio.to_thread(list_input_files, paths)
         declaration = await asyncio.to_thread(
-            create_declaration, object_key, files, field=field, band=band, keywords=self.keywords
+            create_declaration, object_key, files, field=field, band=band, keywords=self.config.keywords
         )
         return await self.submit_object(declaration, files, Milestone(wait), False, timeout_s, on_progress)
 
@@ -246,6 +246,20 @@ class AsyncIngestClient(AsyncClient):
         return await _retry_operation(
             lambda: self._request_json(request, ObjectStatus), object_key, timeout_s
         )
+
+    async def get_object_status(
+        self, object_key: ObjectKey, *, timeout_s: float | None = None
+    ) -> ObjectStatus:
+        """Return the summit's present view of `object_key`. Raises NotFoundError if it has none."""
+        request = Request("GET", f"/v1/objects/{object_key}")
+        return await _retry_operation(
+            lambda: self._request_json(request, ObjectStatus), object_key, timeout_s
+        )
+
+    async def list_reference_files(self, declaration: Declaration) -> list[str]:
+        """Return the names of the image files in the reference that the summit predicts for `declaration`."""
+        request = Request.with_json("POST", "/v1/reference-predictions", declaration)
+        return await self._request_json(request, list[str])
 
     async def submit_object(
         self,

@@ -11,7 +11,7 @@ import os
 import secrets
 import sqlite3
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 from blake3 import blake3
@@ -48,7 +48,7 @@ class IngestJournal:
     """Several threads and processes may share one journal. Every method returns after its write is synced."""
 
     def __init__(self, path: Path) -> None:
-        self._path = path
+        self.path = path
         self._lock = threading.Lock()
         with self._convert_errors():
             path.parent.mkdir(parents=True, exist_ok=True)
@@ -57,7 +57,6 @@ class IngestJournal:
                 """
                 PRAGMA synchronous = EXTRA;
                 CREATE TABLE IF NOT EXISTS tokens (image_id TEXT PRIMARY KEY, token BLOB) WITHOUT ROWID;
-                CREATE TABLE IF NOT EXISTS saved_files (fingerprint BLOB PRIMARY KEY) WITHOUT ROWID;
                 CREATE TABLE IF NOT EXISTS camera (id INTEGER PRIMARY KEY, camera_id TEXT NOT NULL);
                 """
             )
@@ -85,16 +84,6 @@ class IngestJournal:
             camera_id: str = database.execute("SELECT camera_id FROM camera").fetchall()[0][0]
         return camera_id
 
-    def record_saved_files(self, fingerprints: Iterable[bytes]) -> None:
-        """Record that the watched files with `fingerprints` are saved, so that a restart skips them."""
-        with self._open_transaction() as database:
-            database.executemany("REPLACE INTO saved_files VALUES (?)", ((value,) for value in fingerprints))
-
-    def is_file_saved(self, fingerprint: bytes) -> bool:
-        query = "SELECT 1 FROM saved_files WHERE fingerprint = ?"
-        with self._open_transaction() as database:
-            return bool(database.execute(query, (fingerprint,)).fetchall())
-
     @contextlib.contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
         with self._lock, self._convert_errors(), self._database:
@@ -106,6 +95,6 @@ class IngestJournal:
             yield
         except (OSError, sqlite3.Error) as error:
             raise PolarisError(
-                f"cannot use the ingest journal {self._path}: {error}; repair it, or choose another "
+                f"cannot use the ingest journal {self.path}: {error}; repair it, or choose another "
                 "--journal-directory and pass --resubmit for every image that was submitted before"
             ) from error

@@ -1,9 +1,12 @@
-"""HTTP routes of a ledger that retire a reference and reprocess an image. docs/http-api.md describes them."""
+"""HTTP routes of a ledger that predict or retire a reference, and reprocess an image (docs/http-api.md)."""
 
 from aiohttp import web
 
 from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.ingest.pinning import pin_declaration
 from polaris_relay.ledger.references.retirement import retire_reference
+from polaris_relay.model.api import Declaration
+from polaris_relay.model.credentials import CredentialRole
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.supplements import ReprocessReply, ReprocessRequest
 from polaris_relay.node.http_server import read_json_body, require_role
@@ -17,9 +20,18 @@ class ReferenceApi:
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
+            web.post(
+                "/v1/reference-predictions", require_role(self._predict_reference, CredentialRole.INGEST)
+            ),
             web.post("/v1/objects/reference/{id}/retirement", require_role(self._retire_reference)),
             web.post("/v1/objects/image/{id}/supplements", require_role(self._reprocess_image)),
         ]
+
+    async def _predict_reference(self, request: web.Request) -> web.Response:
+        declaration = await read_json_body(request, Declaration)
+        pin = await self._driver.call_core(lambda core, _: pin_declaration(core.state, declaration, ()))
+        entries = pin.reference.entries if pin.reference else ()
+        return create_json_response([entry.file.name for entry in entries if entry.detector is not None])
 
     async def _retire_reference(self, request: web.Request) -> web.Response:
         reference_id = request.match_info["id"]

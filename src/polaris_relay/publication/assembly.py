@@ -22,6 +22,12 @@ def _get_empty_reason(manifest: Manifest, has_tasks: bool) -> str | None:
         return None
     if manifest.exposure.is_calibration:
         return "calibration frame"
+    if (
+        not manifest.missing_files
+        and not manifest.parent_image_id
+        and not any(e.detector for e in manifest.entries)
+    ):
+        return "the files are only archived"
     if manifest.reference_id is None:
         return "no matching reference"
     return manifest.reference_problem or f"no file pairs with a file of reference {manifest.reference_id}"

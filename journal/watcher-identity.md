@@ -1,0 +1,45 @@
+# What makes two watched files the same exposure
+
+## Problem
+
+The watcher identified a file by its path, size and modification time, and let the summit's conflicts assign `ID+2`. Five
+faults followed from that. A header edit, a compression or a symbolic link published the same alerts again. A directory
+per night became one image whose files paired with nothing. Two names that differ only in punctuation shared an ID. A
+camera that stalled for 15 s gave two images. A directory that was away for one scan ended the process.
+
+## Identity of a file: options
+
+| Option | Why not, or why |
+| --- | --- |
+| Time cards and detector | An edit can correct the time, and test frames often share one. It would drop real exposures. |
+| Digest of the decoded pixels | It is the only digest that survives fpack, but decoding costs the camera about as much as the subtraction costs a site, and fpack quantizes floating-point pixels anyway. |
+| Digest of samples of the data | Cheap, but two simulated frames that differ by one source would count as one, and lose alerts. |
+| Digest of the data, under any name | A copy under a new name would lose its alerts. `polaris ingest` gives such a copy a batch, and so should the watcher. |
+| **Digest of the data, for the same path or inode** | Chosen. It errs toward processing. Across a tile compression the digests cannot be compared, so equal time cards stand in. |
+
+The cost is one more read and BLAKE3 pass over each file, on four threads, before its upload.
+
+## Which version gets the alerts
+
+The first design marked a version as archive-only whenever the journal had an earlier one. That drops the alerts if the
+file is edited between the declaration and the upload. Now a later version waits until the summit holds the earlier one. If
+the earlier one is no longer on disk, the watcher abandons it and deletes its record, and the later one is processed.
+
+The image ID must be durable before the declaration. Without that, a restart that sees two exposures in `night/` names the
+first `night_E1`, although it was declared as `night`.
+
+## Exposures in one directory
+
+Parsing times and allowing a tolerance was the first idea. It needs the pipeline's time rules in the client, and no
+tolerance fits both a 0.5 s cadence and detectors whose clocks differ. Comparing the cards as text, and merging neighbors
+while their detectors stay distinct, needs no parser. Where headers say nothing, the reference does: its file names identify
+detectors, and a reference with one file means one file per exposure.
+
+Guessing from a date-like directory name that it holds a night was rejected, because exposure numbers look like dates. The
+price is that a night's first exposure takes the directory's name unless `--image-id-pattern` is given.
+
+## Waiting for a stalled camera
+
+Without `--file-count` the watcher cannot know that files are still to come, so it asks the summit how many the reference
+has. A camera with a dead detector would then make every image wait 42 s, so the expected number falls to the largest of the
+last three images.

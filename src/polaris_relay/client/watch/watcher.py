@@ -1,0 +1,180 @@
+"""Submits the images that appear in a camera's output directory.
+
+Invariants:
+- An image stays pending in the journal until it is saved at two sites. Until then, a restart of the watcher
+  or of the summit, even with an empty disk, leads to another idempotent submission.
+- No complete file is dropped. One that does not become part of its image, because it changed or because
+  the ID names other bytes, is planned again and gets the next ID.
+- The watcher never modifies the directory.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+import os
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from polaris_relay.client.declaration import create_declaration
+from polaris_relay.client.ingest import AsyncIngestClient
+from polaris_relay.client.local_files import compute_file_key
+from polaris_relay.client.watch.file_names import link_files
+from polaris_relay.client.watch.journal import PendingFile, PendingImage, WatchJournal
+from polaris_relay.client.watch.planner import RETRY_DELAY_S, ImagePlanner, WatchOptions
+from polaris_relay.client.watch.scanner import compute_fingerprint
+from polaris_relay.model.api import Declaration, Milestone, ObjectStatus
+from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError
+from polaris_relay.model.identifiers import FileKey
+
+logger = logging.getLogger(__name__)
+
+_SCAN_INTERVAL_S = 0.1
+_MAX_CONCURRENT_IMAGES = 4
+_MIN_RETRY_DELAY_S = 0.5
+_IMAGE_ERRORS = (InvalidInputError, NotFoundError, OSError)
+
+
+def _get_upload_order(image: PendingImage) -> tuple[bool, float]:
+    """Images that can yield alerts go first, and among them the newest."""
+    declaration = image.declaration
+    has_alerts = not declaration.exposure.is_calibration and any(file.is_image for file in declaration.files)
+    return not has_alerts, -declaration.exposure.readout_time
+
+
+def _list_sealed_files(status: ObjectStatus | None) -> set[FileKey]:
+    return {entry.file for manifest in status.manifests for entry in manifest.entries} if status else set()
+
+
+class DirectoryWatcher:
+    def __init__(
+        self,
+        client: AsyncIngestClient,
+        directory: Path,
+        options: WatchOptions,
+        describe_files: Callable[..., Declaration] = create_declaration,
+    ) -> None:
+        """`describe_files` is `create_declaration`, possibly with some keyword arguments bound."""
+        self._client = client
+        self._directory = directory.resolve()
+        self._options = options
+        self._describe_files = describe_files
+        self._journal = WatchJournal(client.journal.path)
+        self._pending = {item.image_id: item for item in self._journal.list_pending_images(self._directory)}
+        self._held_ids: set[str] = set()
+        self._unsaved_images: asyncio.Queue[PendingImage] = asyncio.Queue()
+        self._retry_delays_s: dict[str, float] = {}
+
+    async def submit_images(self, on_held: Callable[[ObjectStatus], None]) -> None:
+        """Run until cancelled. `on_held` is called for each image that the summit holds durably."""
+        loop = asyncio.get_running_loop()
+
+        def list_reference_files(declaration: Declaration) -> list[str]:
+            request = self._client.list_reference_files(declaration)
+            try:
+                return asyncio.run_coroutine_threadsafe(request, loop).result()
+            except NotFoundError:
+                return []  # The submission reports an unknown reference ID.
+
+        config, journal = self._client.config, self._journal
+        planner = ImagePlanner(
+            config, self._directory, self._options, journal, self._describe_files, list_reference_files
+        )
+        upload_queue = list(self._pending.values())
+        uploads: set[asyncio.Task[None]] = set()
+
+        async def upload_image(image: PendingImage) -> None:
+            with self._retry_on_error(image, upload_queue.append):
+                if status := await self._submit_image(image, Milestone.HELD):
+                    self._held_ids.add(image.image_id)
+                    on_held(status)
+                self._unsaved_images.put_nowait(image)
+
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._client.open_connections())
+            tasks.create_task(self._confirm_saved_images())
+            while True:
+                pending, held_ids = list(self._pending.values()), set(self._held_ids)
+                images = await asyncio.to_thread(planner.plan_images, pending, held_ids, time.monotonic())
+                self._pending |= {image.image_id: image for image in images}
+                upload_queue += images
+                upload_queue.sort(key=_get_upload_order)
+                while upload_queue and len(uploads) < _MAX_CONCURRENT_IMAGES:
+                    uploads.add(upload := tasks.create_task(upload_image(upload_queue.pop(0))))
+                    upload.add_done_callback(uploads.discard)
+                await asyncio.sleep(_SCAN_INTERVAL_S)
+
+    async def _confirm_saved_images(self) -> None:
+        """Wait for one image at a time, so that a long outage puts a constant load on the summit."""
+        while True:
+            image = await self._unsaved_images.get()
+            with self._retry_on_error(image, self._unsaved_images.put_nowait):
+                if image.files:
+                    await self._submit_image(image, Milestone.SAVED)
+                await asyncio.to_thread(self._journal.update_image, image, [], is_saved=True)
+                self._held_ids.discard(image.image_id)
+                self._retry_delays_s.pop(image.image_id, None)
+                del self._pending[image.image_id]
+
+    @contextlib.contextmanager
+    def _retry_on_error(self, image: PendingImage, enqueue: Callable[[PendingImage], None]) -> Iterator[None]:
+        try:
+            yield
+        except _IMAGE_ERRORS as error:
+            delay_s = self._retry_delays_s.get(image.image_id, _MIN_RETRY_DELAY_S)
+            self._retry_delays_s[image.image_id] = min(2 * delay_s, RETRY_DELAY_S)
+            message = "cannot ingest image %s: %s; retrying in %g s"
+            logger.error(message, image.image_id, error, delay_s, extra={"image_id": image.image_id})
+            asyncio.get_running_loop().call_later(delay_s, enqueue, image)
+
+    async def _submit_image(self, image: PendingImage, milestone: Milestone) -> ObjectStatus | None:
+        """Bring `image` to `milestone`, and remove the files that are not in it. None if no file is."""
+        unchanged = await asyncio.to_thread(self._list_unchanged_files, image)
+        with link_files({file.name: Path(os.fsdecode(file.path)) for file in unchanged}) as paths:
+            try:
+                status = await self._submit_files(image, paths, milestone)
+                names = {file.name for file in _list_sealed_files(status)}
+            except ConflictError as error:
+                logger.warning("%s; trying the next image ID", error, extra={"image_id": image.image_id})
+                # Without the journal, files that were submitted before must not be processed again.
+                key = image.declaration.object_key
+                status = await self._client.get_object_status(key, timeout_s=math.inf)
+                local_files = await asyncio.to_thread(lambda: {compute_file_key(key, path) for path in paths})
+                names = {file.name for file in local_files & _list_sealed_files(status)}
+                if names:
+                    status = await self._client.wait_for_milestone(key, milestone, timeout_s=math.inf)
+        if removed_files := [file for file in image.files if file.name not in names]:
+            kept = PendingImage(image.declaration, [file for file in image.files if file.name in names])
+            await asyncio.to_thread(self._journal.update_image, kept, removed_files, is_saved=False)
+            image.files = kept.files
+        return status if names else None
+
+    async def _submit_files(
+        self, image: PendingImage, paths: list[Path], milestone: Milestone
+    ) -> ObjectStatus | None:
+        """Submit `paths`, and abandon the other declared files unless the summit already has them."""
+        client, declaration, resubmit = self._client, image.declaration, self._options.resubmit
+        names = {path.name for path in paths}
+        if absent_names := [file.name for file in declaration.files if file.name not in names]:
+            try:
+                status = await client.abandon_files(image.image_id, absent_names, timeout_s=math.inf)
+            except NotFoundError:
+                if not paths:
+                    return None
+                await client.declare_object(declaration, resubmit=resubmit, timeout_s=math.inf)
+                status = await client.abandon_files(image.image_id, absent_names, timeout_s=math.inf)
+            if not paths and len(status.abandoned_files) == len(declaration.files):
+                return None
+        return await client.submit_object(declaration, paths, milestone, resubmit, math.inf)
+
+    def _list_unchanged_files(self, image: PendingImage) -> list[PendingFile]:
+        """Raises OSError while the watched directory is unavailable, which says nothing about its files."""
+        unchanged = []
+        for file in image.files:
+            try:
+                if compute_fingerprint(os.fsdecode(file.path), os.stat(file.path)) == file.fingerprint:
+                    unchanged.append(file)
+            except FileNotFoundError:
+                self._directory.stat()
+        return unchanged
