@@ -12,7 +12,6 @@ import math
 import os
 import random
 import sqlite3
-import time
 from collections.abc import Iterable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
@@ -22,7 +21,6 @@ from pathlib import Path
 from polaris_relay.client.local_files import compute_file_key
 from polaris_relay.custody.placement import Placement
 from polaris_relay.ledger.durable_sets import DurableSets
-from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.model.batch import Batch, CommittedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
@@ -31,6 +29,7 @@ from polaris_relay.model.publication_messages import BatchHeader
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet, create_epoch
+from polaris_relay.model.shares import ShareClaims
 from polaris_relay.storage.batch_store import FileBatchStore, get_batch_path
 from polaris_relay.storage.catalog import SqliteCatalog
 from polaris_relay.storage.files.file_index import FileIndex, IndexEntry, ObjectRow, Summary
@@ -141,10 +140,6 @@ def _write_catalog(config: ClusterConfig, name: str, directory: Path, dataset: D
         for manifest in dataset.create_manifests(dataset.get_known(site)):
             catalog.put_manifest(manifest)
         sets = DurableSets(catalog)
-        holdings = SiteHoldings(config, site, b"", sets, time.monotonic())
-        holdings.record_survey(first, holdings.assign_shares(first))
-        for set_name in sets.list_names(""):
-            sets[set_name] = dataset.get_held(site)
         sets["manifests"] = sets["images"] = dataset.get_known(site)
         sets.write_changes()
         catalog.commit()
@@ -185,6 +180,9 @@ def _write_files(config: ClusterConfig, name: str, directory: Path, dataset: Dat
 
     FileIndex(layout).close()
     held, used_bytes = dataset.get_held(site), 0
+    relays = tuple(placement.list_relays(site))
+    rule, shares = placement.assign_shares(site, _create_first_manifest(dataset), relays, ())
+    claims = ShareClaims(by_rule={rule: held}) if name in shares else ShareClaims(empty=held)
     with contextlib.closing(sqlite3.connect(layout.catalog_path)) as database, database:
         statement = f"INSERT INTO objects SELECT 'image/' || {_IMAGE_ID}, :record FROM c"
         _insert_filler(database, statement, dataset, create_row(_create_first_manifest(dataset)))
@@ -198,5 +196,5 @@ def _write_files(config: ClusterConfig, name: str, directory: Path, dataset: Dat
             _write_record(layout.get_manifest_path(manifest.sequence), manifest)
             database.execute("INSERT INTO objects VALUES (?, ?)", (str(row.key), encode_record(row)))
         database.execute(
-            "REPLACE INTO summary VALUES (0, ?)", (encode_record(Summary(held, held, used_bytes)),)
+            "REPLACE INTO summary VALUES (0, ?)", (encode_record(Summary(held, claims, used_bytes)),)
         )

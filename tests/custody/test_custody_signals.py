@@ -4,14 +4,13 @@ from types import SimpleNamespace
 from polaris_relay.custody.relay.core import RelayCore
 from polaris_relay.model.custody_messages import CustodyQuery, CustodySignal, FileCustody
 from polaris_relay.model.network import Envelope, Outbox
-from polaris_relay.model.sequence import EMPTY_SEQUENCES
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from tests.storage.samples import SampleFile
 
 
 def test_every_sender_of_a_file_learns_of_blocks_that_another_delivers():
     outbox, (chunk, _) = Outbox(), SampleFile().create_chunk()
-    store = SimpleNamespace(intact=EMPTY_SEQUENCES)
+    store = SimpleNamespace(free_bytes=10**9, capacity_bytes=10**9)
     core = RelayCore(
         plan_cluster(ClusterOptions()).config, "archive-relay-0", store, [], outbox, random.Random(0)
     )

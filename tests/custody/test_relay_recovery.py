@@ -5,7 +5,6 @@ import itertools
 import random
 import sys
 import tracemalloc
-from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -29,8 +28,8 @@ from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import DetectorTask, Exposure
 from polaris_relay.model.network import Envelope, LinkEstimate, NetworkView, Outbox, Priority
 from polaris_relay.model.ranges import EMPTY_RANGES
-from polaris_relay.model.sequence import EMPTY_SEQUENCES
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
+from polaris_relay.testbed.simulation.relay_store import MemoryFileStore, RelayDisk
 from tests.storage.samples import SampleFile
 
 CONFIG = plan_cluster(ClusterOptions()).config
@@ -39,14 +38,7 @@ OWNER, SIBLING = Placement(CONFIG).rank_relays("base", 0)
 
 def create_core(node_name):
     outbox = Outbox()
-    store = SimpleNamespace(
-        intact=EMPTY_SEQUENCES,
-        manifests=EMPTY_SEQUENCES,
-        free_bytes=1,
-        capacity_bytes=1,
-        confirmation_count=0,
-        generation=0,
-    )
+    store = MemoryFileStore(RelayDisk(), lambda file: None)
     return RelayCore(CONFIG, node_name, store, [], outbox, random.Random(0)), outbox
 
 

@@ -20,16 +20,18 @@ class LedgerPair:
             self.restart_ledger(site)
 
     def restart_ledger(self, site):
-        self.exchanges[site] = InventoryExchange(CONFIG, site, self.rng.randbytes(16), self.outbox)
+        self.exchanges[site] = InventoryExchange(
+            CONFIG, f"{site}-ledger", self.rng.randbytes(16), self.outbox
+        )
 
     def publish_inventory(self, site, inventory):
         self.now += 1
-        self.exchanges[site].publish_inventory(inventory, self.now)
+        self.exchanges[site].publish_inventory(inventory, [f"{PEER_SITES[site]}-ledger"], self.now)
         messages = {outgoing.destination: outgoing.message for outgoing in self.outbox.take_messages()}
-        return encode_message(messages[CONFIG.get_ledger(PEER_SITES[site])])
+        return encode_message(messages[f"{PEER_SITES[site]}-ledger"])
 
     def deliver_update(self, site, encoded):
-        self.exchanges[PEER_SITES[site]].handle_update(site, decode_message(encoded), self.now)
+        self.exchanges[PEER_SITES[site]].handle_update(f"{site}-ledger", decode_message(encoded), self.now)
 
     def exchange_heartbeats(self):
         for site in [*PEER_SITES] * 2:

@@ -68,7 +68,7 @@ def test_batches_keep_their_digests(release, expected, tmp_path, node_name):
 def test_catalog_registers_and_ingest_journal_keep_their_records(expected, tmp_path):
     directory = tmp_path / "data" / "base-ledger"
     with contextlib.closing(SqliteCatalog(directory)) as catalog:
-        manifests = map(catalog.get_manifest, DurableSets(catalog)["complete"])
+        manifests = map(catalog.get_manifest, DurableSets(catalog)["manifests"])
         assert {manifest.object_id for manifest in manifests} == {"reference", *expected["batch_digests"]}
     with contextlib.closing(FileRegisterStore(directory)) as store:
         assert store.registers["image-2"].value.digest == expected["batch_digests"]["image-2"]

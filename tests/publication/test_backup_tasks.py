@@ -48,5 +48,6 @@ def test_similarly_loaded_relays_start_no_backup_task(task_delays_s):
 
 
 def test_image_of_one_file_meets_its_deadline_on_a_slow_relay(monkeypatch):
-    monkeypatch.setattr(camera, "_FILE_SIZES", {"D0.fits": 1000})
+    monkeypatch.setitem(camera._FILE_SIZES, "D0.fits", 1000)
+    monkeypatch.delitem(camera._FILE_SIZES, "D1.fits")
     assert sorted(publish_at_base(delays_s)[1] for delays_s in [(0, 100), (100, 0)]) == [0, 1]

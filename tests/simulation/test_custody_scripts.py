@@ -3,6 +3,7 @@
 import pytest
 
 from polaris_relay.model.batch import DetectorStatus
+from polaris_relay.model.config import Settings
 from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
 from polaris_relay.testbed.simulation import camera
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
@@ -71,9 +72,14 @@ def test_image_gets_a_batch_when_only_the_manifest_of_its_stragglers_survives():
     assert submission.key.object_id in cluster.checker.published
 
 
-@pytest.mark.parametrize("is_base_ledger_down", [False, True])
-def test_saved_image_is_not_given_up_while_its_surviving_copy_is_on_a_dead_relay(is_base_ledger_down):
-    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, relays_per_site=2))
+@pytest.mark.parametrize(
+    ("is_base_ledger_down", "replacement_timeout_s"), [(False, 600), (False, 10), (True, 600)]
+)
+def test_saved_image_is_not_given_up_while_its_surviving_copy_is_on_a_dead_relay(
+    is_base_ledger_down, replacement_timeout_s
+):
+    settings = Settings(relay_replacement_timeout_s=replacement_timeout_s)
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, relays_per_site=2, settings=settings))
     results = cluster.network.add_filter(ProcessResults)
     remote_relays = [relay for relay in cluster.relays.values() if relay.site in ("main", "archive")]
     for relay in remote_relays:
@@ -90,7 +96,7 @@ def test_saved_image_is_not_given_up_while_its_surviving_copy_is_on_a_dead_relay
     for relay in remote_relays:
         relay.start_process()
     cluster.network.filters.remove(results)
-    cluster.scheduler.advance_clock(3 * cluster.config.cluster.seal_timeout_s)
+    cluster.scheduler.advance_clock(1.5 * settings.deadline_s)
     for process in cluster.list_site_processes("base"):
         process.start_process()
     cluster.wait_for_convergence()
@@ -102,12 +108,16 @@ def test_saved_image_is_not_given_up_while_its_surviving_copy_is_on_a_dead_relay
 def test_rollback_to_an_earlier_confirmation_of_a_share_withdraws_the_receipt(is_ledger_restarted):
     cluster = RecordingCluster(Scope.SYSTEM)
     relay, ledger = cluster.relays["archive-relay-0"], cluster.ledgers["archive-ledger"]
-    initial_intact = relay.disk.intact
+    initial_shares = relay.disk.claims.confirmed
+    relay.disk.capacity_bytes = 0
     files = cluster.submit_object().files.values()
-    cluster.wait_until(lambda: bool(relay.disk.intact - initial_intact), "the confirmation of an empty share")
+    cluster.wait_until(
+        lambda: bool(relay.disk.claims.confirmed - initial_shares), "the confirmation of an empty share"
+    )
     snapshot = relay.copy_disk()
-    (sequence,) = snapshot.intact - initial_intact
+    (sequence,) = snapshot.claims.confirmed - initial_shares
     assert not any(map(snapshot.holds_file, files))
+    relay.set_disk_full(False)
     cluster.wait_for_convergence()
     share = list(filter(relay.disk.holds_file, files))
     assert share and sequence in ledger.machine.state.holdings.receipts

@@ -1,7 +1,7 @@
 """A relay that restarts between storing and forwarding a fresh file no longer pushes it."""
 
 from polaris_relay.ledger.acquisition import FRESH_RETRY_S
-from polaris_relay.model.custody_messages import FileRequest, ProcessResults, ShareReply
+from polaris_relay.model.custody_messages import FileRequest, ProcessResults, ShareQuery
 from polaris_relay.testbed.simulation.cluster import MAIN, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
 
@@ -11,7 +11,7 @@ def test_each_retry_for_a_fresh_image_asks_the_upstream_site():
     cluster.network.add_filter(ProcessResults)
     # Without receipts no site is a known holder, so the requests rotate through the neighbors.
     for site in ("summit", "base"):
-        cluster.network.add_filter(ShareReply, destination=f"{site}-ledger")
+        cluster.network.add_filter(ShareQuery, source=f"{site}-ledger")
     requests = cluster.network.add_filter(FileRequest, source=MAIN)
     base_relay, main_relay = cluster.relays["base-relay-0"], cluster.relays["main-relay-0"]
     for name in ("main-relay-0", "archive-relay-0"):

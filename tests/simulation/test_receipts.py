@@ -3,17 +3,20 @@
 import itertools
 from functools import partial
 
+import msgspec
 import pytest
 
 from polaris_relay.custody.relay.instructions import ConfirmShare, DeleteFiles
 from polaris_relay.ledger.verification import Scrubber
 from polaris_relay.model.custody_messages import (
+    FileRequest,
     RelayReport,
     ReleaseFiles,
     ShareQuery,
     ShareReply,
     VerificationReply,
 )
+from polaris_relay.model.shares import NO_CLAIMS
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
@@ -48,7 +51,7 @@ class SiteScript:
             self.cluster.wait_until(self.is_share_confirmed, "the first confirmation")
 
     def is_share_confirmed(self):
-        return self.manifest.sequence in self.relay.disk.intact
+        return self.manifest.sequence in self.relay.disk.claims.confirmed
 
     def is_evicted(self):
         return self.manifest.sequence in self.state.holdings.evicted
@@ -154,7 +157,7 @@ def test_ledger_rollback_across_an_eviction_withdraws_the_receipt():
     site.cluster.wait_until(lambda: not site.has_files(), "the eviction")
     site.set_isolated(True)
     site.relay.set_disk_full(False)
-    site.cluster.wait_until(site.is_share_confirmed, "the survey for the refill")
+    site.cluster.wait_until(site.is_share_confirmed, "the share query for the refill")
     site.restore_snapshots({site.ledger: snapshot})
     check_withdrawal_and_repair(site)
 
@@ -188,9 +191,7 @@ def test_receipt_matches_the_files_after_a_rollback_of_both_disks(ledger_stage, 
     site.set_isolated(True)
     site.quarantine_file()
     snapshots["quarantined"] = site.take_snapshots()
-    last_count = site.relay.disk.confirmation_count
     site.restore_snapshots(snapshots["arriving"])
-    site.relay.disk.confirmation_count = last_count  # As after the confirmation of other images.
     snapshots["diverged"] = site.take_snapshots()
 
     stages = {site.ledger: ledger_stage, site.relay: relay_stage}
@@ -199,7 +200,7 @@ def test_receipt_matches_the_files_after_a_rollback_of_both_disks(ledger_stage, 
 
 
 @pytest.mark.parametrize("node_name", [ARCHIVE, "archive-relay-0"])
-def test_restart_after_a_repair_starts_no_survey(node_name):
+def test_restart_after_a_repair_starts_no_share_query(node_name):
     site = create_site_with_image(ARCHIVE)
     site.set_isolated(True)
     site.quarantine_file()
@@ -212,7 +213,7 @@ def test_restart_after_a_repair_starts_no_survey(node_name):
         assert site.has_receipt() and not queries.withheld
 
 
-def test_survey_that_precedes_an_eviction_does_not_restore_the_receipt():
+def test_share_query_that_precedes_an_eviction_does_not_restore_the_receipt():
     site = create_site_with_image(SUMMIT)
     network = site.cluster.network
     verifications = network.add_filter(VerificationReply)
@@ -232,7 +233,7 @@ def test_survey_that_precedes_an_eviction_does_not_restore_the_receipt():
     site.cluster.wait_until(lambda: site.is_evicted() and not site.has_files(), "the eviction")
 
 
-def test_survey_during_a_deletion_does_not_restore_the_receipt(monkeypatch):
+def test_share_query_during_a_deletion_does_not_restore_the_receipt(monkeypatch):
     site = create_site_with_image(SUMMIT)
     site.delay_deletions(monkeypatch, 0.5)
     site.fill_disk()
@@ -244,7 +245,7 @@ def test_survey_during_a_deletion_does_not_restore_the_receipt(monkeypatch):
     assert site.is_evicted() and site.is_share_confirmed() and not site.has_files()
 
 
-def test_release_delayed_past_a_survey_and_a_duplicate_query_is_ignored():
+def test_release_delayed_past_a_share_query_and_a_duplicate_query_is_ignored():
     site = create_site_with_image(SUMMIT)
     network = site.cluster.network
     releases, queries = network.add_filter(ReleaseFiles), network.add_filter(ShareQuery, source=SUMMIT)
@@ -272,7 +273,7 @@ def test_eviction_delayed_past_a_ledger_rollback_leaves_no_false_receipt(monkeyp
         releases.types = ()
         site.delay_deletions(monkeypatch, SETTLING_TIME_S + 1)
     site.fill_disk()
-    site.cluster.wait_until(site.is_evicted, "the eviction")
+    site.cluster.wait_until(lambda: site.is_evicted() or releases.withheld, "the release")
     site.advance_clock(0.1)
     site.relay.set_disk_full(False)
     site.restore_snapshots({site.ledger: snapshot})
@@ -297,19 +298,14 @@ def test_release_delayed_past_a_reconnection_of_the_ledger_is_ignored():
     assert site.has_receipt() and site.has_files()
 
 
-def test_relay_crash_during_the_commit_of_a_generation_withdraws_no_receipt():
+def test_relay_crash_during_a_share_query_withdraws_no_receipt():
     site = SiteScript(ARCHIVE, relays_per_site=2)
     site.submit_image()
     site.cluster.wait_for_convergence()
-    network, generations = site.cluster.network, site.state.holdings.generations
+    network, committed_disk = site.cluster.network, site.relay.copy_disk()
     replies = network.add_filter(ShareReply, source="archive-relay-1")
     site.start_verification()
-    site.advance_clock(0.5)
-    committed_disk = site.relay.copy_disk()
-    # As when another object is rebalanced, and the commit of its next confirmation is still running.
-    generations.start_generation("archive-relay-0", committed_disk.generation)
-    site.relay.disk.generation = generations.get_newest("archive-relay-0")
-    site.advance_clock(1.0)
+    site.advance_clock(1.5)
     network.release_filter(replies)
     site.advance_clock(0.1)
     queries = network.add_filter(ShareQuery, source=ARCHIVE)
@@ -388,3 +384,85 @@ def test_queued_confirmation_does_not_hide_a_quarantine_after_both_nodes_restart
     site.restore_snapshots(site.take_snapshots())
     assert site.state.holdings.has_all_relays and not site.has_files()
     assert not site.has_receipt()
+
+
+@pytest.mark.parametrize("restarted_node", [None, ARCHIVE, "archive-relay-0"])
+def test_reply_delayed_past_a_quarantine_and_a_reconnection_does_not_restore_the_receipt(restarted_node):
+    site = create_site_with_image(ARCHIVE)
+    network = site.cluster.network
+    site.set_isolated(True)
+    replies = network.add_filter(ShareReply, source=site.relay.name)
+    site.start_verification()
+    site.cluster.wait_until(lambda: replies.withheld, "the reply that lists every file")
+    replies.types = ()
+    site.quarantine_file()
+    # The delayed reply is the first message of the new connection.
+    reports = network.add_filter(RelayReport, ShareReply, source=site.relay.name)
+    process = site.cluster.processes[restarted_node or site.relay.name]
+    (process.crash_process if restarted_node else process.pause_process)()
+    site.advance_clock(SETTLING_TIME_S)
+    (process.start_process if restarted_node else process.resume_process)()
+    site.advance_clock(SETTLING_TIME_S)
+    network.release_filter(replies)
+    assert site.measure_false_receipt_s() == 0
+    network.release_filter(reports)
+    assert site.measure_false_receipt_s() == 0
+    check_withdrawal_and_repair(site)
+
+
+def test_loss_just_after_the_first_receipt_and_a_relay_restart_withdraw_the_receipt(monkeypatch):
+    site = SiteScript(ARCHIVE)
+    queries = site.cluster.network.add_filter(ShareQuery, source=ARCHIVE)
+    key = site.cluster.submit_object().key
+    site.cluster.wait_until(partial(site.state.manifests.list_manifests, key), "the manifest")
+    (site.manifest,) = site.state.manifests.list_manifests(key)
+    site.cluster.wait_until(site.has_files, "the files")
+    site.set_isolated(True)
+    site.start_verification()
+    site.advance_clock(0.1)
+    # One confirmation gives the first receipt. The others were queued before it, and run after the loss.
+    delay_confirmations(monkeypatch, site, [0, *[1.0] * len(queries.withheld)])
+    site.cluster.network.release_filter(queries)
+    site.cluster.wait_until(site.has_receipt, "the first receipt")
+    messages = site.cluster.network.add_filter(source=site.relay.name)
+    site.relay.corrupt_file(site.manifest.entries[0].file)
+    site.relay._store.verify_file(site.manifest.entries[0].file)
+    site.advance_clock(1.5)
+    assert site.is_share_confirmed()
+    site.cluster.network.filters.remove(messages)
+    monkeypatch.delattr(site.relay, "_run_instruction")
+    site.restore_snapshots({site.relay: site.relay.copy_disk()})
+    check_withdrawal_and_repair(site)
+
+
+def test_ledger_stores_no_receipt():
+    site = create_site_with_image(ARCHIVE)
+    site.relay.crash_process()
+    site.cluster.restart_ledger(ARCHIVE)
+    site.advance_clock(SETTLING_TIME_S)
+    assert not site.state.holdings.receipts and site.manifest.sequence in site.state.holdings.unavailable
+
+
+def test_eviction_survives_the_loss_of_the_ledger_disk():
+    site = create_site_with_image(SUMMIT)
+    site.fill_disk()
+    site.cluster.wait_until(lambda: site.is_evicted() and not site.has_files(), "the eviction")
+    site.restore_snapshots({site.ledger: None})
+    assert site.is_evicted() and not site.has_files()
+
+
+def test_eviction_that_release_0_3_0_recorded_at_the_ledger_moves_to_the_relays():
+    site = create_site_with_image(SUMMIT)
+    site.fill_disk()
+    site.cluster.wait_until(lambda: site.is_evicted() and not site.has_files(), "the eviction")
+    snapshots, evicted = site.take_snapshots(), site.state.holdings.evicted
+    snapshots[site.ledger].state["set/evicted"] = msgspec.msgpack.encode(evicted)
+    snapshots[site.relay].claims = NO_CLAIMS
+    requests = site.cluster.network.add_filter(FileRequest, source=SUMMIT)
+    for process, snapshot in snapshots.items():
+        process.replace_disk(snapshot)
+        process.start_process()
+    site.relay.disk.capacity_bytes = 3 * OBJECT_BYTES // 2  # Enough for a repair, but not for a refill.
+    site.advance_clock(SETTLING_TIME_S)
+    assert site.is_evicted() and site.relay.disk.claims.evicted == evicted and not requests.withheld
+    assert not site.state.sets["evicted"]

@@ -47,9 +47,13 @@ async def store_image(store: FileStore) -> tuple[list[SampleFile], Manifest]:
     for sample in samples:
         await store.write_chunk(*sample.create_chunk())
     manifest = create_manifest(samples)
-    assert (await store.confirm_share(manifest, False)).held == [0, 1, 2]
-    assert manifest.sequence in store.intact
+    assert (await store.confirm_share(manifest, False, {})).held == [0, 1, 2]
+    assert manifest.sequence in store.claims.stored
     return samples, manifest
+
+
+def list_claimed_indexes(store: FileStore, manifest: Manifest) -> list[int]:
+    return list(store.claims.itemized.get(manifest.sequence, ()))
 
 
 async def list_held_blocks(store: FileStore, sample: SampleFile) -> list[int]:

@@ -95,8 +95,8 @@ async def test_other_bytes_under_an_existing_name_overwrite_nothing(open_store):
     first_path = await store.get_path(first.key)
     await store.write_file(second.key, second.stream_content())
     for counter, sample in enumerate([first, second]):
-        assert (await store.confirm_share(create_manifest([sample], counter), True)).held == [0]
-    assert len(store.intact) == 2
+        assert (await store.confirm_share(create_manifest([sample], counter), True, {})).held == [0]
+    assert len(store.claims.stored) == 2
     assert first_path.read_bytes() == first.content
     await store.delete_files([first.key])
     assert await read_content(store, first) is None
@@ -133,17 +133,17 @@ async def test_file_names_do_not_collide_with_metadata(open_store):
     for sample in samples:
         await store.write_file(sample.key, sample.stream_content())
     store = await open_store()
-    assert (await store.confirm_share(create_manifest(samples), True)).held == list(range(len(names)))
+    assert (await store.confirm_share(create_manifest(samples), True, {})).held == list(range(len(names)))
 
 
 async def test_deletion_revokes_the_share_and_frees_space_across_restarts(open_store):
     samples, manifest = await store_image(await open_store())
     store = await open_store(capacity_bytes=10**6)
-    assert manifest.sequence in store.intact
+    assert manifest.sequence in store.claims.stored
     assert store.free_bytes == 10**6 - manifest.total_bytes
     await store.delete_files([sample.key for sample in samples])
     store = await open_store(capacity_bytes=10**6)
-    assert not store.intact and store.free_bytes == 10**6
+    assert not store.claims.stored and store.free_bytes == 10**6
     assert await store.get_manifest(manifest.sequence) == manifest
     await store_image(store)
 
@@ -185,9 +185,9 @@ async def test_query_of_many_files_finds_each_state_after_a_restart(open_store, 
     custodies = await store.get_custody(sample.key for sample in samples)
     assert [len(custody.blocks) for custody in custodies] == [2, 1, 2, 2] + [0] * 36
     manifest = create_manifest(samples)
-    assert (await store.confirm_share(manifest, False)).held == [0, 2, 3]
+    assert (await store.confirm_share(manifest, False, {})).held == [0, 2, 3]
     layout.get_file_path(deleted.key).unlink()
-    assert (await store.confirm_share(manifest, False)).held == [0, 2]
+    assert (await store.confirm_share(manifest, False, {})).held == [0, 2]
     assert store.counters["lost_files"] == 1
 
 

@@ -1,20 +1,24 @@
 """Bit rot, and files or catalogs that are deleted while the store is open or closed."""
 
+import asyncio
 import shutil
+import threading
 
 import pytest
 
+from polaris_relay.model import durable
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import BLOCK_BYTES
+from polaris_relay.model.shares import Share
 from polaris_relay.storage.database import Database
 from polaris_relay.storage.files.digests import is_chunk_valid
 from polaris_relay.storage.files.layout import StoreLayout
-from polaris_relay.storage.files.shares import Share
 from tests.polling import wait_until
 from tests.storage.samples import (
     SampleFile,
     create_manifest,
     flip_bit,
+    list_claimed_indexes,
     list_held_blocks,
     read_content,
     store_image,
@@ -39,9 +43,9 @@ async def test_upload_replaces_a_corrupt_file_that_was_adopted_after_a_catalog_l
     flip_bit(path, 70_000)
     delete_catalog(tmp_path)
     store = await open_store()
-    assert (await store.confirm_share(manifest, False)).held == [0, 2]
+    assert (await store.confirm_share(manifest, False, {})).held == [0, 2]
     await store.write_file(samples[1].key, samples[1].stream_content())
-    assert (await store.confirm_share(manifest, True)).held == [0, 1, 2]
+    assert (await store.confirm_share(manifest, True, {})).held == [0, 1, 2]
     assert path.read_bytes() == samples[1].content
 
 
@@ -51,11 +55,11 @@ async def test_corrupt_file_is_quarantined_and_replaced(open_store, tmp_path):
     path = await store.get_path(samples[1].key)
     flip_bit(path, 70_000)
     corrupt_content = path.read_bytes()
-    assert await store.confirm_share(manifest, True) == Share([0, 2], [1])
-    assert not store.intact
+    assert await store.confirm_share(manifest, True, {}) == Share([0, 2], [1])
+    assert list_claimed_indexes(store, manifest) == [0, 2]
     assert [path.read_bytes() for path in (tmp_path / "quarantine").iterdir()] == [corrupt_content]
     await store.write_chunk(*samples[1].create_chunk())
-    assert await store.confirm_share(manifest, True) == Share([0, 1, 2], [])
+    assert await store.confirm_share(manifest, True, {}) == Share([0, 1, 2], [])
     assert path.read_bytes() == samples[1].content
 
 
@@ -70,7 +74,7 @@ async def test_corrupt_bytes_are_never_sent_with_matching_digests(open_store, is
     data = await store.read_chunk(chunk)
     assert data is None or not is_chunk_valid(chunk, data)
     assert not await store.verify_file(chunk.file)
-    assert not store.intact
+    assert not store.claims.stored
 
 
 async def test_only_corrupt_blocks_of_a_partial_file_are_dropped(open_store, tmp_path):
@@ -98,7 +102,7 @@ async def test_changed_modification_time_does_not_condemn_a_file(open_store):
     samples, manifest = await store_image(store)
     (await store.get_path(samples[0].key)).write_bytes(samples[0].content)
     assert await read_content(store, samples[0]) == samples[0].content
-    assert manifest.sequence in store.intact
+    assert manifest.sequence in store.claims.stored
 
 
 async def test_truncated_file_is_not_reported_as_held(open_store):
@@ -106,15 +110,15 @@ async def test_truncated_file_is_not_reported_as_held(open_store):
     samples, _ = await store_image(store)
     (await store.get_path(samples[0].key)).write_bytes(b"")
     assert await list_held_blocks(store, samples[0]) == []
-    assert not store.intact
+    assert not store.claims.stored
 
 
 async def test_file_deleted_while_running_is_detected_without_a_query(open_store):
     store = await open_store()
     samples, manifest = await store_image(store)
     (await store.get_path(samples[2].key)).unlink()
-    await wait_until(lambda: not store.intact, timeout_s=30)
-    assert await store.confirm_share(manifest, True) == Share([0, 1], [])
+    await wait_until(lambda: not store.claims.stored, timeout_s=30)
+    assert await store.confirm_share(manifest, True, {}) == Share([0, 1], [])
 
 
 async def test_files_deleted_while_stopped_are_not_reported_after_start(open_store, tmp_path):
@@ -122,7 +126,7 @@ async def test_files_deleted_while_stopped_are_not_reported_after_start(open_sto
     await store_image(store)
     await store.close()
     shutil.rmtree(tmp_path / "images")
-    assert not (await open_store()).intact
+    assert not (await open_store()).claims.stored
 
 
 async def test_store_recovers_when_its_directory_is_removed_while_running(open_store, tmp_path):
@@ -131,7 +135,7 @@ async def test_store_recovers_when_its_directory_is_removed_while_running(open_s
     (tmp_path / "data").rename(tmp_path / "removed")
     await wait_until(lambda: not store.manifests, timeout_s=30)
     _, manifest = await store_image(store)
-    assert manifest.sequence in (await open_store(tmp_path / "data")).intact
+    assert manifest.sequence in (await open_store(tmp_path / "data")).claims.stored
 
 
 @pytest.mark.parametrize("damage_catalog", [delete_catalog, overwrite_catalog])
@@ -141,16 +145,16 @@ async def test_lost_catalog_is_rebuilt_from_files(open_store, tmp_path, damage_c
     _, manifest = await store_image(store)
     if is_running:
         damage_catalog(tmp_path)
-        await wait_until(lambda: store.manifests and not store.intact, timeout_s=30)
+        await wait_until(lambda: store.manifests and not store.claims.stored, timeout_s=30)
     else:
         await store.close()
         damage_catalog(tmp_path)
         store = await open_store(capacity_bytes=10**6)
-    assert list(store.manifests) == [manifest.sequence] and not store.intact
+    assert list(store.manifests) == [manifest.sequence] and not store.claims.stored
     assert await store.get_manifest(manifest.sequence) == manifest
-    assert await store.confirm_share(manifest, False) == Share([0, 1, 2], [])
+    assert await store.confirm_share(manifest, False, {}) == Share([0, 1, 2], [])
     assert store.free_bytes == 10**6 - manifest.total_bytes
-    assert manifest.sequence in (await open_store()).intact
+    assert manifest.sequence in (await open_store()).claims.stored
 
 
 async def test_repair_restores_the_primary_path_after_corruption_and_catalog_loss(open_store, tmp_path):
@@ -162,7 +166,7 @@ async def test_repair_restores_the_primary_path_after_corruption_and_catalog_los
     corrupt_content = path.read_bytes()
     delete_catalog(tmp_path)
     store = await open_store()
-    assert (await store.confirm_share(manifest, False)).held == [1, 2]
+    assert (await store.confirm_share(manifest, False, {})).held == [1, 2]
     await store_image(store)
     assert path.read_bytes() == samples[0].content
     assert [path.read_bytes() for path in tmp_path.glob("alternates/**/*.fits")] == [corrupt_content]
@@ -173,63 +177,73 @@ async def test_corrupt_manifest_is_withdrawn_and_stored_again(open_store, tmp_pa
     _, manifest = await store_image(store)
     flip_bit(StoreLayout(tmp_path).get_manifest_path(manifest.sequence), 30)
     assert await store.get_manifest(manifest.sequence) is None
-    assert not store.manifests and not store.intact
-    await store.confirm_share(manifest, False)
+    assert not store.manifests and not store.claims.stored
+    await store.confirm_share(manifest, False, {})
     assert await store.get_manifest(manifest.sequence) == manifest
 
 
-async def test_confirmation_count_survives_a_restart_and_decreases_with_a_rollback(open_store, tmp_path):
+async def test_rolled_back_directory_claims_only_the_files_that_it_has(open_store, tmp_path):
     store = await open_store(tmp_path / "data")
-    sample = SampleFile("0.fits")
-    manifest = create_manifest([sample])
-    assert (await store.confirm_share(manifest, False)).held == []
+    samples = [SampleFile("0.fits"), SampleFile("1.fits")]
+    manifest = create_manifest(samples)
+    await store.write_chunk(*samples[0].create_chunk())
+    await store.confirm_share(manifest, False, {})
     shutil.copytree(tmp_path / "data", tmp_path / "snapshot")
-    await store.write_chunk(*sample.create_chunk())
-    assert (await store.confirm_share(manifest, False)).held == [0]
-    assert store.confirmation_count == 2
-    assert (await open_store(tmp_path / "data")).confirmation_count == 2
-    restored = await open_store(tmp_path / "snapshot")
-    assert manifest.sequence in restored.intact and restored.confirmation_count == 1
+    await store.write_chunk(*samples[1].create_chunk())
+    await store.confirm_share(manifest, False, {})
+    assert list_claimed_indexes(await open_store(tmp_path / "data"), manifest) == [0, 1]
+    assert list_claimed_indexes(await open_store(tmp_path / "snapshot"), manifest) == [0]
 
 
-@pytest.mark.parametrize("has_new_file", [False, True])
-async def test_restart_after_failed_commits_decreases_the_count_only_if_a_new_file_was_confirmed(
-    open_store, monkeypatch, has_new_file
-):
+async def test_claim_of_a_lost_file_does_not_return_after_failed_commits(open_store, monkeypatch):
     def fail_commit(database):
         raise RetryableError("injected commit failure")
 
     store = await open_store()
-    sample = SampleFile("0.fits")
-    manifest = create_manifest([sample])
-    await store.confirm_share(manifest, False)
+    samples, manifest = await store_image(store)
+    path = await store.get_path(samples[1].key)
     with monkeypatch.context() as patches:
         patches.setattr(Database, "commit", fail_commit)
-        if has_new_file:
-            await store.write_chunk(*sample.create_chunk())
-        await store.confirm_share(manifest, True)
-        reported_count = store.confirmation_count
+        flip_bit(path, 70_000)
+        assert await store.confirm_share(manifest, True, {}) == Share([0, 2], [1])
         await store.close()
-    store = await open_store()
-    assert manifest.sequence in store.intact
-    assert (store.confirmation_count < reported_count) == has_new_file
+    assert 1 not in list_claimed_indexes(await open_store(), manifest)
 
 
-async def test_largest_generation_survives_a_restart(open_store):
-    store = await open_store()
-    manifest = create_manifest([SampleFile("0.fits")])
-    for generation in (7, 3):
-        await store.confirm_share(manifest, False, generation)
-        assert store.generation == 7
-    assert (await open_store()).generation == 7
-
-
-async def test_confirmation_requested_before_a_quarantine_does_not_restore_the_sequence(open_store):
+async def test_confirmation_during_a_quarantine_claims_nothing(open_store, monkeypatch):
     store = await open_store()
     samples, manifest = await store_image(store)
-    await store.confirm_share(manifest, True, was_intact=True)
-    assert manifest.sequence in store.intact
     flip_bit(await store.get_path(samples[1].key), 70_000)
-    assert await store.confirm_share(manifest, True, was_intact=True) == Share([0, 2], [1])
-    assert await store.confirm_share(manifest, True, was_intact=True) == Share([0, 2], [])
-    assert not store.intact and not (await open_store()).intact
+    is_moving, may_move = threading.Event(), threading.Event()
+    quarantine_file = durable.quarantine_file
+
+    def quarantine_file_later(*arguments):
+        is_moving.set()
+        may_move.wait(30)
+        return quarantine_file(*arguments)
+
+    monkeypatch.setattr(durable, "quarantine_file", quarantine_file_later)
+    verification = asyncio.create_task(store.verify_file(samples[1].key))
+    await wait_until(is_moving.is_set, timeout_s=30)
+    await store.confirm_share(create_manifest(samples[:1], counter=1), False, {})
+    assert not store.claims.stored
+    may_move.set()
+    assert not await verification
+    assert await store.confirm_share(manifest, True, {}) == Share([0, 2], [])
+    assert list_claimed_indexes(await open_store(), manifest) == [0, 2]
+
+
+async def test_storage_error_is_returned_with_its_path_until_the_path_works_again(open_store, tmp_path):
+    store = await open_store()
+    samples, manifest = await store_image(store)
+    directory = (await store.get_path(samples[0].key)).parent
+    directory.rename(tmp_path / "moved")
+    directory.write_text("A regular file gives ENOTDIR for every path below it.")
+    share = await store.confirm_share(manifest, True, {})
+    assert share.held == [] and not store.claims.stored
+    assert [fault.file_name for fault in share.faults] == [sample.key.name for sample in samples]
+    assert all(str(directory) in fault.cause for fault in (*share.faults, *store.faults)) and store.faults
+    directory.unlink()
+    (tmp_path / "moved").rename(directory)
+    assert await store.confirm_share(manifest, True, {}) == Share([0, 1, 2], [])
+    assert not store.faults

@@ -88,7 +88,7 @@ def run_workload(recorder):
         recorder.acknowledged[grouped.key] = store.write_chunks(writes)[0].blocks
     Upload(store, ingested.key).finish_file(ingested.content)
     recorder.acknowledged[ingested.key] = ingested.key.all_blocks
-    recorder.acknowledged[MANIFEST.sequence] = confirm_share(store, MANIFEST, False, 0, False)
+    recorder.acknowledged[MANIFEST.sequence] = confirm_share(store, MANIFEST, False, {})
     recorder.take_snapshot()
     store.close()
 

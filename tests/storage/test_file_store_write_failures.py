@@ -96,7 +96,7 @@ async def test_transit_copy_is_usable_but_never_counts_as_a_copy(open_store, tmp
     chunk, data = sample.create_chunk()
     assert await store.read_chunk(chunk) == data
     assert await list_held_blocks(store, sample) == [0, 1]
-    assert (await store.confirm_share(create_manifest([sample]), False)).held == []
+    assert (await store.confirm_share(create_manifest([sample]), False, {})).held == []
 
     custody = await store.write_chunk(*sample.create_chunk(2, 4))
     assert custody.is_complete and custody.is_durable
@@ -122,12 +122,12 @@ async def test_store_opens_and_deletes_on_a_full_disk(small_file_system, open_st
     await store.close()
     fill_file_system(small_file_system)
     store, sample = await open_store(), SampleFile("new")
-    assert manifest.sequence in store.intact and store.free_bytes == 0
+    assert manifest.sequence in store.claims.stored and store.free_bytes == 0
     assert (await store.write_chunk(*sample.create_chunk())).refusal is Refusal.DEPLETED_STORAGE
-    assert (await store.confirm_share(manifest, True)).held == [0, 1, 2]
+    assert (await store.confirm_share(manifest, True, {})).held == [0, 1, 2]
     await store.delete_files([sample.key for sample in samples])
     assert (await store.write_chunk(*sample.create_chunk())).is_complete
-    assert not (await open_store()).intact
+    assert not (await open_store()).claims.stored
 
 
 async def test_revocation_on_a_full_disk_survives_a_restart(small_file_system, open_store):
@@ -135,8 +135,8 @@ async def test_revocation_on_a_full_disk_survives_a_restart(small_file_system, o
     await store_image(store)
     fill_file_system(small_file_system)
     await store.delete_files([SampleFile("absent").key])
-    assert not store.intact
-    assert not (await open_store()).intact
+    assert not store.claims.stored
+    assert not (await open_store()).claims.stored
 
 
 async def test_new_store_on_a_full_disk_resumes_when_space_returns(small_file_system, open_store):
@@ -146,7 +146,7 @@ async def test_new_store_on_a_full_disk_resumes_when_space_returns(small_file_sy
     assert custody.is_complete and not custody.is_durable
     (small_file_system / "filler").unlink()
     _, manifest = await store_image(store)
-    assert manifest.sequence in (await open_store()).intact
+    assert manifest.sequence in (await open_store()).claims.stored
 
 
 def test_catalog_commit_succeeds_after_the_reserve_is_released(small_file_system):

@@ -56,7 +56,7 @@ async def test_queued_queries_start_in_ascending_order(open_store, started_calls
     later_queries = [store.get_custody([samples[0].key], order=3.0) for _ in range(FILE_COUNT)]
     await asyncio.gather(
         *later_queries,
-        store.confirm_share(manifest, False, order=2.0),
+        store.confirm_share(manifest, False, {}, order=2.0),
         store.get_custody([samples[1].key], order=1.0),
     )
     subjects = [arguments[0] for _, arguments in started_calls if arguments]

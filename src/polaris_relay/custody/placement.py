@@ -5,12 +5,13 @@ the files that the new relay takes. See journal/placement.md.
 """
 
 import functools
-import hashlib
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterable, Sequence
 
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
-from polaris_relay.model.identifiers import ObjectKind
-from polaris_relay.model.manifest import FileEntry
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.model.manifest import FileEntry, Manifest
+from polaris_relay.model.ranges import RangeSet
+from polaris_relay.model.shares import ShareRule
 
 REFERENCE_COPY_COUNT = 2
 """At a processing site, the relay that takes over a detector already has its reference."""
@@ -83,24 +84,55 @@ class Placement:
         """Return the relays of `site` that take files."""
         return self._relays[site]
 
-    def compute_layout_id(self, site: str) -> str:
-        """Return a stored identifier whose change makes `site` rebalance every object at once."""
-        relays = self._relays[site]
-        layout = [*relays, "/table"] if len(relays) > _MAX_STRIDED_RELAYS else relays
-        return hashlib.sha256(" ".join(layout).encode()).hexdigest()[:16]
-
     def rank_relays(self, site: str, placement_index: int) -> list[str]:
-        relays = self._relays[site]
-        if site == self._source_site:
-            placement_index = interleave_index(placement_index)
-        return [relays[position] for position in rank_positions(placement_index, len(relays))]
+        return self._rank_layout(site, self._relays[site], placement_index)
 
     def choose_relay(self, site: str, placement_index: int, live_relays: Container[str]) -> str | None:
         return next(
             (relay for relay in self.rank_relays(site, placement_index) if relay in live_relays), None
         )
 
+    def assign_files(
+        self, site: str, entries: Iterable[FileEntry], relays: Container[str]
+    ) -> dict[str, list[FileKey]]:
+        """Group the files of `entries` by the first of `relays` in each one's ranking."""
+        files_by_relay: dict[str, list[FileKey]] = {}
+        for entry in entries:
+            if relay := self.choose_relay(site, entry.placement_index, relays):
+                files_by_relay.setdefault(relay, []).append(entry.file)
+        return files_by_relay
+
     def list_owners(self, site: str, entry: FileEntry) -> list[str]:
         """Return the relays that hold `entry` when every relay of `site` is up."""
-        is_replicated = entry.file.object_key.kind is ObjectKind.REFERENCE and site in self._processing_sites
-        return self.rank_relays(site, entry.placement_index)[: REFERENCE_COPY_COUNT if is_replicated else 1]
+        return self.rank_relays(site, entry.placement_index)[
+            : self._count_copies(site, entry.file.object_key)
+        ]
+
+    def assign_shares(
+        self, site: str, manifest: Manifest, layout: tuple[str, ...], absent: tuple[str, ...]
+    ) -> tuple[ShareRule, dict[str, RangeSet]]:
+        """Divide the entries of `manifest` among the relays of `layout` that are not `absent`.
+
+        Returns the rule that names this division, and the entry indexes of each relay that gets any.
+        Relays store rules, so the result for given arguments must never change.
+        """
+        if not manifest.entries:
+            return ShareRule(), {}
+        copy_count = self._count_copies(site, manifest.object_key)
+        indexes: dict[str, list[int]] = {relay: [] for relay in layout if relay not in absent}
+        for index, entry in enumerate(manifest.entries):
+            ranking = self._rank_layout(site, layout, entry.placement_index)
+            for relay in [relay for relay in ranking if relay in indexes][:copy_count]:
+                indexes[relay].append(index)
+        shares = {relay: RangeSet.from_values(share) for relay, share in indexes.items() if share}
+        return ShareRule(layout, absent, tuple(shares), copy_count > 1), shares
+
+    def _count_copies(self, site: str, key: ObjectKey) -> int:
+        return (
+            REFERENCE_COPY_COUNT if key.kind is ObjectKind.REFERENCE and site in self._processing_sites else 1
+        )
+
+    def _rank_layout(self, site: str, layout: Sequence[str], placement_index: int) -> list[str]:
+        if site == self._source_site:
+            placement_index = interleave_index(placement_index)
+        return [layout[position] for position in rank_positions(placement_index, len(layout))]

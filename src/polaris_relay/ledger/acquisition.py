@@ -1,25 +1,36 @@
 """Obtains the files that a site lacks: the backlog after an outage, repairs, and the refill of a disk.
 
-Each object in the window repeats one cycle until the site holds it: survey the relays, then request the
+Each object in the window repeats one cycle until the site holds it: query the relays, then request the
 missing files from a neighbor. Every urgency class has its own window, so memory and work per tick do not
 depend on the size of the backlog, and a long class never hides a more urgent one.
 """
 
+import itertools
 from dataclasses import dataclass, field
 from functools import partial, reduce
-from operator import and_, or_
+from operator import and_
 
-from polaris_relay.ledger.share_queries import ShareQueryResult
-from polaris_relay.ledger.site_state import BULK_SPACE_MULTIPLE, REFILL_SPACE_MULTIPLE, SiteState
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.holdings import BULK_SPACE_MULTIPLE, REFILL_SPACE_MULTIPLE, SiteHoldings
+from polaris_relay.ledger.images import ImageTracker
+from polaris_relay.ledger.inventories import InventoryExchange
+from polaris_relay.ledger.losses import LossDetector
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.ledger.source_selection import SourceSelector
-from polaris_relay.model.config import NodeRole, SiteRole
-from polaris_relay.model.custody_messages import FileRequest, FilesLost, Urgency
+from polaris_relay.ledger.timeline import Timeline
+from polaris_relay.model.config import NodeRole
+from polaris_relay.model.custody_messages import FileRequest, Urgency
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
+from polaris_relay.model.network import NetworkView
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.shares import join_sequences
 
 WINDOW_OBJECTS = 128
 WINDOW_FILES = 6000
+MAX_UNSAVED_OBJECTS = 64
+"""A client may be waiting for this many of the newest objects to be saved."""
 PUSH_GRACE_S = 1.0
 """A fresh image's files are pushed. Requests for them start this long after its manifest arrives."""
 FRESH_RETRY_S = 1.0
@@ -36,11 +47,11 @@ class Acquisition:
     urgency: Urgency
     request_time: float
     """No request is sent before this time."""
-    survey_time: float | None = 0.0
-    """When the next cycle starts. None while a survey runs."""
+    query_time: float | None = 0.0
+    """When the next cycle starts. None while a share query runs."""
     missing: dict[FileKey, FileEntry] = field(default_factory=dict)
     arrived: set[FileKey] = field(default_factory=set)
-    """Files stored since the last survey started."""
+    """Files stored since the last share query started."""
     queued_file_count: int = 0
     """Files of this object and of those before it in its window."""
     failure_count: int = 0
@@ -49,31 +60,59 @@ class Acquisition:
 
 
 class Acquirer:
-    def __init__(self, state: SiteState) -> None:
-        self._state = state
-        self._sources = SourceSelector(state)
+    def __init__(
+        self,
+        context: LedgerContext,
+        manifests: ManifestIndex,
+        images: ImageTracker,
+        holdings: SiteHoldings,
+        share_queries: ShareQueryTracker,
+        inventories: InventoryExchange,
+        timeline: Timeline,
+        losses: LossDetector,
+    ) -> None:
+        self._context = context
+        self._manifests = manifests
+        self._images = images
+        self._holdings = holdings
+        self._share_queries = share_queries
+        self._inventories = inventories
+        self._timeline = timeline
+        self._losses = losses
+        self._sources = SourceSelector(context.config, context.site, inventories)
+        self._is_active = False
         self.acquisitions: dict[SequenceNumber, Acquisition] = {}
         self._deferred = EMPTY_SEQUENCES
         self._deferral_expiry_time = 0.0
         self._topology: object = None
         self._window_inputs: object = None
 
+    def list_missing_files(self, sequence: SequenceNumber) -> list[FileKey]:
+        """Return the files that the site is known to lack and is trying to obtain."""
+        if (acquisition := self.acquisitions.get(sequence)) is None:
+            return []
+        if self._is_active:
+            return list(acquisition.missing)
+        return [entry.file for entry in self._holdings.list_missing_entries(acquisition.manifest)]
+
     def handle_files_stored(self, files: list[FileKey], now: float) -> None:
         object_keys = {file.object_key for file in files}
-        for acquisition in self.acquisitions.values():
+        for acquisition in self.acquisitions.values() if self._is_active else ():
             if acquisition.manifest.object_key in object_keys:
                 self._record_arrivals(acquisition, files, now)
 
-    def handle_tick(self, now: float) -> None:
-        state = self._state
-        if not state.holdings.has_all_relays and now < state.start_time + state.config.cluster.link_timeout_s:
+    def handle_tick(self, view: NetworkView, now: float, *, is_active: bool) -> None:
+        """A replica that is not active keeps its windows current, so that it can take over at once."""
+        self._is_active = is_active
+        startup_deadline = self._context.start_time + self._context.config.cluster.link_timeout_s
+        if not self._holdings.has_all_relays and now < startup_deadline:
             return
         if now >= self._deferral_expiry_time:
             self._deferred, self._deferral_expiry_time = EMPTY_SEQUENCES, now + DEFERRAL_S
-        self._follow_topology(now)
+        self._follow_topology(view, now)
         self._update_window(now)
-        for acquisition in self.acquisitions.values():
-            if acquisition.survey_time is not None and acquisition.survey_time <= now:
+        for acquisition in self.acquisitions.values() if is_active else ():
+            if acquisition.query_time is not None and acquisition.query_time <= now:
                 self._start_cycle(acquisition)
 
     def _record_arrivals(self, acquisition: Acquisition, files: list[FileKey], now: float) -> None:
@@ -81,21 +120,19 @@ class Acquirer:
         acquisition.failure_count = 0
         for file in files:
             acquisition.missing.pop(file, None)
-        if acquisition.survey_time is None:
+        if acquisition.query_time is None:
             return
         if not acquisition.missing:
             self._start_cycle(acquisition)
-        elif (
-            acquisition.urgency is not Urgency.FRESH and acquisition.source and now < acquisition.survey_time
-        ):
-            acquisition.survey_time = max(acquisition.survey_time, now + MIN_RETRY_S)
+        elif acquisition.urgency is not Urgency.FRESH and acquisition.source and now < acquisition.query_time:
+            acquisition.query_time = max(acquisition.query_time, now + MIN_RETRY_S)
 
-    def _follow_topology(self, now: float) -> None:
-        reports = self._state.holdings.reports
-        topology = (set(self._state.view.live_links), {report.incarnation for report in reports.values()})
+    def _follow_topology(self, view: NetworkView, now: float) -> None:
+        reports = self._holdings.reports
+        topology = (set(view.live_links), {report.incarnation for report in reports.values()})
         if topology != self._topology:
             self._topology = topology
-            self._sources.update_routes()
+            self._sources.update_routes(view)
             self._deferred = EMPTY_SEQUENCES
             for acquisition in self.acquisitions.values():
                 acquisition.request_time = now
@@ -103,21 +140,17 @@ class Acquirer:
 
     def _reset_backoff(self, acquisition: Acquisition, now: float) -> None:
         acquisition.failure_count = 0
-        if acquisition.survey_time is not None:
-            acquisition.survey_time = min(acquisition.survey_time, max(now, acquisition.request_time))
+        if acquisition.query_time is not None:
+            acquisition.query_time = min(acquisition.query_time, max(now, acquisition.request_time))
 
     def _update_window(self, now: float) -> None:
-        state = self._state
-        inventories = [state.inventories.get_inventory(site) for site in state.config.sites]
-        can_refill = state.holdings.has_free_space(REFILL_SPACE_MULTIPLE)
+        images, holdings = self._images, self._holdings
+        inventories = [self._inventories.get_inventory(site) for site in self._context.config.sites]
+        can_refill = holdings.has_free_space(REFILL_SPACE_MULTIPLE)
         inputs = (
-            (inventories, state.inventories.reachable_sites, self._topology, can_refill),
-            (
-                state.images.without_local_batch,
-                state.images.without_known_batch,
-                list(state.images.fresh_manifests),
-            ),
-            (self._deferred, len(self.acquisitions)),
+            (inventories, self._inventories.reachable_sites, self._topology, can_refill, holdings.receipts),
+            (images.without_local_batch, images.without_known_batch, images.required),
+            (list(images.fresh_manifests), self._deferred, len(self.acquisitions)),
         )
         if inputs == self._window_inputs:
             return
@@ -126,26 +159,37 @@ class Acquirer:
         for urgency, sequences in self._classify_needed(can_refill).items():
             self._fill_window(urgency, sequences, previous, now)
 
+    def _find_postponed(self, held_elsewhere: SequenceSet) -> SequenceSet:
+        """Return the objects that can wait for an absent relay, because nothing needs its files now."""
+        unavailable = self._holdings.unavailable
+        newest = itertools.islice(reversed(unavailable), MAX_UNSAVED_OBJECTS)
+        unsaved = SequenceSet.from_numbers(itertools.filterfalse(self._inventories.is_saved, newest))
+        urgent = (
+            unsaved,
+            self._images.without_local_batch,
+            self._images.required,
+            self._manifests.references,
+        )
+        return (unavailable & held_elsewhere) - join_sequences(urgent)
+
     def _classify_needed(self, can_refill: bool) -> dict[Urgency, SequenceSet]:
-        state = self._state
-        own = state.inventories.get_inventory(state.site)
-        needed = own.manifests - own.receipts - (EMPTY_SEQUENCES if can_refill else own.evicted)
+        images, holdings = self._images, self._holdings
+        needed = self._manifests.sequences - holdings.receipts
+        if not can_refill:
+            needed -= holdings.evicted - images.required
         if not needed:
             return {}
-        peers = state.list_reachable_inventories()
+        peers = self._inventories.list_reachable_inventories()
         held_elsewhere = reduce(
             and_, (peer.receipts | peer.unavailable | peer.evicted for peer in peers), needed
         )
-        # An absent relay's files are fetched again at once only if processing or another site needs them.
-        needed -= (
-            (own.unavailable & held_elsewhere) - state.images.without_local_batch - state.manifests.references
-        )
-        obtainable = (state.inventories.get_inventory(site).receipts for site in self._sources.routable_sites)
-        needed -= self._deferred - reduce(or_, obtainable, EMPTY_SEQUENCES)
+        needed -= self._find_postponed(held_elsewhere)
+        obtainable = (self._inventories.get_inventory(site).receipts for site in self._sources.routable_sites)
+        needed -= self._deferred - join_sequences(obtainable)
         members = {
-            Urgency.FRESH: SequenceSet.from_numbers(state.images.fresh_manifests),
-            Urgency.UNPROCESSED: state.images.without_known_batch,
-            Urgency.REFERENCE: state.manifests.references,
+            Urgency.FRESH: SequenceSet.from_numbers(images.fresh_manifests),
+            Urgency.UNPROCESSED: images.without_known_batch | images.required,
+            Urgency.REFERENCE: self._manifests.references,
             Urgency.BACKLOG: needed - held_elsewhere,
             Urgency.REFILL: needed,
         }
@@ -168,7 +212,7 @@ class Acquirer:
                 return
             acquisition = previous.get(sequence)
             if acquisition is None:
-                if (manifest := self._state.manifests.get_manifest(sequence)) is None:
+                if (manifest := self._manifests.get_manifest(sequence)) is None:
                     continue
                 acquisition = Acquisition(manifest, urgency, now + PUSH_GRACE_S * (urgency is Urgency.FRESH))
             holders = self._sources.list_holders(sequence)
@@ -180,20 +224,18 @@ class Acquirer:
             acquisition.queued_file_count = file_count
 
     def _start_cycle(self, acquisition: Acquisition) -> None:
-        acquisition.survey_time = None
+        acquisition.query_time = None
         acquisition.arrived.clear()
-        self._state.share_queries.start_query(acquisition.manifest, partial(self._finish_cycle, acquisition))
+        self._share_queries.start_query(acquisition.manifest, partial(self._finish_cycle, acquisition))
 
     def _finish_cycle(self, acquisition: Acquisition, result: ShareQueryResult, now: float) -> None:
         manifest = acquisition.manifest
         missing_entries = result.missing_entries
-        if not missing_entries:
-            self._state.timeline.record_stage(manifest.object_key, "receipt", now)
         acquisition.missing = {e.file: e for e in missing_entries if e.file not in acquisition.arrived}
         if not acquisition.missing:
-            acquisition.survey_time = now if missing_entries else now + FRESH_RETRY_S
+            acquisition.query_time = now if missing_entries else now + FRESH_RETRY_S
         elif now < acquisition.request_time:
-            acquisition.survey_time = acquisition.request_time
+            acquisition.query_time = acquisition.request_time
         elif self.acquisitions.get(manifest.sequence) is acquisition:
             self._request_missing(acquisition, now)
             self._schedule_retry(acquisition, now)
@@ -203,58 +245,31 @@ class Acquirer:
         is_fresh = acquisition.urgency is Urgency.FRESH
         backoff_s = min(MIN_RETRY_S * 2 ** min(acquisition.failure_count - 1, 10), MAX_RETRY_S)
         interval_s = FRESH_RETRY_S if is_fresh or not acquisition.holders else backoff_s
-        acquisition.survey_time = now + scale_retry_interval(interval_s, acquisition.queued_file_count)
+        acquisition.query_time = now + scale_retry_interval(interval_s, acquisition.queued_file_count)
         if not acquisition.holders and acquisition.failure_count >= DEFERRAL_FAILURE_COUNT:
-            self._announce_loss(acquisition, now)
+            if acquisition.source is not None:
+                sequence, age_s = acquisition.manifest.sequence, self._estimate_age(acquisition, now)
+                self._losses.record_failed_search(sequence, list(acquisition.missing), age_s)
             if not is_fresh:
                 self._deferred = self._deferred.with_number(acquisition.manifest.sequence)
 
-    def _announce_loss(self, acquisition: Acquisition, now: float) -> None:
-        """Give up the files that the summit lost before another site had them, as if they never came."""
-        state, manifest = self._state, acquisition.manifest
-        is_overdue = state.estimate_age(manifest, now) > state.config.cluster.deadline_s / 2
-        has_searched = state.holdings.has_all_relays and acquisition.source is not None
-        if (
-            state.role is SiteRole.SOURCE
-            and manifest.sequence in state.images.without_local_batch
-            and is_overdue
-            and has_searched
-            and not self._may_have_unreachable_copy(manifest.sequence)
-        ):
-            for site in state.config.processing_sites:
-                state.outbox.send(
-                    state.config.get_ledger(site), FilesLost(manifest.sequence, list(acquisition.missing))
-                )
-
-    def _may_have_unreachable_copy(self, sequence: SequenceNumber) -> bool:
-        """Whether a site last listed a copy, or a neighbor, through which files leave, cannot be searched."""
-        state = self._state
-        links = [link.sites for link in state.config.links.values() if state.site in link.sites]
-        for site in state.config.sites.keys() - {state.site}:
-            inventory = state.inventories.get_inventory(site)
-            if sequence in inventory.receipts or sequence in inventory.unavailable:
-                return True
-            is_searchable = site in state.inventories.reachable_sites and inventory.has_all_relays
-            if not is_searchable and any(site in sites for sites in links):
-                return True
-        return False
+    def _estimate_age(self, acquisition: Acquisition, now: float) -> float:
+        return self._timeline.estimate_age(
+            acquisition.manifest.object_key, acquisition.manifest.exposure, now
+        )
 
     def _request_missing(self, acquisition: Acquisition, now: float) -> None:
-        state, sequence = self._state, acquisition.manifest.sequence
+        context, holdings, sequence = self._context, self._holdings, acquisition.manifest.sequence
         acquisition.source = self._sources.choose_source(sequence, acquisition.failure_count)
-        has_space = acquisition.urgency <= Urgency.REFERENCE or state.holdings.has_free_space(
-            BULK_SPACE_MULTIPLE
-        )
+        has_space = acquisition.urgency <= Urgency.REFERENCE or holdings.has_free_space(BULK_SPACE_MULTIPLE)
         if acquisition.source is None or not has_space:
             return
-        files_by_target = state.assign_files(acquisition.missing.values(), state.holdings.reports)
-        request = FileRequest(
-            files_by_target, acquisition.urgency, state.estimate_age(acquisition.manifest, now)
-        )
+        targets = context.placement.assign_files(context.site, acquisition.missing.values(), holdings.reports)
+        request = FileRequest(targets, acquisition.urgency, self._estimate_age(acquisition, now))
         sources: list[str | None] = [acquisition.source]
         if acquisition.urgency is Urgency.FRESH:
             # The first choice may only have been reconnecting, and alerts cannot wait for its next turn.
             sources.append(self._sources.choose_source(sequence, 0))
         for site in filter(None, dict.fromkeys(sources)):
-            for relay in state.config.list_nodes(site, NodeRole.RELAY):
-                state.outbox.send(relay, request, acquisition.urgency.request_priority)
+            for relay in context.config.list_nodes(site, NodeRole.RELAY):
+                context.outbox.send(relay, request, acquisition.urgency.request_priority)

@@ -47,7 +47,7 @@ class BackupScheduler:
         self._images = {
             sequence: self._images.get(sequence) or _ImageProgress(now + _CHECK_INTERVAL_S)
             for sequence in state.images.fresh_manifests
-            if is_connected
+            if is_connected and state.replicas.is_active
         }
         for sequence, progress in self._images.items():
             if now >= progress.check_time:
@@ -91,7 +91,9 @@ class BackupScheduler:
         """Have the summit send `entries` to `targets`. The next ProcessRequest starts the tasks."""
         state = self._state
         request = FileRequest(
-            state.assign_files(entries, targets), Urgency.FRESH, state.estimate_age(manifest, now)
+            state.placement.assign_files(state.site, entries, targets),
+            Urgency.FRESH,
+            state.estimate_age(manifest, now),
         )
         for relay in state.config.list_nodes(self._summit_site, NodeRole.RELAY):
             state.outbox.send(relay, request)

@@ -131,6 +131,7 @@ class LedgerCore:
         self._update_state(now)
         self.state.images.record_known_batches(self.publisher.known_sequences)
         self._open_queued_images(now)
+        self.state.images.required = self.pins.find_required_objects()
         for machine in (self.ingest, self.contents, self.supplements, self._manifest_sync, self._custodian):
             if machine is not None:
                 machine.handle_tick(now)
@@ -167,7 +168,7 @@ class LedgerCore:
                 self._open_image(manifest, now)
 
     def _fail_lost_detectors(self, loss: FilesLost, shares: ShareQueryResult, now: float) -> None:
-        if not self.state.holdings.has_all_relays:
+        if not self.state.holdings.is_settled:
             return
         lost_files = {entry.file for entry in shares.missing_entries}.intersection(loss.files)
         results = [

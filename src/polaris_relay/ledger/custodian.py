@@ -1,4 +1,8 @@
-"""The policies that keep a site's files complete: acquisition, verification, eviction and rebalancing."""
+"""The policies that keep a site's files complete: acquisition, verification, eviction and rebalancing.
+
+Every replica answers requests. Only the active one starts work of its own, which saves duplicate transfers
+and reads. Each policy is safe when several replicas run it at once.
+"""
 
 from functools import partial
 
@@ -9,6 +13,7 @@ from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.ledger.verification import BatchCheck, Scrubber, Verification, Verifier
 from polaris_relay.model.custody_messages import (
     FilesStored,
+    InventoryAcknowledgement,
     InventoryUpdate,
     RelayReport,
     ShareReply,
@@ -22,6 +27,7 @@ CUSTODIAN_MESSAGES = (
     ShareReply,
     FilesStored,
     InventoryUpdate,
+    InventoryAcknowledgement,
     VerificationRequest,
     VerificationReply,
 )
@@ -30,25 +36,34 @@ CUSTODIAN_MESSAGES = (
 class Custodian:
     def __init__(self, state: SiteState, check_batch: BatchCheck) -> None:
         self._state = state
-        self.acquirer = Acquirer(state)
-        self.verifier = Verifier(state, check_batch)
-        self._evictor = Evictor(state)
-        self._rebalancer = Rebalancer(state)
-        self._scrubber = Scrubber(state, self.verifier)
+        context, manifests, holdings, queries = (
+            state.context,
+            state.manifests,
+            state.holdings,
+            state.share_queries,
+        )
+        common = (context, manifests, state.images, holdings, queries)
+        self.acquirer = Acquirer(*common, state.inventories, state.timeline, state.losses)
+        self.verifier = Verifier(state.site, manifests, holdings, queries, check_batch)
+        self._evictor = Evictor(*common, state.inventories, state.replicas)
+        self._rebalancer = Rebalancer(*common, state.timeline)
+        self._scrubber = Scrubber(context, manifests, holdings, state.sets, self.verifier)
 
     def handle_message(self, envelope: Envelope, now: float) -> None:
         state, source = self._state, envelope.source
         match envelope.message:
             case RelayReport() as report:
-                state.share_queries.handle_report(source, report)
+                state.holdings.handle_report(source, report, now)
             case ShareReply() as reply:
-                state.share_queries.handle_reply(source, reply)
+                state.share_queries.handle_reply(source, reply, now)
             case FilesStored(files):
                 for key in dict.fromkeys(file.object_key for file in files):
                     state.timeline.record_file_arrival(key, now)
                 self.acquirer.handle_files_stored(files, now)
             case InventoryUpdate() as update:
-                state.inventories.handle_update(state.config.nodes[source].site, update, now)
+                state.inventories.handle_update(source, update, now)
+            case InventoryAcknowledgement() as acknowledgement:
+                state.inventories.handle_acknowledgement(source, acknowledgement)
             case VerificationRequest(request_id, sequences):
                 callback = partial(self._send_verification, source, request_id)
                 self.verifier.start_verification(sequences & state.holdings.receipts, callback, now)
@@ -56,11 +71,20 @@ class Custodian:
                 self._evictor.handle_reply(state.config.nodes[source].site, verification_reply, now)
 
     def handle_tick(self, now: float) -> None:
-        for policy in (self.acquirer, self._evictor, self._rebalancer, self._scrubber):
-            policy.handle_tick(now)
+        state = self._state
+        state.holdings.handle_tick(now)
+        state.losses.handle_tick()
+        self.acquirer.handle_tick(state.view, now, is_active=state.replicas.is_active)
+        self._evictor.handle_tick(now)
+        if state.replicas.is_active:
+            self._rebalancer.handle_tick(now)
+            self._scrubber.handle_tick(now)
 
     def finish_step(self, now: float) -> None:
-        self._state.share_queries.advance_queries(now)
+        state = self._state
+        state.holdings.finish_step()
+        state.share_queries.advance_queries(now)
+        state.timeline.record_pending_stage("receipt", state.holdings.receipts.__contains__, now)
 
     def _send_verification(
         self, ledger: str, request_id: int, verification: Verification, now: float

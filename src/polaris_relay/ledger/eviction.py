@@ -3,19 +3,29 @@
 Invariant: an image is released only after two other sites have read their copies from disk again, in
 answer to a request of this round. The standby counts only sites that never evict, so two concurrent
 evictions cannot rely on each other's copy.
+
+Each round carries its own evidence, so replicas that evict at the same time can only free more space than
+was needed. A round expires on this ledger's clock and its release on the relay's, so a replica that resumes
+after a pause deletes nothing on old evidence.
 """
 
 import itertools
 import logging
 from dataclasses import dataclass, field
-from functools import reduce
-from operator import and_, or_
+from functools import partial, reduce
+from operator import and_
 
-from polaris_relay.ledger.share_queries import ShareQueryResult
-from polaris_relay.ledger.site_state import EVICTION_SPACE_MULTIPLE, SiteState
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.holdings import EVICTION_SPACE_MULTIPLE, SiteHoldings
+from polaris_relay.ledger.images import ImageTracker
+from polaris_relay.ledger.inventories import InventoryExchange
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.model.config import SiteRole
 from polaris_relay.model.custody_messages import ReleaseFiles, VerificationReply, VerificationRequest
-from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.shares import join_sequences
+from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.storage.space import get_reserved_bytes
 
 logger = logging.getLogger(__name__)
@@ -32,82 +42,95 @@ ROUND_INTERVAL_S = 1.0
 class _Round:
     request_id: int
     sequences: SequenceSet
-    pending_sites: list[str]
+    deadline: float
+    pending_ledgers: dict[str, str]
+    """The ledger that was asked at each site that has not replied."""
     verified: list[SequenceSet] = field(default_factory=list)
 
 
 def _find_replicated(copies: list[SequenceSet], candidates: SequenceSet) -> SequenceSet:
     """Return the candidates that are in at least REQUIRED_COPY_COUNT of `copies`."""
     groups = itertools.combinations(copies, REQUIRED_COPY_COUNT)
-    return reduce(or_, (reduce(and_, group, candidates) for group in groups), EMPTY_SEQUENCES)
+    return join_sequences(reduce(and_, group, candidates) for group in groups)
 
 
 class Evictor:
-    def __init__(self, state: SiteState) -> None:
-        self._state = state
+    def __init__(
+        self,
+        context: LedgerContext,
+        manifests: ManifestIndex,
+        images: ImageTracker,
+        holdings: SiteHoldings,
+        share_queries: ShareQueryTracker,
+        inventories: InventoryExchange,
+        replicas: ReplicaMonitor,
+    ) -> None:
+        self._context = context
+        self._manifests = manifests
+        self._images = images
+        self._holdings = holdings
+        self._share_queries = share_queries
+        self._inventories = inventories
+        self._replicas = replicas
         self._round: _Round | None = None
         self._next_round_time = 0.0
 
     def handle_tick(self, now: float) -> None:
-        state = self._state
-        if self._round and not set(self._round.pending_sites) <= set(state.inventories.reachable_sites):
+        if self._round and not self._round.pending_ledgers.items() <= self._list_verifiers().items():
             self._finish_round(now)
         if now < self._next_round_time:
             return
         self._finish_round(now)
-        if state.role in EVICTING_ROLES and not state.holdings.has_free_space(EVICTION_SPACE_MULTIPLE):
+        is_evicting = self._context.role in EVICTING_ROLES and self._replicas.is_active
+        if is_evicting and not self._holdings.has_free_space(EVICTION_SPACE_MULTIPLE):
             self._start_round(now)
 
     def handle_reply(self, site: str, reply: VerificationReply, now: float) -> None:
         current = self._round
-        if current is None or current.request_id != reply.request_id or site not in current.pending_sites:
+        if not current or current.request_id != reply.request_id or site not in current.pending_ledgers:
             return
-        current.pending_sites.remove(site)
+        del current.pending_ledgers[site]
         current.verified.append(reply.verified)
         evictable = _find_replicated(current.verified, current.sequences)
         current.sequences -= evictable
-        for sequence in evictable:
-            if (manifest := self._state.manifests.get_manifest(sequence)) is not None:
-                self._state.share_queries.start_query(manifest, self._release_image)
-        if not current.pending_sites or not current.sequences:
+        for manifest in filter(None, map(self._manifests.get_manifest, evictable)):
+            self._share_queries.start_query(manifest, partial(self._release_image, current.deadline))
+        if not current.pending_ledgers or not current.sequences:
             self._finish_round(now)
 
-    def _list_verifying_sites(self) -> list[str]:
-        state = self._state
-        return [
-            site
-            for site in state.inventories.reachable_sites
-            if state.role is SiteRole.SOURCE or state.config.sites[site].role not in EVICTING_ROLES
-        ]
+    def _list_verifiers(self) -> dict[str, str]:
+        """Return the ledger to ask at each reachable site whose copy counts."""
+        context = self._context
+        return {
+            site: self._replicas.get_active_ledger(site)
+            for site in self._inventories.reachable_sites
+            if context.role is SiteRole.SOURCE or context.config.sites[site].role not in EVICTING_ROLES
+        }
 
     def _find_evictable(self) -> SequenceSet:
-        state = self._state
-        receipts = [state.inventories.get_inventory(site).receipts for site in self._list_verifying_sites()]
-        return _find_replicated(
-            receipts, state.holdings.complete - state.manifests.references - state.images.without_local_batch
-        )
+        receipts = [self._inventories.get_inventory(site).receipts for site in self._list_verifiers()]
+        needed = self._manifests.references | self._images.without_local_batch | self._images.required
+        return _find_replicated(receipts, (self._holdings.stored & self._manifests.sequences) - needed)
 
     def _start_round(self, now: float) -> None:
-        state = self._state
         if not (sequences := self._select_oldest(self._find_evictable())):
             return
-        self._round = _Round(state.rng.getrandbits(63), sequences, self._list_verifying_sites())
+        request = VerificationRequest(self._context.rng.getrandbits(63), sequences)
         self._next_round_time = now + ROUND_TIMEOUT_S
-        for site in self._round.pending_sites:
-            state.outbox.send(
-                state.config.get_ledger(site), VerificationRequest(self._round.request_id, sequences)
-            )
+        self._round = _Round(request.request_id, sequences, self._next_round_time, self._list_verifiers())
+        for ledger in self._round.pending_ledgers.values():
+            self._context.outbox.send(ledger, request)
 
     def _select_oldest(self, evictable: SequenceSet) -> SequenceSet:
         """Return as many of the oldest images as the fullest relay needs to release."""
-        reports = self._state.holdings.reports.values()
+        reports = self._holdings.reports.values()
         needed_bytes = len(reports) * max(
             EVICTION_SPACE_MULTIPLE * get_reserved_bytes(report.capacity_bytes) - report.free_bytes
             for report in reports
         )
         selected: list[SequenceNumber] = []
         for sequence in itertools.islice(evictable, MAX_IMAGES_PER_ROUND):
-            if needed_bytes > 0 and (manifest := self._state.manifests.get_manifest(sequence)):
+            if needed_bytes > 0 and (manifest := self._manifests.get_manifest(sequence)):
                 selected.append(sequence)
                 needed_bytes -= manifest.total_bytes
         return SequenceSet.from_numbers(selected)
@@ -116,17 +139,14 @@ class Evictor:
         self._round = None
         self._next_round_time = now + ROUND_INTERVAL_S
 
-    def _release_image(self, result: ShareQueryResult, now: float) -> None:
+    def _release_image(self, deadline: float, result: ShareQueryResult, now: float) -> None:
         manifest = result.manifest
-        if manifest.sequence not in self._find_evictable():
+        if now > deadline or manifest.sequence not in self._find_evictable():
             return
-        # A reply to another survey may predate the release, and would restore the receipt of deleted files.
-        if self._state.share_queries.is_querying(manifest.object_key):
-            return
-        self._state.holdings.record_eviction(manifest.sequence)
         logger.warning(
             "evicting %s for lack of space", manifest.object_key, extra={"image_id": manifest.object_id}
         )
         for relay, indexes in result.shares.items():
             files = [manifest.entries[index].file for index in indexes]
-            self._state.outbox.send(relay, ReleaseFiles(files, result.query_id))
+            self._context.outbox.send(relay, ReleaseFiles(files, result.query_id, is_eviction=True))
+            self._holdings.record_eviction(relay, manifest.sequence, now)

@@ -1,98 +1,155 @@
-"""Which objects a site holds, and which relays each of them relies on.
+"""The current report of each relay of a site, and what follows from those reports.
 
-Invariant: a sequence is in `receipts` only if a survey found every file, and every relay that held one
-is answering and has reported no loss since. An empty or rolled-back relay disk, a quarantined file and a
-lost relay catalog all show as a smaller `intact` set, and all withdraw the receipt in the same way.
-A disk that is rolled back to an earlier, smaller share of an object still lists it as `intact`. That shows
-as a smaller `confirmation_count`, which withdraws every receipt that relies on the relay.
-A rolled-back ledger has no record of the losses that it has acknowledged since. Each withdrawal and each
-reconnection therefore starts a generation, and an unaccepted `generation` withdraws the same receipts.
+Invariant: a report with claims is current only if it echoes a nonce that this ledger drew after it last lost
+or replaced that relay's report, or if it has a higher version than such a report. A delayed report, from
+before a reconnection or from an earlier process, therefore gives no receipt.
 """
 
-import logging
-from functools import reduce
-from operator import or_
+from dataclasses import dataclass
+from functools import cached_property
 
-from polaris_relay.custody.placement import Placement
+from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.durable_sets import DurableSets
-from polaris_relay.ledger.generations import Generations
-from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.custody_messages import RelayReport
-from polaris_relay.model.manifest import Manifest
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.receipts import ReceiptCalculator
+from polaris_relay.model.config import NodeRole
+from polaris_relay.model.custody_messages import EvictionNotice, RelayReport, ReportRequest
+from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.model.manifest import FileEntry, Manifest
 from polaris_relay.model.network import NetworkView
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.shares import NO_CLAIMS, ShareClaims, StorageFault, join_sequences
 from polaris_relay.storage.space import get_reserved_bytes
 
-logger = logging.getLogger(__name__)
+REQUEST_INTERVAL_S = 0.25
+BULK_SPACE_MULTIPLE = 1.25
+EVICTION_SPACE_MULTIPLE = 2.0
+REFILL_SPACE_MULTIPLE = 4.0
+"""Free space, in multiples of a relay's reserve, below which bulk stops, eviction runs and refill stops."""
 
-Shares = dict[str, list[int]]
-"""The indexes of the manifest entries that each answering relay holds."""
-
-_SHARE_PREFIX = "share/"
-_PLACED_PREFIX = "placed/"
+_MIGRATED_EVICTIONS = "evicted"
+"""Release 0.3.0 recorded evictions at the ledger. The set is kept until every relay has recorded it."""
 
 
-def list_missing_indexes(manifest: Manifest, shares: Shares) -> list[int]:
-    return sorted(set(range(len(manifest.entries))).difference(*shares.values()))
+@dataclass(frozen=True)
+class _Absence:
+    deadline: float
+    """When the relay is given up, and the site fetches its files again."""
+    sequences: SequenceSet
+    """The objects that were complete when the relay stopped answering."""
+
+
+@dataclass(frozen=True)
+class _Derived:
+    """The sets that follow from one state of the reports, each computed when it is first read."""
+
+    calculator: ReceiptCalculator
+    claims: dict[str, ShareClaims]
+    complete: SequenceSet
+    unevaluated: SequenceSet
+    manifests: SequenceSet
+    migrated_evictions: SequenceSet
+    absences: dict[str, _Absence]
+
+    @cached_property
+    def receipts(self) -> SequenceSet:
+        return self.complete & self.manifests
+
+    @cached_property
+    def evicted(self) -> SequenceSet:
+        evicted = join_sequences([self.migrated_evictions, *(c.evicted for c in self.claims.values())])
+        return (evicted & self.manifests) - self.complete
+
+    @cached_property
+    def unavailable(self) -> SequenceSet:
+        awaited = join_sequences([self.unevaluated, *(a.sequences for a in self.absences.values())])
+        return (awaited & self.manifests) - self.complete - self.evicted
+
+    @cached_property
+    def misplaced(self) -> SequenceSet:
+        return self.receipts - self.calculator.find_placed()
 
 
 class SiteHoldings:
-    def __init__(
-        self, config: ClusterConfig, site: str, incarnation: bytes, sets: DurableSets, now: float
-    ) -> None:
-        self._site = site
+    def __init__(self, context: LedgerContext, manifests: ManifestIndex, sets: DurableSets) -> None:
+        self._context = context
+        self._manifests = manifests
         self._sets = sets
-        self.generations = Generations(sets, incarnation)
-        self._placement = Placement(config)
-        self._relays = config.list_nodes(site, NodeRole.RELAY)
-        self._replacement_timeout_s = config.cluster.relay_replacement_timeout_s
+        self._relays = context.config.list_nodes(context.site, NodeRole.RELAY)
+        self._replacement_timeout_s = context.config.cluster.relay_replacement_timeout_s
+        self._calculator = ReceiptCalculator(context.placement, context.site, manifests)
         self.reports: dict[str, RelayReport] = {}
-        """The newest report of each relay that is answering."""
-        self._absence_times = dict.fromkeys(self._relays, now)
+        """The current report of each relay that is answering."""
+        self._nonces = {relay: context.rng.getrandbits(63) for relay in self._relays}
+        self._echoed_incarnations: dict[str, bytes] = {}
+        self._request_times: dict[str, float] = {}
         self._live_peers: frozenset[str] = frozenset()
-        self._receipts: SequenceSet | None = None
-        # The set of correctly placed objects is named after the layout, so a resize empties it.
-        self._placed_name = _PLACED_PREFIX + self._placement.compute_layout_id(site)
-        for name in sets.list_names(_PLACED_PREFIX):
-            if name != self._placed_name:
-                sets[name] = EMPTY_SEQUENCES
-        for name in sets.list_names(_SHARE_PREFIX):
-            if name.removeprefix(_SHARE_PREFIX) not in self._relays:
-                self._withdraw_receipts(sets[name])
-
-    @property
-    def complete(self) -> SequenceSet:
-        """Objects whose files were all present when last seen, including those awaiting release."""
-        return self._sets["complete"]
-
-    @property
-    def evicted(self) -> SequenceSet:
-        return self._sets["evicted"]
+        # Until a relay has reported, it may hold a part of any object that this ledger knew before.
+        absence = _Absence(context.start_time + self._replacement_timeout_s, manifests.sequences)
+        self._absences = dict.fromkeys(self._relays, absence)
+        self._releases: dict[str, SequenceSet] = {}
+        """Evictions that this ledger has sent to each relay since that relay last echoed a nonce."""
+        self._abandoned: dict[str, SequenceSet] = {}
+        self._derived: _Derived | None = None
+        self._next_notice_time = context.start_time
 
     @property
     def receipts(self) -> SequenceSet:
-        if self._receipts is None:
-            self._receipts = self.complete - self.evicted - self._join_shares(list(self._absence_times))
-        return self._receipts
+        """The objects of which answering relays hold the manifest and every file."""
+        return self._get_derived().receipts
+
+    @property
+    def evicted(self) -> SequenceSet:
+        return self._get_derived().evicted
+
+    @property
+    def unavailable(self) -> SequenceSet:
+        """The objects that may be complete once a relay, which is not yet given up, answers again."""
+        return self._get_derived().unavailable
 
     @property
     def misplaced(self) -> SequenceSet:
-        return self.receipts - self._sets[self._placed_name]
+        return self._get_derived().misplaced
+
+    @property
+    def stored(self) -> SequenceSet:
+        """The objects of which an answering relay holds at least one file."""
+        return join_sequences(report.claims.stored for report in self.reports.values())
+
+    @property
+    def absent_relays(self) -> tuple[str, ...]:
+        return tuple(relay for relay in self._relays if relay not in self.reports)
 
     @property
     def has_all_relays(self) -> bool:
-        return not self._absence_times
+        return len(self.reports) == len(self._relays)
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether a relay answers, and every relay that does not has been given up."""
+        return bool(self.reports) and not self._absences
+
+    def find_abandoned(self, sequences: SequenceSet) -> SequenceSet:
+        """Return those of `sequences` that may be complete if a relay, which was given up, returns."""
+        if not self._abandoned:
+            return EMPTY_SEQUENCES
+        return join_sequences(sequences & held for held in self._abandoned.values()) - self.receipts
 
     def get_share(self, relay: str) -> SequenceSet:
-        return self._sets[_SHARE_PREFIX + relay]
+        """Return the objects of which `relay` holds a file, or the empty set if it is not answering."""
+        return self.reports[relay].claims.stored if relay in self.reports else EMPTY_SEQUENCES
 
-    def find_unavailable(self, now: float) -> SequenceSet:
-        """Return the complete objects that wait for a relay which is absent and not yet given up."""
-        if self.has_all_relays:
-            return EMPTY_SEQUENCES
-        deadline = now - self._replacement_timeout_s
-        abandoned = [relay for relay, time in self._absence_times.items() if time < deadline]
-        return self.complete - self.evicted - self.receipts - self._join_shares(abandoned)
+    def list_missing_entries(self, manifest: Manifest) -> list[FileEntry]:
+        """Return the files that no relay claims, or none while an answering relay has not looked for them."""
+        claims = self._get_derived().claims.values()
+        if not claims or not all(relay_claims.has_share(manifest.sequence) for relay_claims in claims):
+            return []
+        return self._calculator.list_unclaimed_entries(manifest)
+
+    def find_fault(self, key: ObjectKey) -> tuple[str, StorageFault] | None:
+        """Return a relay that has a storage error for the object, and that error."""
+        faults = ((relay, fault) for relay, report in self.reports.items() for fault in report.faults)
+        return next(((relay, fault) for relay, fault in faults if fault.object_key == key), None)
 
     def has_free_space(self, reserve_multiple: float) -> bool:
         """Whether every answering relay has `reserve_multiple` times its reserve free."""
@@ -101,94 +158,107 @@ class SiteHoldings:
             for report in self.reports.values()
         )
 
-    def handle_report(self, relay: str, report: RelayReport) -> None:
-        if relay not in self._relays or relay not in self._live_peers:
+    def handle_report(self, relay: str, report: RelayReport, now: float) -> None:
+        if relay not in self._live_peers:
             return
         known = self.reports.get(relay)
         if known and known.incarnation == report.incarnation and known.version >= report.version:
             return
+        if self._nonces[relay] in report.nonces:
+            self._renew_nonce(relay)
+            self._echoed_incarnations[relay] = report.incarnation
+            if self._releases.pop(relay, None):
+                self._derived = None
+        elif self._echoed_incarnations.get(relay) != report.incarnation:
+            if report.claims != NO_CLAIMS:
+                self._request_report(relay, now)
+                return
+            self._echoed_incarnations.pop(relay, None)
         self.reports[relay] = report
-        if self._absence_times.pop(relay, None) is not None:
-            self._receipts = None
-        if self._is_rolled_back(relay, report):
-            if share := self.get_share(relay):
-                logger.warning(
-                    "the catalog of %s or of this ledger was lost or rolled back: withdrawn_receipt_count=%d",
-                    relay,
-                    len(share),
-                )
-            self._withdraw_receipts(share)
-            self._start_generation(relay)
-            self._sets.set_count(relay, 0)
-        elif known is None or known.intact != report.intact:
-            self._withdraw_receipts(self.get_share(relay) - report.intact)
-        if known is None or known.incarnation != report.incarnation:
-            self._start_generation(relay)
+        self._absences.pop(relay, None)
+        self._abandoned.pop(relay, None)
+        if known is None or known.claims != report.claims:
+            self._derived = None
+
+    def record_eviction(self, relay: str, sequence: SequenceNumber, now: float) -> None:
+        """Count the share as evicted until `relay` has reported whether it obeyed the release."""
+        self._releases[relay] = self._releases.get(relay, EMPTY_SEQUENCES).with_number(sequence)
+        self._nonces[relay] = self._context.rng.getrandbits(63)
+        self._request_times.pop(relay, None)
+        self._request_report(relay, now)
+        self._derived = None
 
     def handle_view(self, view: NetworkView, now: float) -> None:
-        self._live_peers = view.live_peers
+        connected, self._live_peers = view.live_peers - self._live_peers, view.live_peers
         for relay in [relay for relay in self.reports if relay not in view.live_peers]:
+            self._absences[relay] = _Absence(
+                now + self._replacement_timeout_s, self.receipts | self.unavailable
+            )
             del self.reports[relay]
-            self._absence_times[relay] = now
-            self._receipts = None
-
-    def record_survey(self, manifest: Manifest, shares: Shares) -> None:
-        sequence = manifest.sequence
-        if list_missing_indexes(manifest, shares):
-            if not any(sequence in self.get_share(relay) for relay in self._relays if relay not in shares):
-                self._withdraw_receipts(SequenceSet.from_numbers([sequence]))
-            return
-        self._sets.set_membership("complete", sequence, True)
-        self._sets.set_membership("evicted", sequence, False)
-        self._sets.set_membership(self._placed_name, sequence, self._is_placed(manifest, shares))
+            self._derived = None
         for relay in self._relays:
-            self._record_share(relay, sequence, bool(shares.get(relay)))
-        self._receipts = None
+            if relay in connected:
+                self._renew_nonce(relay)
+                self._request_report(relay, now)
 
-    def record_eviction(self, sequence: SequenceNumber) -> None:
-        self._sets.set_membership("evicted", sequence, True)
-        self._receipts = None
+    def handle_tick(self, now: float) -> None:
+        for relay in self._relays:
+            if relay in self._live_peers and (relay not in self.reports or relay in self._releases):
+                self._request_report(relay, now)
+            if relay in self._absences and now >= self._absences[relay].deadline:
+                self._abandoned[relay] = self._absences.pop(relay).sequences
+                self._derived = None
+        if self._sets[_MIGRATED_EVICTIONS] and now >= self._next_notice_time:
+            self._next_notice_time = now + 4 * REQUEST_INTERVAL_S
+            self._migrate_evictions()
 
-    def assign_shares(self, manifest: Manifest) -> Shares:
-        """Return the share that each relay should hold."""
-        shares: Shares = {relay: [] for relay in self._relays}
-        for index, entry in enumerate(manifest.entries):
-            for relay in self._placement.list_owners(self._site, entry):
-                shares[relay].append(index)
-        return shares
+    def finish_step(self) -> None:
+        if self._get_derived().unevaluated:
+            self._calculator.evaluate_irregular()
 
-    def _is_rolled_back(self, relay: str, report: RelayReport) -> bool:
-        if report.generation is not None and not self.generations.is_accepted(relay, report.generation):
-            return True
-        count = report.confirmation_count
-        return count is not None and count < self._sets.get_count(relay)
+    def _renew_nonce(self, relay: str) -> None:
+        self._nonces[relay] = self._context.rng.getrandbits(63)
+        self._echoed_incarnations.pop(relay, None)
+        self._request_times.pop(relay, None)
 
-    def _start_generation(self, relay: str) -> None:
-        """Does nothing for an absent `relay`, whose next report starts one."""
-        if (report := self.reports.get(relay)) and report.generation is not None:
-            self.generations.start_generation(relay, report.generation)
+    def _request_report(self, relay: str, now: float) -> None:
+        if now >= self._request_times.get(relay, now):
+            self._request_times[relay] = now + REQUEST_INTERVAL_S
+            self._context.outbox.send(relay, ReportRequest(self._nonces[relay]))
 
-    def _record_share(self, relay: str, sequence: SequenceNumber, has_files: bool) -> None:
-        if not has_files and sequence in self.get_share(relay):
-            self._start_generation(relay)
-        self._sets.set_membership(_SHARE_PREFIX + relay, sequence, has_files)
-        if has_files and (report := self.reports.get(relay)) and report.confirmation_count:
-            self._sets.set_count(relay, report.confirmation_count)
+    def _migrate_evictions(self) -> None:
+        """A relay drops its record of an object that it has no share of, so one relay's record is enough."""
+        recorded = join_sequences(report.claims.evicted for report in self.reports.values())
+        self._sets[_MIGRATED_EVICTIONS] -= self.receipts
+        if self.has_all_relays and all(report.layout for report in self.reports.values()):
+            self._sets[_MIGRATED_EVICTIONS] -= recorded
+            for relay in self.reports if self._sets[_MIGRATED_EVICTIONS] else ():
+                self._context.outbox.send(relay, EvictionNotice(self._sets[_MIGRATED_EVICTIONS]))
+        self._derived = None
 
-    def _is_placed(self, manifest: Manifest, shares: Shares) -> bool:
-        return all(
-            sorted(shares.get(relay, [])) == indexes
-            for relay, indexes in self.assign_shares(manifest).items()
+    def _get_derived(self) -> _Derived:
+        calculator, derived = self._calculator, self._derived
+        if derived is None:
+            current = {relay: report.claims for relay, report in self.reports.items()}
+            for relay in current.keys() & self._releases.keys():
+                released = self._releases[relay]
+                current[relay] = current[relay].without_shares(released).with_evictions(released)
+            calculator.update_claims(current)
+        elif (
+            derived.complete is calculator.complete
+            and derived.unevaluated is calculator.unevaluated
+            and derived.manifests is self._manifests.sequences
+        ):
+            return derived
+        else:
+            current = derived.claims
+        self._derived = _Derived(
+            calculator,
+            current,
+            calculator.complete,
+            calculator.unevaluated,
+            self._manifests.sequences,
+            self._sets[_MIGRATED_EVICTIONS],
+            self._absences.copy(),
         )
-
-    def _join_shares(self, relays: list[str]) -> SequenceSet:
-        return reduce(or_, map(self.get_share, relays), EMPTY_SEQUENCES)
-
-    def _withdraw_receipts(self, sequences: SequenceSet) -> None:
-        if sequences & self.complete:
-            for relay in self.reports:
-                if sequences & self.get_share(relay):
-                    self._start_generation(relay)
-            for name in ["complete", *self._sets.list_names(_SHARE_PREFIX)]:
-                self._sets[name] -= sequences
-            self._receipts = None
+        return self._derived

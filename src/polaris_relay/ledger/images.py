@@ -73,6 +73,8 @@ class ImageTracker:
         """The FRESH, LATE and QUEUED images."""
         self.without_known_batch = EMPTY_SEQUENCES
         """Those of `without_local_batch` for which no peer has advertised a batch either."""
+        self.required = EMPTY_SEQUENCES
+        """Other objects that open images are computed from. They are fetched even if evicted, and stay."""
 
     @property
     def superseded(self) -> SequenceSet:

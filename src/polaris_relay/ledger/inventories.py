@@ -3,28 +3,37 @@
 An inventory is soft state: the newest one replaces the last, so a site that loses a disk withdraws its
 receipts by no longer listing them. An update carries only the epochs that have changed since the version
 that its receiver acknowledged, so its size depends neither on the objects nor on past summit restarts.
+
+Every replica of a site computes its inventory from the same relay reports, so any of them speaks for the
+site. Siblings exchange theirs, and only the active replica sends its inventory to other sites.
 """
 
+import math
 from dataclasses import dataclass, field
 
 from msgspec.structs import asdict, replace
 
 from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.custody_messages import Inventory, InventoryUpdate
+from polaris_relay.model.custody_messages import Inventory, InventoryAcknowledgement, InventoryUpdate
 from polaris_relay.model.network import Outbox
-from polaris_relay.model.sequence import SequenceSet
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 
 HEARTBEAT_INTERVAL_S = 0.5
 SILENCE_FACTOR = 1.5
 """A ledger is unreachable after this many link timeouts, which leaves time to route around a failure."""
+SAVED_COPY_COUNT = 2
 
 
 @dataclass
 class _Peer:
+    """Another ledger."""
+
+    site: str
     inventory: Inventory = field(default_factory=Inventory)
     received: tuple[bytes, int] | None = None
     acknowledged: tuple[bytes, int] | None = None
-    expiry_time: float = float("-inf")
+    expiry_time: float = -math.inf
+    next_heartbeat_time: float = -math.inf
 
 
 def _get_sets(inventory: Inventory) -> dict[str, SequenceSet]:
@@ -40,27 +49,47 @@ def _apply_changes(base: Inventory, changes: Inventory, changed_epochs: tuple[in
 
 
 class InventoryExchange:
-    def __init__(self, config: ClusterConfig, site: str, incarnation: bytes, outbox: Outbox) -> None:
-        self._ledgers = {name: config.get_ledger(name) for name in config.sites}
+    def __init__(self, config: ClusterConfig, node_name: str, incarnation: bytes, outbox: Outbox) -> None:
         self._timeout_s = SILENCE_FACTOR * config.cluster.link_timeout_s
-        self._site = site
+        self._site = config.nodes[node_name].site
         self._incarnation = incarnation
         self._outbox = outbox
         self._inventory = Inventory()
         self._version = 0
         self._epoch_versions: dict[int, int] = {}
         """The version in which each epoch last changed."""
-        self._next_heartbeat_time = 0.0
-        self._peers = {name: _Peer() for name in config.sites if name != site}
+        self._peers = {
+            name: _Peer(site)
+            for site in config.sites
+            for name in config.list_ledgers(site)
+            if name != node_name
+        }
+        self._sources = {site: config.list_ledgers(site)[0] for site in config.sites if site != self._site}
+        """For each other site, the ledger whose inventory arrived last."""
+        self._recipients: list[str] = []
         self.reachable_sites: list[str] = []
-        """The other sites whose ledgers have been heard recently."""
+        """The other sites from which a ledger has been heard recently."""
+        self.sibling_inventories: dict[str, Inventory] = {}
+        """The inventory of each other replica of this site that has been heard recently."""
 
     def get_inventory(self, site: str) -> Inventory:
         """Return the last known inventory of `site`, which may be this site."""
-        return self._inventory if site == self._site else self._peers[site].inventory
+        return self._inventory if site == self._site else self._peers[self._sources[site]].inventory
 
-    def handle_update(self, site: str, update: InventoryUpdate, now: float) -> None:
-        peer = self._peers[site]
+    def get_source(self, site: str) -> str:
+        """Return the ledger whose inventory `get_inventory` returns for another site."""
+        return self._sources[site]
+
+    def list_reachable_inventories(self) -> list[Inventory]:
+        return [self.get_inventory(site) for site in self.reachable_sites]
+
+    def is_saved(self, sequence: SequenceNumber) -> bool:
+        """Whether the last inventories of two sites have a receipt for `sequence`."""
+        inventories = map(self.get_inventory, (self._site, *self._sources))
+        return sum(sequence in inventory.receipts for inventory in inventories) >= SAVED_COPY_COUNT
+
+    def handle_update(self, ledger: str, update: InventoryUpdate, now: float) -> None:
+        peer = self._peers[ledger]
         known_version = peer.received[1] if peer.received and peer.received[0] == update.incarnation else -1
         if update.version < known_version:
             return
@@ -69,20 +98,30 @@ class InventoryExchange:
             if update.base_version:
                 inventory = _apply_changes(peer.inventory, inventory, update.changed_epochs)
             peer.inventory, peer.received = inventory, (update.incarnation, update.version)
-        elif known_version < 0:
-            return
-        peer.expiry_time = now + self._timeout_s
+        is_current = peer.received == (update.incarnation, update.version)
+        if ledger not in self._recipients and (inventory is not None or not is_current):
+            self._outbox.send(ledger, InventoryAcknowledgement(peer.received))
+        if is_current:
+            peer.expiry_time = now + self._timeout_s
+            if peer.site != self._site:
+                self._sources[peer.site] = ledger
 
-    def publish_inventory(self, inventory: Inventory, now: float) -> None:
-        """Send `inventory` if it has changed, else a heartbeat when one is due."""
-        self.reachable_sites = [site for site, peer in self._peers.items() if now < peer.expiry_time]
-        if inventory != self._inventory:
+    def handle_acknowledgement(self, ledger: str, message: InventoryAcknowledgement) -> None:
+        self._peers[ledger].acknowledged = message.acknowledged
+
+    def publish_inventory(self, inventory: Inventory, recipients: list[str], now: float) -> None:
+        """Send `inventory` to `recipients` if it has changed, else a heartbeat when one is due."""
+        live = {name: peer for name, peer in self._peers.items() if now < peer.expiry_time}
+        self.reachable_sites = [site for site, ledger in self._sources.items() if ledger in live]
+        self.sibling_inventories = {name: p.inventory for name, p in live.items() if p.site == self._site}
+        self._recipients = recipients
+        if has_changed := inventory != self._inventory:
             self._record_version(inventory)
-        elif now < self._next_heartbeat_time:
-            return
-        self._next_heartbeat_time = now + HEARTBEAT_INTERVAL_S
-        for site, peer in self._peers.items():
-            self._outbox.send(self._ledgers[site], self._create_update(peer))
+        for ledger in recipients:
+            peer = self._peers[ledger]
+            if has_changed or now >= peer.next_heartbeat_time:
+                peer.next_heartbeat_time = now + HEARTBEAT_INTERVAL_S
+                self._outbox.send(ledger, self._create_update(peer))
 
     def _record_version(self, inventory: Inventory) -> None:
         self._version += 1

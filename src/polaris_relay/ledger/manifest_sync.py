@@ -83,6 +83,13 @@ class ManifestSync:
             return float("inf") if transfer_s is None else transfer_s
 
         holders = [(relay, report.manifests) for relay, report in state.holdings.reports.items()]
-        for site in sorted(state.inventories.reachable_sites, key=estimate_distance):
-            holders.append((state.config.get_ledger(site), state.inventories.get_inventory(site).manifests))
+        inventories = state.inventories
+        holders += [
+            (name, inventory.manifests) for name, inventory in inventories.sibling_inventories.items()
+        ]
+        # The other replicas get a manifest from the active one, so it crosses a link once.
+        for site in sorted(
+            inventories.reachable_sites if state.replicas.is_active else (), key=estimate_distance
+        ):
+            holders.append((inventories.get_source(site), inventories.get_inventory(site).manifests))
         return [(node, offered) for node, held in holders if (offered := held - state.manifests.sequences)]

@@ -1,71 +1,90 @@
 """Moves files to the relays that placement assigns, after a relay failure, a resize or a drain.
 
-Invariant: a relay releases a file only after the file's owners have read their copies from disk again.
+Invariants:
+- A relay releases a file only after the file's owners have read their copies from disk again.
+- A ledger releases files only if every relay has replied with that ledger's own layout. Two replicas whose
+  configurations differ therefore cannot each delete the copy that the other relies on.
 """
 
 import itertools
 from functools import partial
 
-from polaris_relay.ledger.holdings import Shares
-from polaris_relay.ledger.share_queries import ShareQueryResult
-from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.images import ImageTracker
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
+from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.custody_messages import FileRequest, ReleaseFiles, Urgency
 from polaris_relay.model.identifiers import FileKey, ObjectKind
+from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import SequenceNumber
 
 WINDOW_OBJECTS = 16
-SURVEY_INTERVAL_S = 0.5
+QUERY_INTERVAL_S = 0.5
 
 
 class Rebalancer:
-    def __init__(self, state: SiteState) -> None:
-        self._state = state
-        self._surveying: set[SequenceNumber] = set()
-        self._next_survey_time = 0.0
+    def __init__(
+        self,
+        context: LedgerContext,
+        manifests: ManifestIndex,
+        images: ImageTracker,
+        holdings: SiteHoldings,
+        share_queries: ShareQueryTracker,
+        timeline: Timeline,
+    ) -> None:
+        self._context = context
+        self._manifests = manifests
+        self._images = images
+        self._holdings = holdings
+        self._share_queries = share_queries
+        self._timeline = timeline
+        self._layout = tuple(context.placement.list_relays(context.site))
+        self._running: set[SequenceNumber] = set()
+        self._next_query_time = 0.0
 
     def handle_tick(self, now: float) -> None:
-        state = self._state
-        if now < self._next_survey_time or not state.holdings.has_all_relays:
+        if now < self._next_query_time or not self._holdings.has_all_relays:
             return
-        self._next_survey_time = now + SURVEY_INTERVAL_S
-        misplaced = state.holdings.misplaced - state.images.without_local_batch
-        ordered = itertools.chain(misplaced & state.manifests.references, misplaced)
+        self._next_query_time = now + QUERY_INTERVAL_S
+        misplaced = self._holdings.misplaced - self._images.without_local_batch
+        ordered = itertools.chain(misplaced & self._manifests.references, misplaced)
         for sequence in itertools.islice(ordered, WINDOW_OBJECTS):
-            if sequence not in self._surveying and (manifest := state.manifests.get_manifest(sequence)):
-                self._surveying.add(sequence)
-                state.share_queries.start_query(manifest, partial(self._handle_survey, False))
+            if sequence not in self._running and (manifest := self._manifests.get_manifest(sequence)):
+                self._running.add(sequence)
+                self._share_queries.start_query(manifest, partial(self._handle_shares, False))
 
-    def _handle_survey(self, is_verified: bool, result: ShareQueryResult, now: float) -> None:
-        state, manifest = self._state, result.manifest
-        assigned = state.holdings.assign_shares(manifest)
-        is_copied = all(
-            set(indexes) <= set(result.shares.get(relay, ())) for relay, indexes in assigned.items()
-        )
-        if is_copied and not is_verified and manifest.sequence in state.holdings.misplaced:
-            state.share_queries.start_query(manifest, partial(self._handle_survey, True), verify=True)
+    def _handle_shares(self, is_verified: bool, result: ShareQueryResult, now: float) -> None:
+        manifest, shares = result.manifest, result.shares
+        self._running.discard(manifest.sequence)
+        if any(reply.report.layout != self._layout for reply in result.replies.values()):
             return
-        self._surveying.discard(manifest.sequence)
-        if not is_copied:
+        _, assigned = self._context.placement.assign_shares(self._context.site, manifest, self._layout, ())
+        if not all(set(indexes) <= set(shares.get(relay, ())) for relay, indexes in assigned.items()):
             self._request_copies(result, assigned, now)
         elif is_verified:
             self._release_surplus(result, assigned)
+        elif manifest.sequence in self._holdings.misplaced:
+            self._running.add(manifest.sequence)
+            self._share_queries.start_query(manifest, partial(self._handle_shares, True), verify=True)
 
-    def _request_copies(self, result: ShareQueryResult, assigned: Shares, now: float) -> None:
-        manifest = result.manifest
-        holders = {index: relay for relay, indexes in result.shares.items() for index in indexes}
+    def _request_copies(self, result: ShareQueryResult, assigned: dict[str, RangeSet], now: float) -> None:
+        manifest, shares = result.manifest, result.shares
+        holders = {index: relay for relay, indexes in shares.items() for index in indexes}
         requests: dict[str, dict[str, list[FileKey]]] = {}
         for owner, indexes in assigned.items():
-            for index in sorted(set(indexes).intersection(holders).difference(result.shares.get(owner, ()))):
+            for index in sorted(set(indexes).intersection(holders).difference(shares.get(owner, ()))):
                 requests.setdefault(holders[index], {}).setdefault(owner, []).append(
                     manifest.entries[index].file
                 )
         urgency = Urgency.REFERENCE if manifest.object_key.kind is ObjectKind.REFERENCE else Urgency.REFILL
+        age_s = self._timeline.estimate_age(manifest.object_key, manifest.exposure, now)
         for holder, files_by_target in requests.items():
-            request = FileRequest(files_by_target, urgency, self._state.estimate_age(manifest, now))
-            self._state.outbox.send(holder, request)
+            self._context.outbox.send(holder, FileRequest(files_by_target, urgency, age_s))
 
-    def _release_surplus(self, result: ShareQueryResult, assigned: Shares) -> None:
+    def _release_surplus(self, result: ShareQueryResult, assigned: dict[str, RangeSet]) -> None:
         for relay, indexes in result.shares.items():
-            if surplus := sorted(set(indexes).difference(assigned[relay])):
+            if surplus := sorted(set(indexes).difference(assigned.get(relay, ()))):
                 files = [result.manifest.entries[index].file for index in surplus]
-                self._state.outbox.send(relay, ReleaseFiles(files, result.query_id))
+                self._context.outbox.send(relay, ReleaseFiles(files, result.query_id))

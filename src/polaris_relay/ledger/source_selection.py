@@ -1,7 +1,8 @@
 """Chooses the neighboring site from which a ledger requests the files of an object."""
 
-from polaris_relay.ledger.site_state import SiteState
-from polaris_relay.model.config import SiteRole
+from polaris_relay.ledger.inventories import InventoryExchange
+from polaris_relay.model.config import ClusterConfig, SiteRole
+from polaris_relay.model.network import NetworkView
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.transport.routing import find_tree_path, list_neighbors
 
@@ -9,8 +10,10 @@ from polaris_relay.transport.routing import find_tree_path, list_neighbors
 class SourceSelector:
     """Requests follow the routing tree, so an object crosses the ocean once however many sites lack it."""
 
-    def __init__(self, state: SiteState) -> None:
-        self._state = state
+    def __init__(self, config: ClusterConfig, site: str, inventories: InventoryExchange) -> None:
+        self._config = config
+        self._site = site
+        self._inventories = inventories
         self._paths: dict[str, list[str]] = {}
         """The sites from the first hop to each site that has a route, nearest site first."""
         self._neighbors: list[str] = []
@@ -19,31 +22,31 @@ class SourceSelector:
     def routable_sites(self) -> list[str]:
         return list(self._paths)
 
-    def update_routes(self) -> None:
-        config, links, own_site = self._state.config, self._state.view.live_links, self._state.site
+    def update_routes(self, view: NetworkView) -> None:
+        config, links, own_site = self._config, view.live_links, self._site
         paths = [find_tree_path(config, links, own_site, site) for site in config.sites if site != own_site]
         self._paths = {path[-1]: path[1:] for path in sorted(filter(None, paths), key=len)}
         self._neighbors = list_neighbors(config, links, own_site)
 
     def list_holders(self, sequence: SequenceNumber) -> list[str]:
-        get_inventory = self._state.inventories.get_inventory
+        get_inventory = self._inventories.get_inventory
         return [site for site in self._paths if sequence in get_inventory(site).receipts]
 
     def choose_source(self, sequence: SequenceNumber, failure_count: int) -> str | None:
         """Return a neighbor. `failure_count` is the number of requests since a file last arrived."""
         holders = self.list_holders(sequence)
-        reachable_sites = self._state.inventories.reachable_sites
+        reachable_sites = self._inventories.reachable_sites
         for holder in holders:
             path = self._paths[holder]
             if holder in reachable_sites and all(self._will_forward(site, sequence) for site in path[:-1]):
                 return path[0]
         # No complete copy is on its way. Partial copies at several neighbors may still add up to one.
-        upstream = self._paths.get(self._state.config.get_site(SiteRole.SOURCE), [])[:1]
+        upstream = self._paths.get(self._config.get_site(SiteRole.SOURCE), [])[:1]
         direct_holders = [site for site in self._neighbors if site in holders]
         candidates = list(dict.fromkeys(direct_holders + upstream + self._neighbors))
         return candidates[failure_count % len(candidates)] if candidates else None
 
     def _will_forward(self, site: str, sequence: SequenceNumber) -> bool:
-        inventory = self._state.inventories.get_inventory(site)
-        is_reachable = site in self._state.inventories.reachable_sites
+        inventory = self._inventories.get_inventory(site)
+        is_reachable = site in self._inventories.reachable_sites
         return is_reachable and not inventory.is_full and sequence not in inventory.evicted

@@ -32,6 +32,7 @@ from polaris_relay.storage.catalog import CatalogRow
 from polaris_relay.transport.routing import list_neighbors
 
 _MAX_SUMMED_OBJECTS = 5000
+_MAX_LISTED_LOSSES = 32
 _RECENT_BATCH_COUNT = 10
 """A detector problem degrades the cluster's health until this many batches have followed it."""
 
@@ -146,6 +147,7 @@ def get_site_status(core: LedgerCore) -> SiteStatus:
             {site for name in state.view.live_links for site in state.config.links[name].sites}
         ),
         is_full=inventory.is_full,
+        lost_files=_list_lost_files(state),
         has_live_gateway=core.deliveries.has_live_gateway,
         recent_batches={header.image_id: header.summary for header in newest_headers},
     )
@@ -223,6 +225,20 @@ def _is_distributed(state: SiteState, sequence: SequenceNumber) -> bool:
     )
 
 
+def _list_lost_names(state: SiteState, sequence: SequenceNumber) -> list[str]:
+    manifest = state.manifests.get_manifest(sequence)
+    return [entry.file.name for entry in state.holdings.list_missing_entries(manifest)] if manifest else []
+
+
+def _list_lost_files(state: SiteState) -> dict[str, list[str]]:
+    sequences = itertools.islice(reversed(state.find_lost()), _MAX_LISTED_LOSSES)
+    return {
+        str(manifest.object_key): names
+        for manifest in filter(None, map(state.manifests.get_manifest, sequences))
+        if (names := _list_lost_names(state, manifest.sequence))
+    }
+
+
 def _get_node_status(core: LedgerCore, name: str) -> NodeStatus:
     state = core.state
     status = NodeStatus(name, state.config.nodes[name].role, is_up=name in state.view.live_peers)
@@ -232,6 +248,7 @@ def _get_node_status(core: LedgerCore, name: str) -> NodeStatus:
         status.object_count = len(state.holdings.get_share(name))
         if report := state.holdings.reports.get(name):
             status.free_bytes, status.capacity_bytes = report.free_bytes, report.capacity_bytes
+            status.storage_error = report.faults[-1].cause if report.faults else None
     return status
 
 
@@ -291,8 +308,15 @@ def _get_copy_state(state: SiteState, site: str, sequences: list[SequenceNumber]
 def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
     state = core.state
     inventory = state.inventories.get_inventory(state.site)
-    if (acquisition := core.acquirer.acquisitions.get(sequence)) and acquisition.missing:
-        progress = f"{len(acquisition.missing)} of {len(acquisition.manifest.entries)} files are missing"
+    acquisition = core.acquirer.acquisitions.get(sequence)
+    if acquisition and (failure := state.holdings.find_fault(acquisition.manifest.object_key)):
+        return f"storage error at {failure[0]}: {failure[1].cause}"
+    if sequence in state.find_lost():
+        return (
+            f"no site has an intact copy of {', '.join(_list_lost_names(state, sequence)[:10]) or 'a file'}"
+        )
+    if acquisition and (missing_files := core.acquirer.list_missing_files(sequence)):
+        progress = f"{len(missing_files)} of {len(acquisition.manifest.entries)} files are missing"
         if inventory.is_full:
             return f"{progress}, and the disk is full"
         if not list_neighbors(state.config, state.view.live_links, state.site):

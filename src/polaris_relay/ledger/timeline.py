@@ -24,9 +24,10 @@ class Timeline:
         self._readouts: FIFOCache[ObjectKey, float] = FIFOCache(MAX_TRACKED_OBJECTS)
         self._stage_times: FIFOCache[ObjectKey, dict[Stage, float]] = FIFOCache(MAX_TRACKED_OBJECTS)
         self._pending: dict[Stage, FIFOCache[SequenceNumber, ObjectKey]] = {
-            "saved": FIFOCache(_MAX_PENDING_OBJECTS)
+            "receipt": FIFOCache(_MAX_PENDING_OBJECTS),
+            "saved": FIFOCache(_MAX_PENDING_OBJECTS),
         }
-        """The newest manifests that have not reached each stage that follows from the inventories."""
+        """The newest manifests that have not reached each stage that follows from reports and inventories."""
 
     def record_readout(self, key: ObjectKey, readout: float) -> None:
         self._readouts.setdefault(key, readout)

@@ -7,8 +7,11 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 
-from polaris_relay.ledger.share_queries import ShareQueryResult
-from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.durable_sets import DurableSets
+from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.model.api import VerifyProblem, VerifyReport
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -19,6 +22,8 @@ SCRUB_PASS_INTERVAL_S = 10.0
 MIN_SCRUB_INTERVAL_S = 0.1
 MAX_SCRUBBED_FILES_PER_S = 100
 """A small or absent file costs CPU time that its verified bytes do not reflect."""
+
+_UNSCRUBBED = "unscrubbed"
 
 BatchCheck = Callable[[Manifest, VerifyReport], None]
 """Verifies the batch of an image, and adds the outcome to the report."""
@@ -34,37 +39,62 @@ class Verification:
     file_count: int = 0
 
 
+def _list_storage_problems(result: ShareQueryResult) -> list[VerifyProblem]:
+    """Return one problem for each relay that could not access a path of the object."""
+    return [
+        VerifyProblem(
+            str(result.manifest.object_key),
+            "storage_error",
+            [fault.file_name for fault in reply.faults if fault.file_name],
+            cause=f"{relay}: {reply.faults[0].cause}",
+        )
+        for relay, reply in result.replies.items()
+        if reply.faults
+    ]
+
+
 class Verifier:
-    def __init__(self, state: SiteState, check_batch: BatchCheck) -> None:
-        self._state = state
+    def __init__(
+        self,
+        site: str,
+        manifests: ManifestIndex,
+        holdings: SiteHoldings,
+        share_queries: ShareQueryTracker,
+        check_batch: BatchCheck,
+    ) -> None:
+        self._site = site
+        self._manifests = manifests
+        self._holdings = holdings
+        self._share_queries = share_queries
         self._check_batch = check_batch
 
     def start_verification(
         self, sequences: Iterable[SequenceNumber], callback: Callable[[Verification, float], None], now: float
     ) -> None:
-        self._start_surveys(Verification(iter(sequences), callback, VerifyReport(self._state.site)), now)
+        self._start_queries(Verification(iter(sequences), callback, VerifyReport(self._site)), now)
 
-    def _start_surveys(self, verification: Verification, now: float) -> None:
+    def _start_queries(self, verification: Verification, now: float) -> None:
         while verification.running_count < CONCURRENT_OBJECTS:
             if (sequence := next(verification.remaining, None)) is None:
                 break
-            if (manifest := self._state.manifests.get_manifest(sequence)) is None:
+            if (manifest := self._manifests.get_manifest(sequence)) is None:
                 verification.report.problems.append(VerifyProblem(f"manifest/{sequence}", "missing"))
             else:
                 verification.running_count += 1
-                self._state.share_queries.start_query(
-                    manifest, partial(self._record_survey, verification), verify=True
+                self._share_queries.start_query(
+                    manifest, partial(self._record_shares, verification), verify=True
                 )
             del verification.report.problems[MAX_REPORTED_PROBLEMS:]
         if verification.running_count == 0:
             verification.callback(verification, now)
 
-    def _record_survey(self, verification: Verification, result: ShareQueryResult, now: float) -> None:
+    def _record_shares(self, verification: Verification, result: ShareQueryResult, now: float) -> None:
         manifest, report = result.manifest, verification.report
-        corrupt_names = [manifest.entries[index].file.name for index in result.corrupt_indexes]
-        missing_names = sorted(
-            {entry.file.name for entry in result.missing_entries}.difference(corrupt_names)
-        )
+        replies = result.replies.values()
+        corrupt_names = sorted({manifest.entries[i].file.name for reply in replies for i in reply.corrupt})
+        fault_names = {fault.file_name for reply in replies for fault in reply.faults}
+        missing_names = sorted({e.file.name for e in result.missing_entries} - fault_names - {*corrupt_names})
+        report.problems += _list_storage_problems(result)
         report.object_count += 1
         verification.file_count += len(manifest.entries)
         if corrupt_names:
@@ -72,40 +102,52 @@ class Verifier:
         if not result.missing_entries:
             verification.verified = verification.verified.with_number(manifest.sequence)
             report.verified_bytes += manifest.total_bytes
-        elif manifest.sequence in self._state.holdings.evicted:
+        elif manifest.sequence in self._holdings.evicted:
             report.evicted_count += 1
         elif missing_names:
             report.problems.append(VerifyProblem(str(manifest.object_key), "missing", missing_names))
         if manifest.needs_batch:
             self._check_batch(manifest, report)
         verification.running_count -= 1
-        self._start_surveys(verification, now)
+        self._start_queries(verification, now)
 
 
 class Scrubber:
-    """Verifies one object at a time, at `scrub_mb_per_s` per relay. A pass continues across restarts."""
+    """Verifies one object at a time, at `scrub_mb_per_s` per relay. A pass continues across restarts.
 
-    def __init__(self, state: SiteState, verifier: Verifier) -> None:
-        self._state = state
+    It waits for an absent relay until the site gives that relay up, because the relay's files are not read.
+    """
+
+    def __init__(
+        self,
+        context: LedgerContext,
+        manifests: ManifestIndex,
+        holdings: SiteHoldings,
+        sets: DurableSets,
+        verifier: Verifier,
+    ) -> None:
+        self._manifests = manifests
+        self._holdings = holdings
+        self._sets = sets
         self._verifier = verifier
-        relay_count = len(state.placement.list_relays(state.site))
-        self._rate_bytes_per_s = state.config.cluster.scrub_mb_per_s * 1e6 * relay_count
-        self._next_scrub_time = state.start_time + SCRUB_PASS_INTERVAL_S
+        relay_count = len(context.placement.list_relays(context.site))
+        self._rate_bytes_per_s = context.config.cluster.scrub_mb_per_s * 1e6 * relay_count
+        self._next_scrub_time = context.start_time + SCRUB_PASS_INTERVAL_S
 
     def handle_tick(self, now: float) -> None:
-        if now < self._next_scrub_time:
+        if now < self._next_scrub_time or not self._holdings.is_settled:
             return
-        sets = self._state.sets
-        sequence = next(iter(sets["unscrubbed"]), None)
+        sequence = next(iter(self._sets[_UNSCRUBBED]), None)
         if sequence is None:
-            sets["unscrubbed"] = self._state.manifests.sequences
+            self._sets[_UNSCRUBBED] = self._manifests.sequences
             self._next_scrub_time = now + SCRUB_PASS_INTERVAL_S
         else:
             self._next_scrub_time = float("inf")
             self._verifier.start_verification([sequence], partial(self._schedule_next, sequence), now)
 
     def _schedule_next(self, sequence: SequenceNumber, verification: Verification, now: float) -> None:
-        self._state.sets.set_membership("unscrubbed", sequence, False)
+        if self._holdings.is_settled:
+            self._sets.set_membership(_UNSCRUBBED, sequence, False)
         self._next_scrub_time = now + max(
             verification.report.verified_bytes / self._rate_bytes_per_s,
             verification.file_count / MAX_SCRUBBED_FILES_PER_S,

@@ -254,8 +254,10 @@ class VerifyProblem(msgspec.Struct, frozen=True):
     subject: str
     """One of image/ID, reference/ID, batch/ID and site/NAME."""
     problem: str
-    """partial, missing, corrupt or unreachable."""
+    """partial, missing, corrupt, storage_error or unreachable."""
     file_names: list[str] = []
+    cause: str | None = None
+    """For the problem storage_error, the relay and the error's text, which names the path."""
 
 
 class VerifyReport(msgspec.Struct):

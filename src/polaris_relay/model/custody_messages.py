@@ -13,6 +13,7 @@ from polaris_relay.model.manifest import DetectorTask, Manifest, Stamp
 from polaris_relay.model.network import Message, Priority
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.shares import NO_CLAIMS, ShareClaims, StorageFault
 
 MAX_MANIFESTS_PER_REQUEST = 128
 
@@ -125,21 +126,30 @@ class FileRequest(Message, frozen=True):
     age_s: float
 
 
-class RelayReport(Message, frozen=True):
-    """Relay to its ledger, periodically and on change."""
+class RelayReport(Message, frozen=True, kw_only=True):
+    """Relay to its ledgers, periodically and on change: everything that the relay holds now."""
 
     incarnation: bytes
     version: int
     manifests: SequenceSet
-    intact: SequenceSet
-    """Manifests whose share this relay confirmed, and of which it has lost no file since."""
     free_bytes: int
     capacity_bytes: int
     pipeline_ids: list[str]
-    confirmation_count: int | None = None
-    """Confirmations of new files in the history of the relay's disk. None from a relay of release 0.1.0."""
-    generation: int | None = None
-    """The largest `generation` of a confirmed ShareQuery. None from a relay of release 0.2.0 or older."""
+    claims: ShareClaims = NO_CLAIMS
+    """A relay of release 0.3.0 claims nothing, so its site has no receipt that depends on it."""
+    layout: tuple[str, ...] = ()
+    """The relays that take files, by this relay's configuration."""
+    nonces: tuple[int, ...] = ()
+    """The nonce of each ledger's last ReportRequest."""
+    faults: tuple[StorageFault, ...] = ()
+    intact: SequenceSet = EMPTY_SEQUENCES
+    """Never read, and sent empty. A ledger of release 0.3.0 requires it, and then issues no receipt."""
+
+
+class ReportRequest(Message, frozen=True):
+    """Ledger to relay: send a report that echoes `nonce`, which shows that it was not delayed."""
+
+    nonce: int
 
 
 class RelayTelemetry(Message, frozen=True):
@@ -164,11 +174,11 @@ class ShareQuery(Message, frozen=True):
     query_id: int
     manifest: Manifest
     acknowledged: tuple[bytes, int]
-    """Incarnation and version of the ledger's newest RelayReport. A query must not mask an unseen loss."""
+    """Incarnation and version of the ledger's newest RelayReport. Another incarnation ignores the query."""
     verify: bool = False
     """Read the files from disk again, and quarantine those that fail their digest."""
-    generation: int = 0
-    """Stored with the confirmation, to detect a rollback. 0 from a ledger of release 0.2.0 or older."""
+    absent_relays: tuple[str, ...] = ()
+    """Relays that are not answering. Their files may be a part of this relay's share."""
 
 
 class ShareReply(Message, frozen=True):
@@ -178,6 +188,7 @@ class ShareReply(Message, frozen=True):
     corrupt: list[int]
     report: RelayReport
     """The relay's state just after it confirmed the share."""
+    faults: tuple[StorageFault, ...] = ()
 
 
 class ReleaseFiles(Message, frozen=True):
@@ -186,6 +197,14 @@ class ReleaseFiles(Message, frozen=True):
     files: list[FileKey]
     query_id: int
     """The relay obeys only if this is still its latest ShareQuery for the object."""
+    is_eviction: bool = False
+    """The copies are at other sites. The relay records the manifest as evicted."""
+
+
+class EvictionNotice(Message, frozen=True):
+    """Ledger to relay: record these manifests, whose files are already deleted, as evicted."""
+
+    sequences: SequenceSet
 
 
 class ImageResolved(Message, frozen=True):
@@ -207,7 +226,7 @@ class ProcessResults(Message, frozen=True):
     results: list[tuple[DetectorTask, DetectorResult]]
 
 
-class Inventory(msgspec.Struct, frozen=True):
+class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     """Everything that one site holds."""
 
     manifests: SequenceSet = EMPTY_SEQUENCES
@@ -220,12 +239,15 @@ class Inventory(msgspec.Struct, frozen=True):
     """References that both processing sites have held at some time, or the standby site during an outage."""
     pipeline_ids: tuple[str, ...] = ()
     has_all_relays: bool = False
+    """Every relay answers, except those that the site has given up."""
     is_full: bool = False
     """The site has no space for bulk files, so it cannot pass them on."""
     references: SequenceSet = EMPTY_SEQUENCES
     """The manifests that add or retire a reference."""
     has_reference_history: bool | None = None
     """The ledger knows every distributed reference. None from a ledger of release 0.3.0."""
+    lost: SequenceSet = EMPTY_SEQUENCES
+    """Objects that lack a file which the site has searched for at every neighbor."""
 
 
 class InventoryUpdate(Message, frozen=True):
@@ -241,6 +263,12 @@ class InventoryUpdate(Message, frozen=True):
     """The update applies to this version or any later one. Version 0 is the empty inventory."""
     changed_epochs: tuple[int, ...] = ()
     """With a `base_version`, the sets of `inventory` replace only these epochs."""
+
+
+class InventoryAcknowledgement(Message, frozen=True):
+    """Ledger to ledger, in place of `InventoryUpdate.acknowledged` from a replica that sends no updates."""
+
+    acknowledged: tuple[bytes, int] | None
 
 
 class ManifestRequest(Message, frozen=True):

@@ -2,7 +2,7 @@
 
 import operator
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import msgspec
 
@@ -25,6 +25,16 @@ class RangeSet(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @classmethod
     def from_range(cls, start: int, stop: int) -> "RangeSet":
         return cls((start, stop) if start < stop else ())
+
+    @classmethod
+    def from_values(cls, values: Iterable[int]) -> "RangeSet":
+        boundaries: list[int] = []
+        for value in sorted(set(values)):
+            if boundaries and boundaries[-1] == value:
+                boundaries[-1] += 1
+            else:
+                boundaries += (value, value + 1)
+        return cls(tuple(boundaries))
 
     @property
     def ranges(self) -> list[tuple[int, int]]:

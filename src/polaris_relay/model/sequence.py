@@ -48,13 +48,9 @@ class SequenceSet(msgspec.Struct, frozen=True, array_like=True):
     @classmethod
     def from_numbers(cls, numbers: Iterable[SequenceNumber]) -> "SequenceSet":
         epochs: dict[int, list[int]] = {}
-        for number in sorted(set(numbers)):
-            boundaries = epochs.setdefault(number.epoch, [])
-            if boundaries and boundaries[-1] == number.counter:
-                boundaries[-1] += 1
-            else:
-                boundaries += (number.counter, number.counter + 1)
-        return cls({epoch: RangeSet(tuple(boundaries)) for epoch, boundaries in epochs.items()})
+        for number in numbers:
+            epochs.setdefault(number.epoch, []).append(number.counter)
+        return cls({epoch: RangeSet.from_values(epochs[epoch]) for epoch in sorted(epochs)})
 
     def with_number(self, number: SequenceNumber) -> "SequenceSet":
         return self | SequenceSet.from_numbers([number])

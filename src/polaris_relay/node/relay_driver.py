@@ -31,6 +31,7 @@ from polaris_relay.model.custody_messages import (
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.network import Envelope, Message, NetworkView, Outbox, Priority
+from polaris_relay.model.shares import Share, StorageFault
 from polaris_relay.node.cutout_service import CutoutService
 from polaris_relay.node.upload_service import UploadService
 from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
@@ -165,17 +166,13 @@ class RelayDriver:
                     instruction.callback(await self._look_up_custody(instruction), time.monotonic())
                 case VerifyFile(file):
                     instruction.callback(await self._store.verify_file(file), time.monotonic())
-                case ConfirmShare(manifest, verify, generation, was_intact):
-                    order = self._core.get_query_order(manifest.object_key, time.monotonic())
-                    share = await self._store.confirm_share(
-                        manifest, verify, generation, was_intact, order=order
-                    )
-                    instruction.callback(share.held, share.corrupt, time.monotonic())
+                case ConfirmShare():
+                    instruction.callback(await self._confirm_share(instruction), time.monotonic())
                 case LoadManifest(sequence):
                     instruction.callback(await self._store.get_manifest(sequence), time.monotonic())
-                case DeleteFiles(files):
+                case DeleteFiles(files, evicted):
                     try:
-                        await self._store.delete_files(files)
+                        await self._store.delete_files(files, evicted)
                     finally:
                         instruction.callback(time.monotonic())
                 case RunTask():
@@ -183,6 +180,15 @@ class RelayDriver:
         except (PolarisError, OSError) as error:
             logger.warning("%s failed: %s", type(instruction).__name__, error)
         self._has_output.set()
+
+    async def _confirm_share(self, instruction: ConfirmShare) -> Share:
+        """Return an error as a fault, so that the ledger's query ends and can name it."""
+        manifest, candidates = instruction.manifest, instruction.candidates
+        order = self._core.get_query_order(manifest.object_key, time.monotonic())
+        try:
+            return await self._store.confirm_share(manifest, instruction.verify, candidates, order=order)
+        except PolarisError as error:
+            return Share([], [], (StorageFault(manifest.object_key, None, str(error)),))
 
     async def _look_up_custody(self, instruction: LookUpCustody) -> list[FileCustody]:
         key = instruction.request_key

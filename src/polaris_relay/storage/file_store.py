@@ -18,11 +18,12 @@ from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, 
 from polaris_relay.model.errors import CorruptDataError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
 from polaris_relay.model.manifest import Manifest
-from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.ranges import RangeSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.shares import Share, ShareClaims, ShareRule, StorageFault
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.files.disk_space import DiskSpace
 from polaris_relay.storage.files.forwarding_cache import ForwardingCache
-from polaris_relay.storage.files.shares import Share
 from polaris_relay.storage.process.channel import PoolName
 from polaris_relay.storage.process.client import StoreClient
 from polaris_relay.storage.process.group_writer import GroupWriter
@@ -86,19 +87,13 @@ class FileStore:
         return self._client.manifests
 
     @property
-    def intact(self) -> SequenceSet:
-        """Manifests whose share was confirmed, and of whose object no file has been lost since."""
-        return self._client.intact
+    def claims(self) -> ShareClaims:
+        """The shares that were confirmed, and of whose object no file has been lost since."""
+        return self._client.claims
 
     @property
-    def confirmation_count(self) -> int:
-        """Confirmations of new files. Decreases only if a restart finds an older catalog, or none."""
-        return self._client.confirmation_count
-
-    @property
-    def generation(self) -> int:
-        """The largest `generation` passed to `confirm_share`. Changes atomically with `intact`."""
-        return self._client.generation
+    def faults(self) -> tuple[StorageFault, ...]:
+        return self._client.faults
 
     @property
     def free_bytes(self) -> int:
@@ -192,32 +187,26 @@ class FileStore:
         return await self._run_in_pool(PoolName.VERIFICATION, StoreOperations.verify_file, file)
 
     async def confirm_share(
-        self,
-        manifest: Manifest,
-        verify: bool,
-        generation: int = 0,
-        was_intact: bool = False,
-        *,
-        order: float = 0.0,
+        self, manifest: Manifest, verify: bool, candidates: dict[ShareRule, RangeSet], *, order: float = 0.0
     ) -> Share:
-        """Store `manifest` durably, list its complete, durable files, and add its sequence to `intact`.
+        """Store `manifest` durably, and claim those of its files that are complete and durable.
 
-        A call that discovers a loss leaves the sequence out, so the ledger asks again if the reply is lost.
-        With `was_intact`, so does a call that finds the sequence revoked since the caller read `intact`.
+        `candidates` has this relay's share under each rule that the claim may name. An I/O error is returned
+        as a fault: a file with one is not held, and nothing is claimed if the manifest has one.
         """
         pool = PoolName.VERIFICATION if verify else PoolName.QUERY
         return await self._run_in_pool(
-            pool, StoreOperations.confirm_share, manifest, verify, generation, was_intact, order=order
+            pool, StoreOperations.confirm_share, manifest, verify, candidates, order=order
         )
 
     async def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
         return await self._run_in_pool(PoolName.QUERY, StoreOperations.get_manifest, sequence)
 
-    async def delete_files(self, files: Iterable[FileKey]) -> None:
-        """Delete every copy of exactly these bytes. Works on a full disk. Manifests are kept."""
+    async def delete_files(self, files: Iterable[FileKey], evicted: SequenceSet = EMPTY_SEQUENCES) -> None:
+        """Record the manifests `evicted`, and delete every copy of exactly `files`. Works on a full disk."""
         files = list(files)
         self._cache.remove_files(set(files))
-        await self._run_in_pool(PoolName.QUERY, StoreOperations.delete_files, files)
+        await self._run_in_pool(PoolName.QUERY, StoreOperations.delete_files, files, evicted)
 
     def _run_in_pool(
         self,

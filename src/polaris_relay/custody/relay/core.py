@@ -8,6 +8,7 @@ the driver calls `take_instructions`, sends the outbox and offers `list_pending_
 import random
 
 from cachetools import FIFOCache
+from msgspec.structs import replace
 
 from polaris_relay.custody.interning import intern_file_key
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody
@@ -23,6 +24,7 @@ from polaris_relay.model.custody_messages import (
     Chunk,
     CustodyQuery,
     CustodySignal,
+    EvictionNotice,
     FileCustody,
     FileRequest,
     FilesStored,
@@ -30,12 +32,15 @@ from polaris_relay.model.custody_messages import (
     ImageResolved,
     ManifestRequest,
     ProcessRequest,
+    Refusal,
     ReleaseFiles,
+    ReportRequest,
     ShareQuery,
     Urgency,
 )
-from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.network import Envelope, Message, NetworkView, Outbox, Priority
+from polaris_relay.storage.space import get_reserved_bytes
 
 MAX_QUERIED_FILES = 16_384
 
@@ -58,6 +63,7 @@ class RelayCore:
         self._processes_on_arrival = role is SiteRole.PRIMARY or (
             role is SiteRole.STANDBY and config.cluster.standby_mode == "hot"
         )
+        self._store = store
         self._outbox = outbox
         self._instructions: list[Instruction] = []
         self._urgencies = UrgencyTracker(config.cluster.deadline_s)
@@ -65,7 +71,14 @@ class RelayCore:
         self._reservation = LinkReservation(config, self._site)
         self._tasks = TaskScheduler(config, node_name, self._urgencies, outbox, self._instructions)
         self._reporter = ShareReporter(
-            self._ledgers, rng.randbytes(16), store, pipeline_ids, outbox, self._instructions
+            config,
+            node_name,
+            self._ledgers,
+            rng.randbytes(16),
+            store,
+            pipeline_ids,
+            outbox,
+            self._instructions,
         )
         self._live_ledgers: frozenset[str] = frozenset()
         self._unsent_signals: dict[str, list[FileCustody]] = {}
@@ -135,8 +148,8 @@ class RelayCore:
         self._sender.handle_view(view, now)
         self._reservation.handle_view(view)
         previous, self._live_ledgers = self._live_ledgers, view.live_peers.intersection(self._ledgers.names)
-        if self._live_ledgers - previous:
-            self._reporter.handle_ledger_connected(now)
+        for ledger in sorted(self._live_ledgers - previous):
+            self._reporter.handle_ledger_connected(ledger, now)
 
     def handle_tick(self, now: float) -> None:
         self._sender.handle_tick(now)
@@ -184,17 +197,34 @@ class RelayCore:
                 self._sender.demote_object(object_key, Urgency.BACKLOG)
             case ShareQuery() as query:
                 self._reporter.handle_query(envelope.source, query, now)
+            case ReportRequest() as report_request:
+                self._reporter.handle_report_request(envelope.source, report_request)
+            case EvictionNotice() as notice:
+                self._reporter.handle_eviction_notice(notice)
             case ReleaseFiles() as release:
                 self._reporter.handle_release(release, now)
             case ManifestRequest() as manifest_request:
                 self._reporter.handle_manifest_request(envelope.source, manifest_request)
+
+    def _refuse_unstorable(self, held: list[FileCustody]) -> list[FileCustody]:
+        """Refuse the bulk files that the store has no space for, before the peer sends a byte of them."""
+        admitted_bytes = self._store.free_bytes - get_reserved_bytes(self._store.capacity_bytes)
+        return [
+            replace(custody, refusal=Refusal.DEPLETED_STORAGE)
+            if custody.file.size > admitted_bytes
+            and custody.file.object_key.kind is ObjectKind.IMAGE
+            and not custody.blocks
+            else custody
+            for custody in held
+        ]
 
     def _answer_query(self, peer: str, query: CustodyQuery) -> None:
         def send_signal(held: list[FileCustody], now: float) -> None:
             for custody in held:
                 if custody.is_complete and custody.is_durable:
                     self._querying_peers.pop(custody.file, None)
-            self._outbox.send(peer, CustodySignal(held, query.query_id), query.priority)
+            answers = held if query.accepts_transit else self._refuse_unstorable(held)
+            self._outbox.send(peer, CustodySignal(answers, query.query_id), query.priority)
 
         for file in query.files:
             if peer not in (peers := self._querying_peers.get(file, ())):

@@ -1,8 +1,8 @@
 """What a relay's state machines ask their driver to do.
 
 The driver may run instructions concurrently and finish them in any order. It passes each result to the
-instruction's `callback`, with the current time. An instruction that fails gets no callback, except RunTask
-and DeleteFiles.
+instruction's `callback`, with the current time. An instruction that fails gets no callback, except RunTask,
+ConfirmShare and DeleteFiles.
 """
 
 from collections.abc import Callable, Hashable
@@ -12,7 +12,9 @@ from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.custody_messages import FileCustody
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import DetectorTask, Manifest
-from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.ranges import RangeSet
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.shares import Share, ShareRule
 
 
 @dataclass(frozen=True)
@@ -39,14 +41,13 @@ class VerifyFile:
 
 @dataclass(frozen=True)
 class ConfirmShare:
-    """The results are the indexes of the held entries and of the corrupt entries."""
+    """Store the manifest, check which of its files are held, and claim those."""
 
     manifest: Manifest
     verify: bool
-    generation: int
-    was_intact: bool
-    """Whether the sequence was in `intact` when the query arrived."""
-    callback: Callable[[list[int], list[int], float], None]
+    candidates: dict[ShareRule, RangeSet]
+    """This relay's share under each rule that the claim may name."""
+    callback: Callable[[Share, float], None]
 
 
 @dataclass(frozen=True)
@@ -58,6 +59,8 @@ class LoadManifest:
 @dataclass(frozen=True)
 class DeleteFiles:
     files: list[FileKey]
+    evicted: SequenceSet
+    """Recorded as evicted before any file is deleted."""
     callback: Callable[[float], None]
 
 

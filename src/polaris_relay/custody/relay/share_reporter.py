@@ -1,11 +1,11 @@
 """A relay's side of its site's bookkeeping: reports, share confirmations and releases.
 
 Invariants:
-- A sequence that left `intact` does not enter it again before the ledger has seen a report without it. The
-  ledger therefore never keeps a receipt across the loss of a file.
+- A report states what the store claims at that moment. It does not depend on what any ledger has seen.
 - No confirmation of an object starts between its release and the end of the deletion, and no report in
-  that interval lists the released sequence as intact.
-- A release is ignored after another survey's query for the object, or after a reconnection of the ledger.
+  that interval claims the released share.
+- A release is obeyed only if the query that it names is recent, is this relay's latest one for the object
+  from any ledger, and that ledger has not reconnected since.
 """
 
 import itertools
@@ -16,25 +16,33 @@ from typing import NamedTuple, Protocol
 from cachetools import FIFOCache
 
 from polaris_relay.custody.interning import intern_manifest
+from polaris_relay.custody.placement import Placement
 from polaris_relay.custody.relay.instructions import ConfirmShare, DeleteFiles, Instruction, LoadManifest
 from polaris_relay.custody.relay.ledger_group import LedgerGroup
+from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.custody_messages import (
     MAX_MANIFESTS_PER_REQUEST,
+    EvictionNotice,
     ManifestDelivery,
     ManifestRequest,
     RelayReport,
     ReleaseFiles,
+    ReportRequest,
     ShareQuery,
     ShareReply,
 )
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.network import Outbox
+from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.shares import NO_CLAIMS, Share, ShareClaims, ShareRule, StorageFault
 
 REPORT_INTERVAL_S = 0.5
 CONFIRMATION_TIMEOUT_S = 20.0
 """A repeated query is ignored for this long while its first confirmation runs."""
+RELEASE_TIMEOUT_S = 120.0
+"""A release is ignored this long after its query was answered, because its ledger may have been paused."""
 MAX_TRACKED_QUERIES = 4096
 
 
@@ -44,11 +52,9 @@ class StoreState(Protocol):
     @property
     def manifests(self) -> SequenceSet: ...
     @property
-    def intact(self) -> SequenceSet: ...
+    def claims(self) -> ShareClaims: ...
     @property
-    def confirmation_count(self) -> int: ...
-    @property
-    def generation(self) -> int: ...
+    def faults(self) -> tuple[StorageFault, ...]: ...
     @property
     def free_bytes(self) -> int: ...
     @property
@@ -57,12 +63,21 @@ class StoreState(Protocol):
 
 class _Query(NamedTuple):
     query_id: int
+    ledger: str
     sequence: SequenceNumber
+    reply_time: float = -math.inf
+
+
+class _Deletion(NamedTuple):
+    released: SequenceSet
+    evicted: SequenceSet
 
 
 class ShareReporter:
     def __init__(
         self,
+        config: ClusterConfig,
+        node_name: str,
         ledgers: LedgerGroup,
         incarnation: bytes,
         store: StoreState,
@@ -70,6 +85,10 @@ class ShareReporter:
         outbox: Outbox,
         instructions: list[Instruction],
     ) -> None:
+        self._node_name = node_name
+        self._site = config.nodes[node_name].site
+        self._placement = Placement(config)
+        self._layout = tuple(self._placement.list_relays(self._site))
         self._ledgers = ledgers
         self._incarnation = incarnation
         self._store = store
@@ -77,107 +96,113 @@ class ShareReporter:
         self._outbox = outbox
         self._instructions = instructions
         self._version = 0
-        self._reported_intact = store.intact
-        self._unacknowledged_losses = EMPTY_SEQUENCES
-        self._loss_version = 0
+        self._nonces: dict[str, int] = {}
+        self._broadcast_claims = NO_CLAIMS
         self._next_report_time = 0.0
         self._retry_times: FIFOCache[int, float] = FIFOCache(MAX_TRACKED_QUERIES)
         """By query ID, the time from which a repeated query starts another confirmation."""
         self._latest_queries: FIFOCache[ObjectKey, _Query] = FIFOCache(MAX_TRACKED_QUERIES)
-        self._running_deletions: dict[ObjectKey, SequenceNumber] = {}
+        self._running_deletions: dict[ObjectKey, _Deletion] = {}
 
-    def handle_ledger_connected(self, now: float) -> None:
-        self._latest_queries.clear()
-        self._send_report(now)
+    def handle_ledger_connected(self, ledger: str, now: float) -> None:
+        for key in [key for key, query in self._latest_queries.items() if query.ledger == ledger]:
+            del self._latest_queries[key]
+        self._broadcast_report(now)
 
     def handle_tick(self, now: float) -> None:
-        if self._record_losses() or now >= self._next_report_time:
-            self._send_report(now)
+        if now >= self._next_report_time or self._store.claims != self._broadcast_claims:
+            self._broadcast_report(now)
+
+    def handle_report_request(self, ledger: str, request: ReportRequest) -> None:
+        self._nonces[ledger] = request.nonce
+        self._outbox.send(ledger, self._create_report())
 
     def handle_query(self, ledger: str, query: ShareQuery, now: float) -> None:
-        self._record_losses()
-        incarnation, version = query.acknowledged
-        if incarnation == self._incarnation and version >= self._loss_version:
-            self._unacknowledged_losses = EMPTY_SEQUENCES
-        is_deleting = query.manifest.object_key in self._running_deletions
-        if incarnation != self._incarnation or query.manifest.sequence in self._unacknowledged_losses:
-            self._send_report(now)
-        elif not is_deleting and now >= self._retry_times.get(query.query_id, now):
-            self._record_query(query, now)
-            callback = partial(self._send_share, ledger, query.query_id)
+        key = query.manifest.object_key
+        if query.acknowledged[0] != self._incarnation:
+            self._outbox.send(ledger, self._create_report())
+        elif key not in self._running_deletions and now >= self._retry_times.get(query.query_id, now):
+            self._record_query(ledger, query, now)
             manifest = intern_manifest(query.manifest)
-            was_intact = manifest.sequence in self._reported_intact
-            self._instructions.append(
-                ConfirmShare(manifest, query.verify, query.generation, was_intact, callback)
-            )
+            candidates = self._list_candidate_shares(manifest, query.absent_relays)
+            callback = partial(self._send_share, ledger, key, query.query_id)
+            self._instructions.append(ConfirmShare(manifest, query.verify, candidates, callback))
 
     def handle_release(self, release: ReleaseFiles, now: float) -> None:
-        files = [file for file in release.files if self._is_latest_query(file.object_key, release.query_id)]
-        keys = {file.object_key for file in files}
-        for key in keys:
-            self._running_deletions[key] = self._latest_queries.pop(key).sequence
-        if files:
-            self._send_report(now)
-            self._instructions.append(DeleteFiles(files, partial(self._finish_deletion, keys)))
+        queries = self._latest_queries.items()
+        key = next((key for key, query in queries if query.query_id == release.query_id), None)
+        if key is None or now > (query := self._latest_queries.pop(key)).reply_time + RELEASE_TIMEOUT_S:
+            return
+        released = SequenceSet.from_numbers([query.sequence])
+        evicted = released if release.is_eviction else EMPTY_SEQUENCES
+        self._running_deletions[key] = _Deletion(released, evicted)
+        self._broadcast_report(now)
+        files = [file for file in release.files if file.object_key == key]
+        self._instructions.append(DeleteFiles(files, evicted, partial(self._finish_deletion, key)))
+
+    def handle_eviction_notice(self, notice: EvictionNotice) -> None:
+        self._instructions.append(DeleteFiles([], notice.sequences, self._broadcast_report))
 
     def handle_manifest_request(self, ledger: str, request: ManifestRequest) -> None:
         for sequence in itertools.islice(request.sequences, MAX_MANIFESTS_PER_REQUEST):
             self._instructions.append(LoadManifest(sequence, partial(self._send_manifest, ledger)))
 
-    def _is_latest_query(self, key: ObjectKey, query_id: int) -> bool:
-        return key in self._latest_queries and self._latest_queries[key].query_id == query_id
+    def _list_candidate_shares(
+        self, manifest: Manifest, absent: tuple[str, ...]
+    ) -> dict[ShareRule, RangeSet]:
+        """Return this relay's share under the rules that may describe it, including those that did so far."""
+        earlier = [(rule.layout, rule.absent) for rule in self._store.claims.list_rules(manifest.sequence)]
+        absent = tuple(relay for relay in self._layout if relay in absent)
+        candidates = {}
+        for layout, excluded in dict.fromkeys([(self._layout, ()), (self._layout, absent), *earlier]):
+            if len(excluded) < len(layout):
+                rule, shares = self._placement.assign_shares(self._site, manifest, layout, excluded)
+                candidates[rule] = shares.get(self._node_name, EMPTY_RANGES)
+        return candidates
 
-    def _record_query(self, query: ShareQuery, now: float) -> None:
+    def _record_query(self, ledger: str, query: ShareQuery, now: float) -> None:
         key = query.manifest.object_key
         if query.query_id not in self._retry_times:
-            self._latest_queries[key] = _Query(query.query_id, query.manifest.sequence)
+            self._latest_queries[key] = _Query(query.query_id, ledger, query.manifest.sequence)
         elif not self._is_latest_query(key, query.query_id):
             self._latest_queries.pop(key, None)
         self._retry_times[query.query_id] = now + CONFIRMATION_TIMEOUT_S
 
-    def _finish_deletion(self, keys: set[ObjectKey], now: float) -> None:
-        for key in keys:
-            del self._running_deletions[key]
+    def _is_latest_query(self, key: ObjectKey, query_id: int) -> bool:
+        return key in self._latest_queries and self._latest_queries[key].query_id == query_id
 
-    def _send_report(self, now: float) -> None:
-        self._next_report_time = now + REPORT_INTERVAL_S
+    def _finish_deletion(self, key: ObjectKey, now: float) -> None:
+        del self._running_deletions[key]
+
+    def _broadcast_report(self, now: float) -> None:
+        self._next_report_time, self._broadcast_claims = now + REPORT_INTERVAL_S, self._store.claims
         self._ledgers.send_to_all(self._create_report())
 
-    def _send_share(
-        self, ledger: str, query_id: int, held: list[int], corrupt: list[int], now: float
-    ) -> None:
+    def _send_share(self, ledger: str, key: ObjectKey, query_id: int, share: Share, now: float) -> None:
         self._retry_times[query_id] = -math.inf
-        self._outbox.send(ledger, ShareReply(query_id, held, corrupt, self._create_report()))
+        if self._is_latest_query(key, query_id):
+            self._latest_queries[key] = self._latest_queries[key]._replace(reply_time=now)
+        reply = ShareReply(query_id, share.held, share.corrupt, self._create_report(), share.faults)
+        self._outbox.send(ledger, reply)
 
     def _send_manifest(self, ledger: str, manifest: Manifest | None, now: float) -> None:
         if manifest is not None:
             self._outbox.send(ledger, ManifestDelivery(manifest))
 
-    def _record_losses(self) -> bool:
-        """Return whether a sequence has left `intact` since the last call."""
-        previous, self._reported_intact = self._reported_intact, self._store.intact
-        # A confirmation queued before the sequence was first intact can add it again after a loss.
-        if self._unacknowledged_losses:
-            self._reported_intact -= self._unacknowledged_losses
-        if self._running_deletions:
-            self._reported_intact -= SequenceSet.from_numbers(self._running_deletions.values())
-        if previous is self._reported_intact or not (losses := previous - self._reported_intact):
-            return False
-        self._unacknowledged_losses |= losses
-        self._loss_version = self._version + 1
-        return True
-
     def _create_report(self) -> RelayReport:
-        self._record_losses()
+        claims = self._store.claims
+        for released, evicted in self._running_deletions.values():
+            claims = claims.without_shares(released).with_evictions(evicted)
         self._version += 1
         return RelayReport(
             incarnation=self._incarnation,
             version=self._version,
             manifests=self._store.manifests,
-            intact=self._reported_intact,
             free_bytes=self._store.free_bytes,
             capacity_bytes=self._store.capacity_bytes,
             pipeline_ids=self._pipeline_ids,
-            confirmation_count=self._store.confirmation_count,
-            generation=self._store.generation,
+            claims=claims,
+            layout=self._layout,
+            nonces=tuple(self._nonces.values()),
+            faults=self._store.faults,
         )

@@ -3,6 +3,8 @@
 Invariants:
 - A block is sent only if the peer is not known to hold it and it is not in flight.
 - After a lost chunk, a refusal or a timeout, the peer is queried before a block is sent again.
+- After a refusal, one block is sent alone until the peer has accepted it, so a peer that keeps refusing a
+  file costs one query and at most one block per back-off interval.
 - A transfer ends only with a custody signal for the whole file, or when the caller removes it.
 """
 
@@ -51,6 +53,8 @@ class Transfer:
     query_ids: tuple[int, ...] = ()
     """Unanswered queries since the last loss. A late answer counts, so a slow peer still makes progress."""
     backoff_s: float = MIN_BACKOFF_S
+    is_probing: bool = False
+    """The peer has refused the file, and has accepted no block of it since."""
     arrival_index: int = 0
 
     @property
@@ -59,7 +63,7 @@ class Transfer:
 
     @property
     def unsent(self) -> RangeSet:
-        if self.acknowledged is None:
+        if self.acknowledged is None or (self.is_probing and self.in_flight):
             return EMPTY_RANGES
         return self.available - self.acknowledged - self.in_flight
 
@@ -142,7 +146,7 @@ class TransferQueue:
         if transfer is None or transfer.urgency.priority is not priority:
             return None
         start, stop = transfer.unsent.boundaries[:2]
-        stop = min(stop, start + max(1, max_bytes // BLOCK_BYTES))
+        stop = min(stop, start + (1 if transfer.is_probing else max(1, max_bytes // BLOCK_BYTES)))
         chunk = Chunk(
             transfer.file, start, stop, transfer.urgency, now - transfer.readout, transfer.forwarding
         )
@@ -209,6 +213,8 @@ class TransferQueue:
 
     def _acknowledge_blocks(self, transfer: Transfer, blocks: RangeSet, now: float) -> None:
         transfer.acknowledged = blocks
+        if transfer.in_flight & blocks:
+            transfer.is_probing = False
         transfer.in_flight -= blocks
         if transfer.unsent and not transfer.in_flight:
             self._timers.pop(transfer, None)
@@ -220,6 +226,7 @@ class TransferQueue:
         if transfer.acknowledged is None and not transfer.query_ids:
             return
         transfer.acknowledged, transfer.query_ids, transfer.in_flight = None, (), EMPTY_RANGES
+        transfer.is_probing = True
         self._timers[transfer] = now + transfer.backoff_s
         transfer.backoff_s = min(2 * transfer.backoff_s, MAX_BACKOFF_S)
         self._update_queues(transfer)

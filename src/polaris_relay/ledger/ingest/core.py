@@ -208,8 +208,7 @@ class IngestCore:
     ) -> UploadPlan:
         state, key = self._state, submission.object_key
         relays = state.holdings.reports.keys() & state.view.responsive_peers
-        acquisitions = filter(None, map(self._acquirer.acquisitions.get, contents.sequences))
-        lost_files = {file for acquisition in acquisitions for file in acquisition.missing}
+        lost_files = set[FileKey]().union(*map(self._acquirer.list_missing_files, contents.sequences))
         held_files = {entry.file for entry in contents.entries.values()} - lost_files
         if open_object := self._open_objects.objects.get(key):
             for relay in relays & open_object.files_by_relay.keys():

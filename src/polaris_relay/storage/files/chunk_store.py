@@ -33,6 +33,7 @@ from polaris_relay.storage.files.digests import (
     read_chunk_data,
 )
 from polaris_relay.storage.files.disk_space import DiskSpace
+from polaris_relay.storage.files.faults import FaultLog
 from polaris_relay.storage.files.file_index import FileIndex
 from polaris_relay.storage.files.layout import StoreLayout, format_partial_name, list_directory
 from polaris_relay.storage.files.locks import FileLocks
@@ -49,22 +50,13 @@ _MIN_FILES_PER_LISTING = 32
 """Fewer files are looked up one by one, because their directory may have thousands of entries."""
 
 
-def _report_failure(error: Exception, file: FileKey) -> Refusal:
-    """Log `error`, unless it is a full disk, and return the refusal that it causes."""
-    if isinstance(error, OSError):
-        error = convert_os_error(error, file)
-    if isinstance(error, StorageFullError):
-        return Refusal.DEPLETED_STORAGE
-    logger.error("%s", error, extra={"image_id": file.object_key.object_id})
-    return Refusal.CHECKSUM_MISMATCH if isinstance(error, CorruptDataError) else Refusal.STORAGE_FAILURE
-
-
 class ChunkStore:
     """FileStore documents the methods that it exposes."""
 
     def __init__(self, directory: Path, capacity_bytes: int | None) -> None:
         self.layout = StoreLayout(directory)
         self.counters = StoreCounters()
+        self.faults = FaultLog()
         self.locks = FileLocks()
         self.partials = PartialStore(self.layout, self.locks)
         self.transit = TransitCache(self.locks)
@@ -126,7 +118,7 @@ class ChunkStore:
                 transit = self.transit.get_partial(chunk.file)
                 return (transit.read_chunk(chunk) if transit else None) or self._read_from_disk(chunk)
             except _STORAGE_ERRORS as error:
-                _report_failure(error, chunk.file)
+                self._report_failure(error, chunk.file)
                 return None
 
     def get_path(self, file: FileKey) -> Path | None:
@@ -135,7 +127,7 @@ class ChunkStore:
                 if path := self.complete.find_path(file):
                     return path
             except _STORAGE_ERRORS as error:
-                _report_failure(error, file)
+                self._report_failure(error, file)
             transit = self._get_checked_transit(file)
             if transit is None or not transit.has_all_blocks:
                 return None
@@ -193,6 +185,18 @@ class ChunkStore:
         self.transit.evict_idle_files(idle_s=0)
         self.index.close()
 
+    def _report_failure(self, error: Exception, file: FileKey) -> Refusal:
+        """Log `error`, unless it is a full disk, and return the refusal that it causes."""
+        if isinstance(error, OSError):
+            error = convert_os_error(error, file)
+        if isinstance(error, StorageFullError):
+            return Refusal.DEPLETED_STORAGE
+        logger.error("%s", error, extra={"image_id": file.object_key.object_id})
+        if isinstance(error, CorruptDataError):
+            return Refusal.CHECKSUM_MISMATCH
+        self.faults.record_fault(file.object_key, file.name, error)
+        return Refusal.STORAGE_FAILURE
+
     def _write_durably(self, file: FileKey, writes: list[ChunkWrite]) -> FileCustody:
         total_bytes = sum(chunk.size for chunk, _ in writes)
         try:
@@ -208,7 +212,7 @@ class ChunkStore:
             self.counters.increment("duplicate_bytes", total_bytes - written_bytes)
             return self._finalize_partial(partial) or self._get_durable_custody(file)
         except _STORAGE_ERRORS as error:
-            return replace(self._get_durable_custody(file), refusal=_report_failure(error, file))
+            return replace(self._get_durable_custody(file), refusal=self._report_failure(error, file))
 
     def _write_whole_file(self, chunk: Chunk, data: ChunkData) -> FileCustody:
         file = chunk.file
@@ -253,7 +257,7 @@ class ChunkStore:
                 if custody:
                     return custody
         except _STORAGE_ERRORS as error:
-            _report_failure(error, file)
+            self._report_failure(error, file)
             return FileCustody(file, EMPTY_RANGES)
         return FileCustody(file, file.all_blocks)
 
@@ -282,7 +286,7 @@ class ChunkStore:
             self._copy_durable_blocks(transit, writes[0][0])
             return transit.get_custody() if self._get_checked_transit(file) is transit else durable
         except OSError as error:
-            _report_failure(error, file)
+            self._report_failure(error, file)
             return durable
 
     def _copy_durable_blocks(self, transit: PartialFile, template: Chunk) -> None:

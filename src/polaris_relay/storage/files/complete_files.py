@@ -196,10 +196,9 @@ class CompleteFiles:
         return actual.block_digests
 
     def _quarantine_file(self, file: FileKey, path: Path) -> None:
-        self._index.revoke_object(file.object_key)
-        self._index.commit()
-        destination = durable.quarantine_file(path, self._layout.quarantine_directory)
-        self._index.remove_entry(file, self._is_alternate(file, path))
+        with self._index.suspend_claims([file.object_key]):
+            destination = durable.quarantine_file(path, self._layout.quarantine_directory)
+            self._index.remove_entry(file, self._is_alternate(file, path))
         self._counters.increment("quarantined_files")
         logger.error(
             "digest mismatch: file=%s quarantined=%s",

@@ -3,9 +3,10 @@
 Invariants:
 - The files are the truth and the rows are a write-behind cache. A missing or stale entry costs one read of
   the file, so no custody signal waits for a commit, and one commit covers every change since the last.
-- A sequence is in `intact` only while its object's row lists it. Removing an entry removes those sequences.
-- The stored `intact` is trusted only if the marker file exists. The marker is deleted, which a full disk
-  permits, when a removal from `intact` cannot be committed.
+- A share is claimed only while its object's row lists the sequence and every file of the claim. Removing an
+  entry revokes the claims of that row.
+- The stored claims are trusted only if the marker file exists. The marker is deleted, which a full disk
+  permits, when a revocation cannot be committed.
 - Lock order: a FileLock, `_database_mutex`, `_mutex`. Only a cache miss waits for a commit's sync.
 """
 
@@ -14,7 +15,7 @@ import logging
 import sqlite3
 import threading
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Collection, Container, Iterator, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -22,8 +23,11 @@ from msgspec.structs import replace
 from polaris_relay.model.durable import sync_directory
 from polaris_relay.model.errors import CorruptDataError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.records import T, decode_record, encode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.shares import NO_CLAIMS, ShareClaims, ShareRule
 from polaris_relay.storage.database import Database, DatabaseLostError
 from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.storage.files.manifest_files import scan_manifests
@@ -61,16 +65,23 @@ class ObjectRow(msgspec.Struct, array_like=True):
 
 class Summary(msgspec.Struct, frozen=True):
     manifests: SequenceSet = EMPTY_SEQUENCES
-    intact: SequenceSet = EMPTY_SEQUENCES
+    claims: ShareClaims = NO_CLAIMS
+    """Absent from a catalog of release 0.3.0. The ledger then has each share confirmed from the rows."""
     used_bytes: int = 0
-    confirmation_count: int = 0
-    has_new_entries: bool = True
-    """Whether an entry was added since the last confirmation. Only then does the next one count."""
-    generation: int = 0
 
 
 def _get_entry_key(file: FileKey, is_alternate: bool) -> str:
     return f"{file.digest.hex()}/{file.name}" if is_alternate else file.name
+
+
+def _find_entries(row: ObjectRow, manifest: Manifest, excluded_names: Container[str | None]) -> RangeSet:
+    indexed = {(entry.name, entry.digest) for entry in row.entries.values()}
+    files = enumerate(entry.file for entry in manifest.entries)
+    return RangeSet.from_values(
+        index
+        for index, file in files
+        if (file.name, file.digest) in indexed and file.name not in excluded_names
+    )
 
 
 class FileIndex:
@@ -83,20 +94,17 @@ class FileIndex:
         self._database_mutex = threading.Lock()
         self._cached_rows: OrderedDict[ObjectKey, ObjectRow] = OrderedDict()
         self._dirty_rows: dict[ObjectKey, ObjectRow] = {}
+        self._suspended_keys: list[ObjectKey] = []
+        self._revocation_count = self._committed_revocation_count = 0
         self._database = self._open_database()
         stored = self._query_records(Summary, "summary")
         if stored:
             self.summary = stored[0][1]
-        self._written_summary = self._committed_summary = self.summary
-        self.confirmation_count = self.summary.confirmation_count
-        """As of the last finished `commit`, so that a crash during one does not look like a rollback.
-
-        A failed commit counts too: its confirmation is still sent, and a rollback to before it must show.
-        """
+        self._written_summary = self.summary
         if not stored:
             self._rebuild()
         elif not layout.catalog_marker_path.exists():
-            self.summary = replace(self.summary, intact=EMPTY_SEQUENCES)
+            self.summary = replace(self.summary, claims=ShareClaims(evicted=self.summary.claims.evicted))
 
     def get_entry(self, file: FileKey, is_alternate: bool) -> IndexEntry | None:
         """Return the entry for a path of `file`. The primary path may hold another digest."""
@@ -116,7 +124,7 @@ class FileIndex:
         entry_key = _get_entry_key(file, is_alternate)
         with self._lock_row(file.object_key) as row:
             used_bytes = self.summary.used_bytes + (0 if entry_key in row.entries else file.size)
-            self.summary = replace(self.summary, used_bytes=used_bytes, has_new_entries=True)
+            self.summary = replace(self.summary, used_bytes=used_bytes)
             row.entries[entry_key] = IndexEntry(file.name, file.size, file.digest, is_alternate, mtime_ns)
             self._dirty_rows[row.key] = row
 
@@ -127,38 +135,57 @@ class FileIndex:
                 self._revoke_row(row)
 
     def revoke_object(self, key: ObjectKey) -> None:
-        """Remove the object's sequences from `intact`."""
+        """Remove the claims of the object's manifests."""
         with self._lock_row(key) as row:
             self._revoke_row(row)
 
-    def confirm_sequence(
-        self, key: ObjectKey, sequence: SequenceNumber, is_intact: bool, generation: int, was_intact: bool
-    ) -> set[tuple[str, bytes]]:
-        """Record a stored manifest, and return the names and digests that are indexed at that instant."""
-        with self._lock_row(key) as row:
-            is_revoked = was_intact and sequence not in self.summary.intact
-            if sequence not in row.sequences:
-                row.sequences = row.sequences.with_number(sequence)
-                self._dirty_rows[key] = row
-            self.summary = replace(
-                self.summary,
-                manifests=self.summary.manifests.with_number(sequence),
-                intact=self.summary.intact.with_number(sequence),
-                confirmation_count=self.summary.confirmation_count + self.summary.has_new_entries,
-                has_new_entries=False,
-                generation=max(self.summary.generation, generation),
-            )
-            if is_revoked or not is_intact:
-                self._revoke_row(row)
-            return {(entry.name, entry.digest) for entry in row.entries.values()}
+    @contextlib.contextmanager
+    def suspend_claims(self, keys: Collection[ObjectKey]) -> Iterator[None]:
+        """Revoke the objects durably, and let nothing claim them while their files are being removed."""
+        with self._mutex:
+            self._suspended_keys.extend(keys)
+        try:
+            for key in keys:
+                self.revoke_object(key)
+            self.commit()
+            yield
+        finally:
+            with self._mutex:
+                for key in keys:
+                    self._suspended_keys.remove(key)
+
+    def find_indexed_entries(self, manifest: Manifest, excluded_names: Container[str | None]) -> RangeSet:
+        """Return the indexes of the manifest's entries whose files are indexed."""
+        with self._lock_row(manifest.object_key) as row:
+            return _find_entries(row, manifest, excluded_names)
+
+    def confirm_share(
+        self,
+        manifest: Manifest,
+        excluded_names: Container[str | None],
+        candidates: Mapping[ShareRule, RangeSet],
+    ) -> RangeSet:
+        """Record a stored manifest. Claim and return its entries that are indexed at that instant."""
+        sequence = manifest.sequence
+        with self._lock_row(manifest.object_key) as row:
+            held, claims = _find_entries(row, manifest, excluded_names), self.summary.claims
+            if row.key not in self._suspended_keys:
+                claims = claims.with_share(sequence, held, candidates)
+                if sequence not in row.sequences:
+                    row.sequences = row.sequences.with_number(sequence)
+                    self._dirty_rows[row.key] = row
+            manifests = self.summary.manifests.with_number(sequence)
+            self.summary = replace(self.summary, manifests=manifests, claims=claims)
+            return held
+
+    def record_evictions(self, sequences: SequenceSet) -> None:
+        with self._mutex:
+            self.summary = replace(self.summary, claims=self.summary.claims.with_evictions(sequences))
 
     def remove_manifest(self, sequence: SequenceNumber) -> None:
         with self._mutex:
-            self.summary = replace(
-                self.summary,
-                manifests=self.summary.manifests.without_number(sequence),
-                intact=self.summary.intact.without_number(sequence),
-            )
+            self.summary = replace(self.summary, manifests=self.summary.manifests.without_number(sequence))
+            self._revoke_sequences(SequenceSet.from_numbers([sequence]))
 
     def list_rows(self, before_row_id: float, limit: int) -> list[tuple[int, ObjectRow]]:
         """Return written rows with their row IDs, most recently changed first."""
@@ -167,18 +194,16 @@ class FileIndex:
             return self._query_records(ObjectRow, source, before_row_id, limit)
 
     def commit(self) -> None:
-        """Make every change durable. If that fails, no revoked sequence returns to `intact` on restart."""
+        """Make every change durable. If that fails, no revoked claim returns on restart."""
         with self._database_mutex:
-            confirmation_count = self.summary.confirmation_count
             try:
                 self._commit_changes()
             except DatabaseLostError as error:
                 self._handle_loss(error)
             except (RetryableError, OSError) as error:
                 logger.debug("catalog commit postponed: %s", error)
-                if self._database is None or self._committed_summary.intact - self.summary.intact:
+                if self._database is None or self._revocation_count > self._committed_revocation_count:
                     self._delete_marker()
-            self.confirmation_count = confirmation_count
 
     def close(self) -> None:
         self.commit()
@@ -193,7 +218,7 @@ class FileIndex:
         with self._mutex:
             rows = [replace(row, entries=row.entries.copy()) for row in self._dirty_rows.values()]
             self._dirty_rows.clear()
-            summary = self.summary
+            summary, revocation_count = self.summary, self._revocation_count
         for row in rows:
             if row.entries or row.sequences:
                 self._database.write("REPLACE INTO objects VALUES (?, ?)", (str(row.key), encode_record(row)))
@@ -203,7 +228,7 @@ class FileIndex:
             self._database.write("REPLACE INTO summary VALUES (0, ?)", (encode_record(summary),))
             self._written_summary = summary
         self._database.commit()
-        self._committed_summary = summary
+        self._committed_revocation_count = revocation_count
         if not self._layout.catalog_marker_path.exists():
             self._layout.catalog_marker_path.touch()
 
@@ -212,8 +237,12 @@ class FileIndex:
             self._layout.catalog_marker_path.unlink()
             sync_directory(self._layout.root)
 
+    def _revoke_sequences(self, sequences: SequenceSet) -> None:
+        self._revocation_count += bool(sequences)
+        self.summary = replace(self.summary, claims=self.summary.claims.without_shares(sequences))
+
     def _revoke_row(self, row: ObjectRow) -> None:
-        self.summary = replace(self.summary, intact=self.summary.intact - row.sequences)
+        self._revoke_sequences(row.sequences)
         row.sequences = EMPTY_SEQUENCES
         self._dirty_rows[row.key] = row
 
@@ -274,7 +303,7 @@ class FileIndex:
             self._cached_rows.clear()
             self._dirty_rows.clear()
             self.summary = self._written_summary = Summary(
-                confirmation_count=self.summary.confirmation_count, generation=self.summary.generation
+                claims=ShareClaims(evicted=self.summary.claims.evicted)
             )
         self._database = self._open_empty_database()
         manifests = scan_manifests(self._layout)

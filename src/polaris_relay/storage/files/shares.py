@@ -1,24 +1,20 @@
 """Blocking operations on a relay's share of an object: the files of a manifest that this relay holds."""
 
-from collections.abc import Sequence
+import logging
+from collections.abc import Mapping, Sequence
 
-import msgspec
-
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import Manifest
-from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.ranges import RangeSet
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.shares import Share, ShareRule, StorageFault
 from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.file_index import ObjectRow
 from polaris_relay.storage.files.layout import list_directory
 from polaris_relay.storage.files.manifest_files import has_identical_manifest, read_manifest, write_manifest
 
-
-class Share(msgspec.Struct, frozen=True):
-    """Indexes into the manifest's entries."""
-
-    held: list[int]
-    corrupt: list[int]
-    """Files that a verification has just quarantined."""
+logger = logging.getLogger(__name__)
 
 
 def get_manifest(store: ChunkStore, sequence: SequenceNumber) -> Manifest | None:
@@ -29,64 +25,75 @@ def get_manifest(store: ChunkStore, sequence: SequenceNumber) -> Manifest | None
 
 
 def confirm_share(
-    store: ChunkStore, manifest: Manifest, verify: bool, generation: int, was_intact: bool
+    store: ChunkStore, manifest: Manifest, verify: bool, candidates: Mapping[ShareRule, RangeSet]
 ) -> Share:
-    sequence = manifest.sequence
-    is_stored = sequence in store.index.summary.manifests and (
-        has_identical_manifest(store.layout, manifest) or get_manifest(store, sequence) is not None
-    )
-    if not is_stored:
-        write_manifest(store.layout, manifest)
-    files = [entry.file for entry in manifest.entries]
-    held, corrupt = [], []
-    is_intact = True
+    key, files = manifest.object_key, [entry.file for entry in manifest.entries]
+    corrupt, faults = [], []
     absent_files = store.find_absent_files(files)
     for index, file in enumerate(files):
-        if file in absent_files:
-            continue
-        with store.locks.get_lock(file):
-            indexed_path = store.complete.get_indexed_path(file)
-            was_present = verify and indexed_path is not None and indexed_path.exists()
-            if _check_file(store, file, verify):
-                held.append(index)
-            elif indexed_path:
-                is_intact = False
-                if was_present:
-                    corrupt.append(index)
-    # A file lost since its check has not revoked this sequence, so it must not be reported.
-    indexed = store.index.confirm_sequence(manifest.object_key, sequence, is_intact, generation, was_intact)
+        try:
+            if file not in absent_files and _check_file(store, file, verify):
+                corrupt.append(index)
+        except (OSError, RetryableError) as error:
+            faults.append(store.faults.record_fault(key, file.name, error))
+    unreadable_names = {fault.file_name for fault in faults}
+    if manifest_fault := _store_manifest(store, manifest):
+        faults.append(manifest_fault)
+        held = store.index.find_indexed_entries(manifest, unreadable_names)
+    else:
+        held = store.index.confirm_share(manifest, unreadable_names, candidates)
+        store.faults.clear_faults(key, {None, *(files[index].name for index in held)})
     store.index.commit()
-    return Share([index for index in held if (files[index].name, files[index].digest) in indexed], corrupt)
+    if faults:
+        logger.error("cannot access %s: %s", key, faults[0].cause, extra={"image_id": key.object_id})
+    return Share(list(held), corrupt, tuple(faults))
+
+
+def _store_manifest(store: ChunkStore, manifest: Manifest) -> StorageFault | None:
+    sequence = manifest.sequence
+    try:
+        is_stored = sequence in store.index.summary.manifests and (
+            has_identical_manifest(store.layout, manifest) or get_manifest(store, sequence) is not None
+        )
+        if not is_stored:
+            write_manifest(store.layout, manifest)
+    except (OSError, RetryableError) as error:
+        return store.faults.record_fault(manifest.object_key, None, error)
+    return None
 
 
 def _check_file(store: ChunkStore, file: FileKey, verify: bool) -> bool:
-    path = store.complete.find_path(file)
-    if path is not None and verify:
-        path = store.verify_complete_file(file, path)
-    if path is None:
-        return False
-    if path != store.layout.get_file_path(file):
-        content = store.complete.find_primary_content(file)
-        if content is None or not store.is_in_confirmed_manifest(content):
-            store.complete.claim_primary_path(file)
-    return True
+    """Reconcile the index with the disk for `file`. Returns True if a verification has quarantined it."""
+    with store.locks.get_lock(file):
+        indexed_path = store.complete.get_indexed_path(file)
+        was_present = verify and indexed_path is not None and indexed_path.exists()
+        path = store.complete.find_path(file)
+        if path is not None and verify:
+            path = store.verify_complete_file(file, path)
+        if path is not None and path != store.layout.get_file_path(file):
+            content = store.complete.find_primary_content(file)
+            if content is None or not store.is_in_confirmed_manifest(content):
+                store.complete.claim_primary_path(file)
+        return path is None and was_present
 
 
-def delete_files(store: ChunkStore, files: Sequence[FileKey]) -> None:
-    """Revoke the objects durably first, so that a crash never leaves a deleted file's sequence intact."""
-    for key in {file.object_key for file in files}:
-        store.index.revoke_object(key)
-    store.index.commit()
-    for file in files:
-        store.delete_file(file)
+def delete_files(store: ChunkStore, files: Sequence[FileKey], evicted: SequenceSet) -> None:
+    store.index.record_evictions(evicted)
+    with store.index.suspend_claims({file.object_key for file in files}):
+        for file in files:
+            store.delete_file(file)
     store.index.commit()
 
 
 def detect_missing_files(store: ChunkStore, row: ObjectRow) -> None:
-    """Revoke the object if a file of `row` no longer exists, at the cost of one directory listing."""
-    names = list_directory(store.layout.get_object_directory(row.key))
-    for entry in row.entries.values():
-        if entry.is_alternate or entry.name not in names:
-            file = entry.get_file(row.key)
-            with store.locks.get_lock(file):
-                store.complete.find_path(file)
+    """Revoke the object if a file of `row` is gone or inaccessible, at the cost of one directory listing."""
+    try:
+        names = list_directory(store.layout.get_object_directory(row.key))
+        for entry in row.entries.values():
+            if entry.is_alternate or entry.name not in names:
+                file = entry.get_file(row.key)
+                with store.locks.get_lock(file):
+                    store.complete.find_path(file)
+    except OSError as error:
+        store.faults.record_fault(row.key, None, error)
+        store.index.revoke_object(row.key)

@@ -14,6 +14,8 @@ import sys
 from collections.abc import Iterator
 from typing import Any, NamedTuple, cast
 
+from polaris_relay.model.shares import StorageFault
+
 LENGTH_PREFIX = struct.Struct("=I")
 MAX_SHARED_PAYLOAD_BYTES = 4 * 1024**2
 """Payloads of one message beyond this size go through the socket."""
@@ -54,9 +56,8 @@ class Reply(NamedTuple):
     used_bytes: int
     counters: dict[str, int]
     sequence_sets: bytes | None
-    """MessagePack of `manifests` and `intact`, or None if they are as in this channel's previous reply."""
-    confirmation_count: int
-    generation: int
+    """MessagePack of `manifests` and `claims`, or None if they are as in this channel's previous reply."""
+    faults: tuple[StorageFault, ...]
 
 
 def map_channel_memory(descriptor: int) -> list[memoryview]:

@@ -27,6 +27,7 @@ import msgspec
 
 from polaris_relay.model.errors import PolarisError, RetryableError
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+from polaris_relay.model.shares import NO_CLAIMS, ShareClaims, StorageFault
 from polaris_relay.runtime.shared_memory import create_memory_file
 from polaris_relay.storage.process.channel import (
     CHANNEL_POOLS,
@@ -52,8 +53,8 @@ Arguments = TypeVarTuple("Arguments")
 
 
 @functools.lru_cache(maxsize=1)
-def _decode_sequence_sets(encoded: bytes) -> tuple[SequenceSet, SequenceSet]:
-    return msgspec.msgpack.decode(encoded, type=tuple[SequenceSet, SequenceSet])
+def _decode_sequence_sets(encoded: bytes) -> tuple[SequenceSet, ShareClaims]:
+    return msgspec.msgpack.decode(encoded, type=tuple[SequenceSet, ShareClaims])
 
 
 @dataclass(slots=True)
@@ -140,17 +141,18 @@ class _Channel(asyncio.Protocol):
         self._sequence_sets = reply.sequence_sets or self._sequence_sets
         if reply.state_version > client.state_version:
             client.state_version = reply.state_version
-            client.manifests, client.intact = _decode_sequence_sets(self._sequence_sets)
+            client.manifests, client.claims = _decode_sequence_sets(self._sequence_sets)
             client.used_bytes, client.counters = reply.used_bytes, reply.counters
-            client.confirmation_count, client.generation = reply.confirmation_count, reply.generation
+            client.faults = reply.faults
 
 
 class StoreClient:
     def __init__(self, control: socket.socket) -> None:
         """`serve_store` runs at the other end of `control`."""
         self.state_version = 0
-        self.manifests = self.intact = EMPTY_SEQUENCES
-        self.used_bytes = self.confirmation_count = self.generation = 0
+        self.manifests, self.claims = EMPTY_SEQUENCES, NO_CLAIMS
+        self.faults: tuple[StorageFault, ...] = ()
+        self.used_bytes = 0
         self.counters: dict[str, int] = {}
         self.is_stopped = asyncio.Event()
         self._control = control

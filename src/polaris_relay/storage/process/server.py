@@ -22,7 +22,9 @@ from polaris_relay.model.durable import convert_os_error, create_directory, open
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.shares import Share, ShareClaims, ShareRule
 from polaris_relay.storage.files import shares
 from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.digests import Buffer
@@ -75,7 +77,7 @@ class StoreOperations:
         self._is_initialized = False
         self._state_versions = itertools.count(1)
         self._state_mutex = threading.Lock()
-        self._sequence_sets: tuple[SequenceSet, SequenceSet] | None = None
+        self._sequence_sets: tuple[SequenceSet, ShareClaims] | None = None
         self._encoded_sets = b""
 
     def open_store(self, directory: Path, capacity_bytes: int | None) -> None:
@@ -125,24 +127,22 @@ class StoreOperations:
     def verify_file(self, file: FileKey) -> bool:
         return self._store.verify_file(file)
 
-    def confirm_share(
-        self, manifest: Manifest, verify: bool, generation: int, was_intact: bool
-    ) -> shares.Share:
-        return shares.confirm_share(self._store, manifest, verify, generation, was_intact)
+    def confirm_share(self, manifest: Manifest, verify: bool, candidates: dict[ShareRule, RangeSet]) -> Share:
+        return shares.confirm_share(self._store, manifest, verify, candidates)
 
     def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
         return shares.get_manifest(self._store, sequence)
 
-    def delete_files(self, files: list[FileKey]) -> None:
-        shares.delete_files(self._store, files)
+    def delete_files(self, files: list[FileKey], evicted: SequenceSet) -> None:
+        shares.delete_files(self._store, files, evicted)
 
     def create_reply(self, result: object) -> Reply:
         if not self._is_initialized:
-            return Reply(result, 0, 0, {}, None, 0, 0)
+            return Reply(result, 0, 0, {}, None, ())
         store = self._store
         with self._state_mutex:
             summary, counters = store.index.summary, store.counters.values.copy()
-            sequence_sets = (summary.manifests, summary.intact)
+            sequence_sets = (summary.manifests, summary.claims)
             if sequence_sets != self._sequence_sets:
                 self._encoded_sets = msgspec.msgpack.encode(sequence_sets)
             self._sequence_sets = sequence_sets
@@ -152,8 +152,7 @@ class StoreOperations:
                 store.space.used_bytes,
                 counters,
                 self._encoded_sets,
-                store.index.confirmation_count,
-                summary.generation,
+                store.faults.list_faults(),
             )
 
 

@@ -147,11 +147,12 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
                 )
             case VerifyFile():
                 instruction.callback(store.verify_file(instruction.file), now)
-            case ConfirmShare(manifest, verify, generation, was_intact):
-                instruction.callback(*store.confirm_share(manifest, verify, generation, was_intact), now)
+            case ConfirmShare(manifest, verify, candidates):
+                instruction.callback(store.confirm_share(manifest, verify, candidates), now)
             case LoadManifest():
                 instruction.callback(self.disk.manifests.get(instruction.sequence), now)
             case DeleteFiles():
+                store.record_evictions(instruction.evicted)
                 for file in instruction.files:
                     self._delete_file(file)
                 instruction.callback(now)

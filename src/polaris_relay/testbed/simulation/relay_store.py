@@ -10,6 +10,7 @@ from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.shares import NO_CLAIMS, Share, ShareClaims, ShareRule, StorageFault
 from polaris_relay.storage.space import get_reserved_bytes, is_needed_for_alerts
 
 DEFAULT_CAPACITY_BYTES = 10**12
@@ -22,13 +23,10 @@ class RelayDisk:
     blocks: dict[FileKey, RangeSet] = dataclasses.field(default_factory=dict)
     corrupt_files: set[FileKey] = dataclasses.field(default_factory=set)
     manifests: dict[SequenceNumber, Manifest] = dataclasses.field(default_factory=dict)
-    intact: SequenceSet = dataclasses.field(default_factory=SequenceSet)
+    claims: ShareClaims = NO_CLAIMS
     uploads: dict[tuple[bytes, FileKey], None] = dataclasses.field(default_factory=dict)
     """The upload log: a submission ID and a file."""
     capacity_bytes: int = DEFAULT_CAPACITY_BYTES
-    confirmation_count: int = 0
-    has_new_files: bool = True
-    generation: int = 0
 
     def is_complete(self, file: FileKey) -> bool:
         return file in self.blocks and self.blocks[file] == file.all_blocks
@@ -47,16 +45,12 @@ class MemoryFileStore:
         self.manifests = SequenceSet.from_numbers(disk.manifests)
 
     @property
-    def intact(self) -> SequenceSet:
-        return self._disk.intact
+    def claims(self) -> ShareClaims:
+        return self._disk.claims
 
     @property
-    def confirmation_count(self) -> int:
-        return self._disk.confirmation_count
-
-    @property
-    def generation(self) -> int:
-        return self._disk.generation
+    def faults(self) -> tuple[StorageFault, ...]:
+        return ()
 
     @property
     def capacity_bytes(self) -> int:
@@ -72,7 +66,6 @@ class MemoryFileStore:
         if file not in self._disk.blocks and file.size > self.free_bytes - reserved_bytes:
             return False
         self._disk.blocks[file] = self._disk.blocks.get(file, EMPTY_RANGES) | blocks
-        self._disk.has_new_files |= self._disk.is_complete(file)
         self._on_sync(file)
         return True
 
@@ -106,23 +99,19 @@ class MemoryFileStore:
             self.delete_file(file)
         return self.get_custody(file).is_complete
 
-    def confirm_share(
-        self, manifest: Manifest, verify: bool, generation: int, was_intact: bool
-    ) -> tuple[list[int], list[int]]:
-        """Return the indexes of the held entries and of the entries that this call has quarantined."""
+    def confirm_share(self, manifest: Manifest, verify: bool, candidates: dict[ShareRule, RangeSet]) -> Share:
         self._disk.manifests[manifest.sequence] = manifest
-        self._disk.confirmation_count += self._disk.has_new_files
-        self._disk.has_new_files = False
-        self._disk.generation = max(self._disk.generation, generation)
-        if not was_intact and manifest.sequence not in self.intact:
-            self.manifests = self.manifests.with_number(manifest.sequence)
-            self._disk.intact = self.intact.with_number(manifest.sequence)
-        held: list[int] = []
-        corrupt: list[int] = []
+        self.manifests = self.manifests.with_number(manifest.sequence)
+        share = Share([], [])
         for index, entry in enumerate(manifest.entries):
             if self._disk.is_complete(entry.file):
-                (held if not verify or self.verify_file(entry.file) else corrupt).append(index)
-        return held, corrupt
+                (share.held if not verify or self.verify_file(entry.file) else share.corrupt).append(index)
+        held = RangeSet.from_values(share.held)
+        self._disk.claims = self.claims.with_share(manifest.sequence, held, candidates)
+        return share
+
+    def record_evictions(self, sequences: SequenceSet) -> None:
+        self._disk.claims = self.claims.with_evictions(sequences)
 
     def delete_file(self, file: FileKey) -> None:
         self._disk.blocks.pop(file, None)
@@ -130,4 +119,4 @@ class MemoryFileStore:
         self._transit.pop(file, None)
         manifests = self._disk.manifests.values()
         revoked = (manifest.sequence for manifest in manifests if manifest.object_key == file.object_key)
-        self._disk.intact -= SequenceSet.from_numbers(revoked)
+        self._disk.claims = self.claims.without_shares(SequenceSet.from_numbers(revoked))

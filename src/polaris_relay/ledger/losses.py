@@ -1,0 +1,62 @@
+"""Decides when the missing files of an object exist at no site, and lets its batch go ahead without them."""
+
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.images import ImageTracker
+from polaris_relay.ledger.inventories import InventoryExchange
+from polaris_relay.model.config import SiteRole
+from polaris_relay.model.custody_messages import FilesLost
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber
+from polaris_relay.publication.replicas import ReplicaMonitor
+
+_MIN_AGE_DEADLINE_SHARE = 0.5
+"""Until an image has used this share of its deadline, its camera may still upload a file again."""
+
+
+class LossDetector:
+    def __init__(
+        self,
+        context: LedgerContext,
+        images: ImageTracker,
+        holdings: SiteHoldings,
+        inventories: InventoryExchange,
+        replicas: ReplicaMonitor,
+    ) -> None:
+        self._context = context
+        self._images = images
+        self._holdings = holdings
+        self._inventories = inventories
+        self._replicas = replicas
+        links = [link.sites for link in context.config.links.values() if context.site in link.sites]
+        self._neighbors = {site for sites in links for site in sites} - {context.site}
+        self.lost = EMPTY_SEQUENCES
+        """Objects that lack a file here, after a search of every neighbor, and that no site lists."""
+
+    def record_failed_search(self, sequence: SequenceNumber, files: list[FileKey], age_s: float) -> None:
+        """Record that repeated requests to the neighbors have brought none of `files`."""
+        context = self._context
+        is_overdue = age_s > _MIN_AGE_DEADLINE_SHARE * context.config.cluster.deadline_s
+        if not is_overdue or not self._holdings.is_settled or self._may_have_unreachable_copy(sequence):
+            return
+        self.lost = self.lost.with_number(sequence)
+        if context.role is SiteRole.SOURCE and sequence in self._images.without_local_batch:
+            for site in context.config.processing_sites:
+                context.outbox.send(self._replicas.get_active_ledger(site), FilesLost(sequence, files))
+
+    def handle_tick(self) -> None:
+        if not self._replicas.is_active:
+            self.lost = EMPTY_SEQUENCES
+        for site in self._context.config.sites if self.lost else ():
+            self.lost -= self._inventories.get_inventory(site).receipts
+
+    def _may_have_unreachable_copy(self, sequence: SequenceNumber) -> bool:
+        """Whether a site last listed a copy, or a neighbor, through which files leave, cannot be searched."""
+        for site in self._context.config.sites.keys() - {self._context.site}:
+            inventory = self._inventories.get_inventory(site)
+            if sequence in inventory.receipts or sequence in inventory.unavailable:
+                return True
+            is_searchable = site in self._inventories.reachable_sites and inventory.has_all_relays
+            if site in self._neighbors and not is_searchable:
+                return True
+        return False
