@@ -43,7 +43,7 @@ class LedgerDisk:
 
 
 def _is_between(time: float, since: float | None, until: float | None) -> bool:
-    return (since or 0) <= time < (math.inf if until is None else until)
+    return (-math.inf if since is None else since) <= time < (math.inf if until is None else until)
 
 
 class MemoryCatalog:
@@ -135,6 +135,8 @@ class MemoryBatchStore(BatchStore):
 
     def put_batch(self, batch: CommittedBatch, commit_time: float | None = None) -> None:
         self._on_put(batch)
+        if batch.manifest.sequence in self.sequences:
+            return
         header = create_listed_header(batch, commit_time)
         self._headers[header.sequence], self._unwritten[header.sequence] = header, batch
         self.sequences = self.sequences.with_number(header.sequence)
