@@ -1,7 +1,8 @@
 """A simulated cluster of publishers and gateways that records its messages. All times are virtual."""
 
+from polaris_relay.deployment.topology import STANDARD_SITES
 from polaris_relay.model.config import Settings
-from polaris_relay.model.publication_messages import Accept, BatchTransfer, RegisterReply
+from polaris_relay.model.publication_messages import Accept, BatchTransfer, RegisterReply, SiblingVoteRequest
 from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions
 from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
 
@@ -11,14 +12,19 @@ OCEAN_DELAY_S = 0.075
 
 
 def carries_batch(message):
+    if isinstance(message, SiblingVoteRequest):
+        return carries_batch(message.request)
     return isinstance(message, BatchTransfer | RegisterReply) or (
         isinstance(message, Accept) and message.value
     )
 
 
 class RecordingCluster(ScriptedCluster):
-    def __init__(self, scope=Scope.COMMIT, **settings):
-        super().__init__(SimulationOptions(scope, settings=Settings(**settings)))
+    def __init__(self, scope=Scope.COMMIT, ledger_count=1, relay_count=1, **settings):
+        ledger_counts = dict.fromkeys(STANDARD_SITES, ledger_count)
+        super().__init__(
+            SimulationOptions(scope, relay_count, ledger_counts=ledger_counts, settings=Settings(**settings))
+        )
         self.cut_links("public-internet")
         self.sent = []
         send_message = self.network.send_message

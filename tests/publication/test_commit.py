@@ -48,7 +48,7 @@ def test_accept_bytes_are_resent_only_after_the_transfer_timeout(is_lost, expect
     assert (MAIN, SUMMIT) not in cluster.list_transfers()
 
 
-def test_base_with_an_empty_disk_commits_new_images_during_an_ocean_outage():
+def test_base_with_an_empty_disk_commits_old_and_new_images_during_an_ocean_outage():
     cluster = RecordingCluster()
     cluster.cut_links(*OCEAN_LINKS)
     results = cluster.network.add_filter(ProcessResults)
@@ -59,7 +59,7 @@ def test_base_with_an_empty_disk_commits_new_images_during_an_ocean_outage():
     cluster.scheduler.advance_clock(1.0)
     cluster.publish_image([BASE_GATEWAY])
     assert not cluster.ledgers[BASE].machine.publisher.is_recovered
-    assert list(cluster.checker.published) == ["image-1"]
+    assert list(cluster.checker.published) == ["image-0", "image-1"]
     cluster.cut_links()
     cluster.wait_for_convergence()
 

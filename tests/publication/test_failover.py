@@ -1,12 +1,16 @@
 import pytest
 
 from polaris_relay.model.custody_messages import ProcessResults
-from polaris_relay.model.network import LinkEstimate, NetworkView
+from polaris_relay.model.network import LinkEstimate, NetworkView, Outbox
 from polaris_relay.model.publication_messages import Prepare
 from polaris_relay.publication.failover import FailoverPolicy, FailoverReason
-from polaris_relay.publication.peers import PeerMonitor
+from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, Scope
 from tests.publication.recording import BASE_GATEWAY, OCEAN_DELAY_S, OCEAN_LINKS, RecordingCluster
+
+
+def create_replica_monitor(config):
+    return ReplicaMonitor(config, BASE, bytes(16), Outbox())
 
 
 def test_main_publishes_by_default_and_base_counts_its_differing_result():
@@ -47,21 +51,24 @@ def test_base_commits_without_an_ocean_round_trip_when_the_route_is_down_or_slow
 
 def test_stalled_ocean_starts_failover_before_the_link_timeout():
     cluster = RecordingCluster()
-    monitor, link = PeerMonitor(cluster.config, BASE), LinkEstimate(None, 0.15, is_stalled=True)
+    replicas = create_replica_monitor(cluster.config)
+    monitor, link = replicas.peers, LinkEstimate(None, 0.15, is_stalled=True)
     monitor.record_message(MAIN, now=10.0)
     monitor.update_view(NetworkView(live_links=dict.fromkeys(OCEAN_LINKS, link)))
     assert not monitor.is_live(MAIN, now=10.7)
-    assert FailoverPolicy(cluster.config, monitor).find_reason(0, 10, 13, 10.7) is FailoverReason.UNREACHABLE
+    replicas.handle_tick(now=10.7)
+    assert FailoverPolicy(cluster.config, replicas).find_reason(0, 10, 13, 10.7) is FailoverReason.UNREACHABLE
 
 
 @pytest.mark.parametrize(("start_time", "expected"), [(11.9, FailoverReason.UNREACHABLE), (12.1, None)])
 def test_base_does_not_wait_for_main_just_after_an_outage(start_time, expected):
     config = RecordingCluster().config
-    monitor = PeerMonitor(config, BASE)
-    policy = FailoverPolicy(config, monitor)
+    replicas = create_replica_monitor(config)
+    monitor, policy = replicas.peers, FailoverPolicy(config, replicas)
     for now, links in ((5.0, OCEAN_LINKS), (10.0, ()), (10.05, OCEAN_LINKS)):
         monitor.update_view(NetworkView(live_links=dict.fromkeys(links, LinkEstimate(None, 0.15))))
         monitor.record_message(MAIN, now)
+        replicas.handle_tick(now)
         policy.handle_tick(now)
     monitor.record_message(MAIN, 12.5)
     assert policy.find_reason(0, start_time, deadline=15.0, now=12.5) is expected
@@ -86,7 +93,7 @@ def test_on_demand_standby_processes_only_after_failover():
 
 def test_failover_reason_is_the_timeout_once_the_threshold_has_passed():
     config = RecordingCluster().config
-    policy = FailoverPolicy(config, PeerMonitor(config, BASE))
+    policy = FailoverPolicy(config, create_replica_monitor(config))
     deadline = policy.compute_deadline(readout_time=10.0, start_time=10.0, manifest_time=10.0)
     assert policy.find_reason(0, 10.0, deadline, now=12.99) is not FailoverReason.TIMEOUT
     assert policy.find_reason(0, 10.0, deadline, now=13.0) is FailoverReason.TIMEOUT
@@ -99,5 +106,5 @@ def test_failover_reason_is_the_timeout_once_the_threshold_has_passed():
 )
 def test_threshold_runs_from_readout_but_leaves_the_primary_time(readout_time, manifest_time, expected):
     config = RecordingCluster().config
-    policy = FailoverPolicy(config, PeerMonitor(config, BASE))
+    policy = FailoverPolicy(config, create_replica_monitor(config))
     assert policy.compute_deadline(readout_time, 10.0, manifest_time) == expected

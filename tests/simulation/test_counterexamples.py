@@ -5,9 +5,12 @@ import pytest
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
 from polaris_relay.testbed.simulation.cluster import Scope
 from polaris_relay.testbed.simulation.counterexamples import COUNTEREXAMPLES
+from polaris_relay.testbed.simulation.replica_counterexamples import REPLICA_COUNTEREXAMPLES
 from polaris_relay.testbed.simulation.seeded_bugs import inject_bug
 
-pytestmark = pytest.mark.parametrize("counterexample", COUNTEREXAMPLES, ids=lambda case: case.bug)
+pytestmark = pytest.mark.parametrize(
+    "counterexample", COUNTEREXAMPLES + REPLICA_COUNTEREXAMPLES, ids=lambda case: case.bug
+)
 
 
 @pytest.mark.parametrize("scope", Scope)

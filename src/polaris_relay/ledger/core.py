@@ -31,7 +31,6 @@ from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.custody_messages import (
     FilesLost,
     ImageResolved,
-    InventoryUpdate,
     ManifestDelivery,
     ManifestRequest,
     ProcessResults,
@@ -83,7 +82,7 @@ class LedgerCore:
         self._senders = SenderFilter(config, node_name)
         self._custodian = Custodian(self.state, self._check_batch)
         self.acquirer, self.verifier = self._custodian.acquirer, self._custodian.verifier
-        self._manifest_sync = ManifestSync(self.state, self.publisher.get_stamp)
+        self._manifest_sync = ManifestSync(self.state, self.publisher)
         self._restorer = BatchRestorer(self.state, self.publisher, batches)
         self._backups = BackupScheduler(self.state, self.publisher)
         self._is_processing_site = site in config.processing_sites
@@ -111,12 +110,10 @@ class LedgerCore:
         match envelope.message:
             case message if self.ingest is not None and isinstance(message, INGEST_MESSAGES):
                 self.ingest.handle_message(envelope, now)
-            case InventoryUpdate() as update:
-                self.publisher.record_incarnation(state.config.nodes[source].site, update.incarnation)
             case ManifestRequest() as request:
                 self._manifest_sync.handle_request(source, request, now)
             case ManifestDelivery() as delivery:
-                self._handle_manifest(envelope, delivery, now)
+                self._manifest_sync.handle_delivery(envelope, delivery, now)
             case FilesLost() as loss if manifest := state.manifests.get_manifest(loss.sequence):
                 state.share_queries.start_query(manifest, partial(self._fail_lost_detectors, loss))
             case message if not isinstance(message, CUSTODIAN_MESSAGES):
@@ -159,14 +156,6 @@ class LedgerCore:
             for manifest in self.state.images.list_open_manifests():
                 self._open_image(manifest, now)
 
-    def _handle_manifest(self, envelope: Envelope, delivery: ManifestDelivery, now: float) -> None:
-        self._manifest_sync.handle_delivery(envelope, delivery, now)
-        manifest = delivery.manifest
-        if delivery.stamp is not None:
-            self.state.images.record_stamp(manifest.sequence, delivery.stamp)
-            if self.state.images.is_open(manifest.sequence):
-                self._open_image(manifest, now)
-
     def _fail_lost_detectors(self, loss: FilesLost, shares: ShareQueryResult, now: float) -> None:
         if not self.state.holdings.is_settled:
             return
@@ -180,10 +169,11 @@ class LedgerCore:
 
     def _update_state(self, now: float) -> None:
         state = self.state
-        for manifest, token in self.ingest.seal_due_objects(now) if self.ingest else ():
-            if manifest.needs_batch:
-                self.publisher.register_token(manifest, token)
+        for manifest, incarnation_token in self.ingest.seal_due_objects(now) if self.ingest else ():
+            self.publisher.register_token(manifest, incarnation_token)
             self._manifest_sync.push_manifest(manifest, now)
+        for manifest in self.publisher.take_releases():
+            self._manifest_sync.push_to_other_sites(manifest, now)
         for manifest in state.manifests.take_new_manifests():
             self._admit_manifest(manifest, now)
         for event in self.publisher.take_events():
@@ -236,10 +226,9 @@ class LedgerCore:
             self.state.outbox.send(relay, ImageResolved(key))
 
     def _open_image(self, manifest: Manifest, now: float) -> None:
-        """Give an open image to the publisher, or update its age and stamp there."""
+        """Give an open image to the publisher, or update its age there."""
         if self._is_processing_site and (resolved := self.pins.resolve_manifest(manifest, now)):
-            stamp = self.state.images.get_stamp(manifest.sequence)
-            self.publisher.add_image(resolved, now - self.state.estimate_age(manifest, now), stamp, now)
+            self.publisher.add_image(resolved, now - self.state.estimate_age(manifest, now), now)
 
     def _open_queued_images(self, now: float) -> None:
         # Only an image whose files are here or on their way is worth a ProcessRequest.

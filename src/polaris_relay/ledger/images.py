@@ -12,13 +12,10 @@ import itertools
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from cachetools import FIFOCache
-
-from polaris_relay.custody.relay.urgency import MAX_TRACKED_OBJECTS
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.identifiers import ObjectKey
-from polaris_relay.model.manifest import Manifest, Stamp
+from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.storage.batch_store import BatchStore
 
@@ -68,7 +65,6 @@ class ImageTracker:
         self._is_fresh = is_fresh
         self._is_processing_site = is_processing_site
         self._open_images: dict[SequenceNumber, _OpenImage] = {}
-        self._stamps: FIFOCache[SequenceNumber, Stamp] = FIFOCache(MAX_TRACKED_OBJECTS)
         self.without_local_batch = EMPTY_SEQUENCES
         """The FRESH, LATE and QUEUED images."""
         self.without_known_batch = EMPTY_SEQUENCES
@@ -98,13 +94,6 @@ class ImageTracker:
 
     def list_open_manifests(self) -> list[Manifest]:
         return [image.manifest for image in self._open_images.values()]
-
-    def get_stamp(self, sequence: SequenceNumber) -> Stamp | None:
-        return self._stamps.get(sequence)
-
-    def record_stamp(self, sequence: SequenceNumber, stamp: Stamp) -> None:
-        """Keep the stamp that came with a manifest, which a QUEUED image needs when it is opened."""
-        self._stamps[sequence] = stamp
 
     def admit_manifest(self, manifest: Manifest, now: float) -> ImageState:
         """Give a new manifest, which needs a batch, its first state."""

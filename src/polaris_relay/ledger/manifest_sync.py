@@ -1,7 +1,6 @@
 """Replicates manifests: the summit pushes each new one, and every ledger requests those that it lacks."""
 
 import itertools
-from collections.abc import Callable
 
 from polaris_relay.ledger.references.knowledge import find_unmerged_references
 from polaris_relay.ledger.site_state import SiteState
@@ -9,6 +8,7 @@ from polaris_relay.model.custody_messages import MAX_MANIFESTS_PER_REQUEST, Mani
 from polaris_relay.model.manifest import Manifest, Stamp
 from polaris_relay.model.network import Envelope, Priority
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+from polaris_relay.publication.publisher import Publisher
 from polaris_relay.transport.routing import estimate_transfer_s
 
 REQUEST_TIMEOUT_S = 1.0
@@ -17,24 +17,27 @@ _TYPICAL_REPLY_BYTES = 1_000_000
 
 
 class ManifestSync:
-    def __init__(self, state: SiteState, get_stamp: Callable[[Manifest], Stamp | None]) -> None:
+    def __init__(self, state: SiteState, publisher: Publisher) -> None:
         self._state = state
-        self._get_stamp = get_stamp
+        self._publisher = publisher
         self._requested = EMPTY_SEQUENCES
         self._request_expiry_time = 0.0
         self._timeout_count = 0
 
     def push_manifest(self, manifest: Manifest, now: float) -> None:
         """Send a manifest that this ledger has sealed to its siblings, and to one ledger of each site."""
-        replicas = self._state.replicas
-        remote_ledgers = map(replicas.get_active_ledger, self._state.inventories.reachable_sites)
-        for ledger in (*remote_ledgers, *replicas.siblings):
-            self.send_manifest(ledger, manifest, now)
+        self.push_to_other_sites(manifest, now)
+        for sibling in self._state.replicas.siblings:
+            self.send_manifest(sibling, manifest, now)
+
+    def push_to_other_sites(self, manifest: Manifest, now: float) -> None:
+        for site in self._state.inventories.reachable_sites:
+            self.send_manifest(self._state.replicas.get_active_ledger(site), manifest, now)
 
     def send_manifest(self, ledger: str, manifest: Manifest, now: float) -> None:
-        """The only way in which a manifest leaves a site, so the summit's stamp precedes every copy."""
-        stamp = self._get_stamp(manifest) if manifest.needs_batch else None
-        self._send_delivery(ledger, manifest, stamp, now)
+        """The only way in which a manifest leaves a site, so the summit's release precedes every copy."""
+        if ledger in self._state.replicas.siblings or self._publisher.request_release(manifest, now):
+            self._send_delivery(ledger, manifest, self._publisher.get_stamp(manifest), now)
 
     def handle_request(self, ledger: str, request: ManifestRequest, now: float) -> None:
         for sequence in itertools.islice(reversed(request.sequences), MAX_MANIFESTS_PER_REQUEST):
@@ -47,6 +50,7 @@ class ManifestSync:
         if delivery.age_s is not None:
             state.timeline.record_readout(manifest.object_key, envelope.sent_time - delivery.age_s)
         state.manifests.add_manifest(manifest)
+        self._publisher.record_stamp(manifest, delivery.stamp)
         if state.config.nodes[envelope.source].site != state.site:
             for sibling in state.replicas.siblings:
                 self._send_delivery(sibling, manifest, delivery.stamp, now)

@@ -118,6 +118,7 @@ def get_site_status(core: LedgerCore) -> SiteStatus:
         site=state.site,
         wall_time=state.get_wall_time(),
         is_recovered=core.publisher.is_recovered,
+        active_ledger=state.replicas.get_active_ledger(state.site),
         unreachable_sites=[site for site in state.config.sites if site not in visible_sites],
         nodes=[
             _get_node_status(core, name)

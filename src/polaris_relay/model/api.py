@@ -208,7 +208,7 @@ class SiteStatus(msgspec.Struct):
     site: str
     wall_time: float
     is_recovered: bool
-    """Whether this voter has merged the state of the other two since it started."""
+    """Whether this voter has recovered since it started."""
     unreachable_sites: list[str]
     nodes: list[NodeStatus]
     links: list[LinkStatus]
@@ -243,6 +243,8 @@ class SiteStatus(msgspec.Struct):
     """False at a processing site that hears from no gateway of any site."""
     recent_batches: dict[str, BatchSummary] = {}
     """The newest batches by image ID, newest first."""
+    active_ledger: str | None = None
+    """The site's active replica, as the answering ledger sees it."""
 
 
 class VerifyRequest(msgspec.Struct):

@@ -127,6 +127,8 @@ class CommittedBatch(msgspec.Struct, frozen=True):
     """`encode_record(Batch)`, passed on unchanged."""
     processing_site: str
     publication_time: float
+    failover_reason: str | None = None
+    """Why the standby site proposed the batch. It is only reported, and no part of the value's identity."""
 
     @property
     def digest(self) -> str:

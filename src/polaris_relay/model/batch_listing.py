@@ -10,7 +10,7 @@ from polaris_relay.model.publication_messages import BatchHeader
 def create_listed_header(batch: CommittedBatch, commit_time: float | None) -> BatchHeader:
     header = BatchHeader.from_batch(batch)
     summary = replace(header.summary, commit_time=commit_time, outcome=summarize_outcome(batch))
-    return replace(header, summary=summary)
+    return replace(header, summary=replace(summary, failover_reason=batch.failover_reason))
 
 
 def remove_listing_fields(header: BatchHeader) -> BatchHeader:

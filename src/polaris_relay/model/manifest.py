@@ -135,4 +135,4 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
 
 Stamp = dict[str, bytes]
-"""Incarnation of each voter by site, as the summit knew them when a manifest first left it."""
+"""Names the ledger processes that may vote on an image without recovering. See `publication.stamps`."""

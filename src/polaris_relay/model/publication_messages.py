@@ -3,7 +3,6 @@
 from typing import Annotated
 
 import msgspec
-from msgspec.structs import replace
 
 from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import CommittedBatch
@@ -30,10 +29,6 @@ class BatchHeader(msgspec.Struct, frozen=True, array_like=True):
         summary = BatchSummary(batch.digest, alert_count, batch.processing_site, batch.publication_time)
         return cls(manifest.sequence, manifest.object_id, manifest.exposure.readout_time, summary)
 
-    def with_commit_time(self, commit_time: float | None) -> "BatchHeader":
-        """Only listings have a `commit_time`. Headers that the commit protocol compares have none."""
-        return replace(self, summary=replace(self.summary, commit_time=commit_time))
-
 
 class Ballot(msgspec.Struct, frozen=True, order=True, array_like=True):
     round: Annotated[int, msgspec.Meta(ge=0, lt=2**62)]
@@ -59,6 +54,8 @@ class Register(msgspec.Struct, frozen=True, array_like=True):
     """The bytes of `accepted`. Omitted in a RecoveryReply."""
     decision: BatchHeader | None = None
     """The committed value, learned in recovery from a voter whose copy of it was quarantined."""
+    stamp: Stamp | None = None
+    """Everything that this voter has learned of the image's stamp. Release 0.3 did not store it."""
 
     @property
     def accepted_ballot(self) -> Ballot:
@@ -73,6 +70,38 @@ class VoterHeartbeat(Message, frozen=True):
     """The sender is the active replica of its site. A ledger of release 0.3 never says so."""
     live_siblings: dict[str, bytes] = msgspec.field(default_factory=dict)
     """The incarnation of each sibling that the sender hears."""
+    site_size: int = 1
+    is_recovered: bool = False
+    is_writable: bool = True
+    """False while the sender cannot store batches."""
+
+
+class MarkRequest(Message, frozen=True):
+    """From a summit ledger that is about to release an image's manifest, to its siblings or its relays."""
+
+    image_id: str | None
+    """None asks only for the witness's incarnation."""
+    requester: bytes
+    """The sender's incarnation."""
+    stamp: Stamp | None = None
+
+
+class MarkReply(Message, frozen=True):
+    image_id: str | None
+    requester: bytes
+    witness: bytes
+    """The sender's incarnation."""
+    is_first: bool
+    """No other process than `requester` has had the image marked at this witness."""
+
+
+class StampRequest(Message, frozen=True):
+    image_id: str
+
+
+class StampNotice(Message, frozen=True):
+    image_id: str
+    stamp: Stamp
 
 
 class Prepare(Message, frozen=True):
@@ -85,6 +114,8 @@ class Promise(Message, frozen=True):
     image_id: str
     ballot: Ballot
     accepted: Proposal | None
+    holder: str | None = None
+    """The sibling that has the bytes of `accepted`, if the sender does not."""
 
 
 class Accept(Message, frozen=True):
@@ -94,6 +125,10 @@ class Accept(Message, frozen=True):
     stamp: Stamp | None
     value: CommittedBatch | None
     """None in a poll, which repeats the request without the bytes."""
+
+    @property
+    def image_id(self) -> str:
+        return self.proposal.header.image_id
 
 
 class AcceptReply(Message, frozen=True):
@@ -106,6 +141,26 @@ class AcceptReply(Message, frozen=True):
 class Reject(Message, frozen=True):
     image_id: str
     promised: Ballot
+
+
+VoteRequest = Prepare | Accept
+Vote = Promise | AcceptReply | Reject
+"""Between sites, a request goes to a coordinator, and the reply is the vote of the coordinator's site."""
+
+
+class SiblingVoteRequest(Message, frozen=True):
+    """From a coordinator that has voted for `request` itself."""
+
+    request: VoteRequest
+    proposer: str
+    coordinator: bytes
+    """The sender's incarnation."""
+
+
+class SiblingVoteReply(Message, frozen=True):
+    vote: Vote
+    proposer: str
+    coordinator: bytes
 
 
 class RegisterRequest(Message, frozen=True):
@@ -130,6 +185,9 @@ class RecoveryReply(Message, frozen=True):
     """The requester's."""
     registers: list[Register]
     committed: SequenceSet
+    is_recovered: bool = False
+    site_size: int = 1
+    """The number of ledgers at the sender's site."""
 
 
 class CommitNotice(Message, frozen=True):

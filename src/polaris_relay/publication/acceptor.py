@@ -1,7 +1,7 @@
 """The acceptor of single-decree Paxos, with one write-once register for each image ID. See docs/commit.md.
 
 Invariants:
-- A voter votes only if it has recovered, or the image's stamp names its incarnation.
+- A voter votes only if it has recovered, or the image's stamp makes it eligible.
 - A voter that knows an image to be decided never votes on it again, even if its copy is quarantined.
 - Accepted bytes are dropped only for a higher accepted proposal, or for the durable committed batch.
 - An acceptor never infers a commit.
@@ -13,7 +13,7 @@ import itertools
 from msgspec.structs import replace
 
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.network import Message
+from polaris_relay.model.manifest import Stamp
 from polaris_relay.model.publication_messages import (
     Accept,
     AcceptReply,
@@ -22,18 +22,23 @@ from polaris_relay.model.publication_messages import (
     Promise,
     Register,
     Reject,
+    Vote,
+    VoteRequest,
 )
-from polaris_relay.publication.stamps import StampRegistry
+from polaris_relay.publication.stamps import grants_eligibility
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.register_store import RegisterStore
 
 
 class Acceptor:
-    def __init__(self, registers: RegisterStore, batches: BatchStore, stamps: StampRegistry) -> None:
+    def __init__(
+        self, registers: RegisterStore, batches: BatchStore, incarnation: bytes, *, is_summit: bool
+    ) -> None:
         self.is_recovered = False
         self._store = registers
         self._batches = batches
-        self._stamps = stamps
+        self._incarnation = incarnation
+        self._is_summit = is_summit
 
     def get_register(self, image_id: str) -> Register:
         return self._store.registers.get(image_id) or Register(image_id)
@@ -47,33 +52,25 @@ class Acceptor:
         return register.value if register.accepted and register.accepted.header == header else None
 
     def may_vote(self, image_id: str) -> bool:
-        return self.is_recovered or self._stamps.names_this_voter(image_id)
+        stamp = self.get_stamp(image_id)
+        return self.is_recovered or grants_eligibility(stamp, self._incarnation, is_summit=self._is_summit)
 
-    def handle_prepare(self, prepare: Prepare) -> Message | None:
-        """Vote on an undecided image. Returns the reply, or None if this voter must abstain."""
-        self._stamps.record_stamp(prepare.image_id, prepare.stamp)
-        if not self.may_vote(prepare.image_id):
-            return None
-        register = self.get_register(prepare.image_id)
-        if prepare.ballot < register.promised:
-            return Reject(prepare.image_id, register.promised)
-        self._update_register(replace(register, promised=prepare.ballot))
-        return Promise(prepare.image_id, prepare.ballot, register.accepted)
+    def get_stamp(self, image_id: str) -> Stamp:
+        return self.get_register(image_id).stamp or {}
 
-    def handle_accept(self, accept: Accept) -> Message | None:
-        """Vote on an undecided image. Returns the reply, or None if this voter must abstain."""
-        ballot, header = accept.proposal.ballot, accept.proposal.header
-        self._stamps.record_stamp(header.image_id, accept.stamp)
-        # The checksummed set also covers a batch that a corrupt index entry hides from find_decision.
-        if not self.may_vote(header.image_id) or header.sequence in self._batches.decided:
+    def merge_stamp(self, image_id: str, stamp: Stamp | None) -> None:
+        """Add `stamp` to the register of an undecided image. An empty `stamp` creates the register too."""
+        register = self.get_register(image_id)
+        merged = register.stamp if stamp is None else stamp | (register.stamp or {})
+        if merged != register.stamp and not self.find_decision(image_id):
+            self._update_register(replace(register, stamp=merged))
+
+    def cast_vote(self, request: VoteRequest) -> Vote | None:
+        """Return this replica's own vote, or None if it must abstain."""
+        self.merge_stamp(request.image_id, request.stamp)
+        if not self.may_vote(request.image_id) or self.find_decision(request.image_id):
             return None
-        register = self.get_register(header.image_id)
-        if ballot < register.promised:
-            return Reject(header.image_id, register.promised)
-        value = self.find_value(header) or accept.value
-        if value is not None:
-            self._update_register(Register(header.image_id, ballot, accept.proposal, value))
-        return AcceptReply(header.image_id, ballot, is_accepted=value is not None)
+        return self._handle_prepare(request) if isinstance(request, Prepare) else self._handle_accept(request)
 
     def merge_register(self, other: Register) -> bool:
         """Keep the higher promise and the higher accepted proposal of `other` and the local register.
@@ -83,6 +80,7 @@ class Acceptor:
         """
         if header := self._batches.find_header(other.image_id):
             return header.sequence in self._batches.decided
+        self.merge_stamp(other.image_id, other.stamp)
         register = self.get_register(other.image_id)
         promised = max(register.promised, other.promised)
         register = replace(register, promised=promised, decision=register.decision or other.decision)
@@ -106,10 +104,32 @@ class Acceptor:
         """Return the decision of each decided image that still has a register."""
         return list(filter(None, map(self.find_decision, self._store.registers)))
 
-    def release_register(self, header: BatchHeader) -> None:
-        """Delete the register of the decided image if its batch is durable and reads back intact."""
-        if header.sequence in self._batches.durable and self._batches.verify_batch(header.sequence):
+    def release_register(self, header: BatchHeader) -> bool:
+        """Delete the register if the batch is durable here and reads back intact. Returns whether it is."""
+        is_held = header.sequence in self._batches.durable and self._batches.verify_batch(header.sequence)
+        if is_held:
             self._store.delete_register(header.image_id)
+        return is_held
+
+    def _handle_prepare(self, prepare: Prepare) -> Vote:
+        register = self.get_register(prepare.image_id)
+        if prepare.ballot < register.promised:
+            return Reject(prepare.image_id, register.promised)
+        self._update_register(replace(register, promised=prepare.ballot))
+        return Promise(prepare.image_id, prepare.ballot, register.accepted)
+
+    def _handle_accept(self, accept: Accept) -> Vote | None:
+        ballot, header = accept.proposal.ballot, accept.proposal.header
+        # The checksummed set also covers a batch that a corrupt index entry hides from find_decision.
+        if header.sequence in self._batches.decided:
+            return None
+        register = self.get_register(header.image_id)
+        if ballot < register.promised:
+            return Reject(header.image_id, register.promised)
+        value = self.find_value(header) or accept.value
+        if value is not None:
+            self._update_register(replace(register, promised=ballot, accepted=accept.proposal, value=value))
+        return AcceptReply(header.image_id, ballot, is_accepted=value is not None)
 
     def _update_register(self, register: Register) -> None:
         if register != self.get_register(register.image_id):

@@ -4,7 +4,7 @@ import enum
 import math
 
 from polaris_relay.model.config import ClusterConfig, SiteRole
-from polaris_relay.publication.peers import PeerMonitor
+from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.transport.routing import estimate_transfer_s
 
 _RECOVERY_S = 2.0
@@ -18,19 +18,18 @@ class FailoverReason(enum.StrEnum):
 
 
 class FailoverPolicy:
-    def __init__(self, config: ClusterConfig, monitor: PeerMonitor) -> None:
+    def __init__(self, config: ClusterConfig, replicas: ReplicaMonitor) -> None:
         self._config = config
-        self._monitor = monitor
+        self._replicas = replicas
         self._threshold_s = config.cluster.failover_threshold_s
         self._standby_site = config.get_site(SiteRole.STANDBY)
         self._primary_site = config.get_site(SiteRole.PRIMARY)
-        self._primary_ledger = config.get_ledger(self._primary_site)
         self._was_primary_live = False
         self._outage_time = -math.inf
         """When the primary was last unreachable, not counting the time before it first answered."""
 
     def handle_tick(self, now: float) -> None:
-        if self._monitor.is_live(self._primary_ledger, now):
+        if self._replicas.has_majority(self._primary_site):
             self._was_primary_live = True
         elif self._was_primary_live:
             self._outage_time = now
@@ -54,9 +53,9 @@ class FailoverPolicy:
         if now >= deadline:
             return FailoverReason.TIMEOUT
         transfer_s = estimate_transfer_s(
-            self._config, self._monitor.view, self._standby_site, self._primary_site, image_bytes
+            self._config, self._replicas.peers.view, self._standby_site, self._primary_site, image_bytes
         )
-        if transfer_s is None or not self._monitor.is_live(self._primary_ledger, now):
+        if transfer_s is None or not self._replicas.has_majority(self._primary_site):
             return FailoverReason.UNREACHABLE
         if start_time < self._outage_time + _RECOVERY_S:
             return FailoverReason.UNREACHABLE

@@ -21,10 +21,13 @@ _TRANSFER_MARGIN_S = 1.0
 """Allowance for TCP loss recovery on a large message."""
 
 
+def list_voting_sites(config: ClusterConfig) -> list[str]:
+    """Return the voting sites in the order that proposers prefer: standby, source, primary."""
+    return [config.get_site(role) for role in (SiteRole.STANDBY, SiteRole.SOURCE, SiteRole.PRIMARY)]
+
+
 def list_voters(config: ClusterConfig) -> list[str]:
-    """Return the voting ledgers in the order that proposers prefer: standby, source, primary."""
-    roles = (SiteRole.STANDBY, SiteRole.SOURCE, SiteRole.PRIMARY)
-    return [config.get_ledger(config.get_site(role)) for role in roles]
+    return [ledger for site in list_voting_sites(config) for ledger in config.list_ledgers(site)]
 
 
 def estimate_size_bytes(batch: CommittedBatch) -> int:
@@ -60,6 +63,11 @@ class PeerMonitor:
         silence_s = now - self._receive_times.get(peer, -math.inf)
         has_route = peer in self.view.live_peers or self.estimate_transfer_s(peer, 0) is not None
         return has_route and silence_s < self._config.cluster.link_timeout_s
+
+    def is_stalled_local_peer(self, peer: str) -> bool:
+        """Return whether `peer` is at this site and its connection is down or has missed two heartbeats."""
+        is_local = self._config.nodes[peer].site == self._site
+        return is_local and (peer not in self.view.live_peers or peer in self.view.stalled_peers)
 
     def estimate_transfer_s(self, peer: str, size_bytes: int) -> float | None:
         """Return the time to move `size_bytes` to or from `peer`, or None if no relay link leads there."""

@@ -2,20 +2,25 @@
 
 Invariants:
 - A ballot is (round, site, incarnation), above the proposer's own promise, and every ballot runs prepare.
-- The proposer votes through its own acceptor first. The driver syncs that vote before it sends the request.
+- In each phase the proposer completes its own site's vote before it asks a coordinator at another site.
+- The other site is the summit unless the image's stamp permits any quorum.
 - A ballot stops as soon as its proposer has promised a higher one.
-- A quorum is the proposer and one other voter. Only the process that owns the ballot declares the commit.
+- Only the process that owns the ballot declares the commit.
 
-The batch bytes go to one voter. The proposer then polls that voter without them: silence moves the ballot
-to the other voter, and the bytes are sent again only if a voter still lacks them after the transfer timeout.
+The batch bytes go to one coordinator. The proposer then polls without them, and silence moves the ballot to
+another coordinator. The bytes go to the same site again only if their recipient has failed or lacks them.
 """
 
 import dataclasses
+import enum
 import math
 import random
+from collections import Counter
 from collections.abc import Callable
+from typing import NamedTuple
 
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.network import Outbox, Priority
 from polaris_relay.model.publication_messages import (
     NO_BALLOT,
@@ -29,49 +34,77 @@ from polaris_relay.model.publication_messages import (
     Register,
     RegisterRequest,
     Reject,
+    Vote,
+    VoteRequest,
 )
 from polaris_relay.publication.acceptor import Acceptor
-from polaris_relay.publication.peers import TYPICAL_BATCH_BYTES, PeerMonitor, estimate_size_bytes
-from polaris_relay.publication.stamps import StampRegistry
+from polaris_relay.publication.coordinator import Coordinator
+from polaris_relay.publication.peers import TYPICAL_BATCH_BYTES, estimate_size_bytes, list_voting_sites
+from polaris_relay.publication.replicas import ReplicaMonitor
+from polaris_relay.publication.stamps import requires_summit_vote
 
-STANDBY_BACKOFF_S = 0.02
-PRIMARY_BACKOFF_S = 1.0
+_STANDBY_BACKOFF_S = 0.02
+_PRIMARY_BACKOFF_S = 1.0
 """The standby competes only when the primary is slow, so the primary yields for several ocean round trips."""
 _MAX_BACKOFF_S = 16.0
 _MAX_DOUBLINGS = 10
+_PREFERRED_COORDINATOR_COUNT = 2
+"""Two silent replicas suggest that their site cannot vote, so the other site comes before the third."""
 
 
-@dataclasses.dataclass(frozen=True)
-class ProposerContext:
+class ProposerContext(NamedTuple):
     """What the proposers of one ledger share."""
 
-    site: str
-    incarnation: bytes
-    peers: list[str]
-    """The other voters, preferred first."""
-    backoff_s: float
+    config: ClusterConfig
+    replicas: ReplicaMonitor
     acceptor: Acceptor
-    stamps: StampRegistry
-    monitor: PeerMonitor
+    coordinator: Coordinator
     outbox: Outbox
     rng: random.Random
 
 
+class Phase(enum.IntEnum):
+    """The states of a ballot, in their order. The comment of each names what it waits for."""
+
+    OWN_PREPARE = enum.auto()
+    """The promise of the proposer's site."""
+    REMOTE_PREPARE = enum.auto()
+    """The promise of another site."""
+    PREPARED = enum.auto()
+    """The bytes of the highest proposal that was reported, or this site's result if there was none."""
+    OWN_ACCEPT = enum.auto()
+    """The acceptance of the proposer's site."""
+    REMOTE_ACCEPT = enum.auto()
+    """The acceptance of another site."""
+
+
+class _Transfer(NamedTuple):
+    recipient: str
+    deadline: float
+    """When the bytes are presumed lost."""
+
+
 @dataclasses.dataclass
 class _Attempt:
-    """One ballot: preparing until `required` is set, prepared until `proposal` is set, then accepting."""
-
     ballot: Ballot
-    voter: str
-    """The recipient of the next request."""
-    required: Ballot | None = None
-    """The promising voter's accepted ballot. The value must come from this ballot or a higher one."""
-    proposal: Proposal | None = None
+    phase: Phase = Phase.OWN_PREPARE
+    request_count: int = 0
+    """The requests that were sent in this phase."""
     request_time: float = -math.inf
+    reported_ballot: Ballot = NO_BALLOT
+    """The highest accepted ballot in the promises. The value must come from this ballot or a higher one."""
+    holder: str = ""
+    """The replica that has the bytes of `reported_ballot`."""
+    coordinator: str = ""
+    """The last recipient at another site."""
     is_reply_due: bool = False
     is_value_missing: bool = False
-    transfer_deadlines: dict[str, float] = dataclasses.field(default_factory=dict)
-    transfer_count: int = 0
+    """Whether `coordinator` has answered that it lacks the bytes."""
+    transfers: dict[str, _Transfer] = dataclasses.field(default_factory=dict)
+    """The last transfer of the bytes to each other site."""
+
+    def enter_phase(self, phase: Phase) -> None:
+        self.phase, self.request_count, self.request_time, self.is_reply_due = phase, 0, -math.inf, False
 
 
 def _double_timeout(timeout_s: float, doubling_count: int) -> float:
@@ -80,124 +113,178 @@ def _double_timeout(timeout_s: float, doubling_count: int) -> float:
 
 class Proposer:
     def __init__(self, context: ProposerContext, image_id: str) -> None:
-        self._context = context
+        self._config, self._replicas, self._acceptor, self._coordinator, self._outbox, self._rng = context
         self._image_id = image_id
         self._attempt: _Attempt | None = None
-        self._highest_round = 0
-        self._preemption_count = 0
+        self._highest_round = self._preemption_count = self._transfer_count = 0
+        self._silence_counts: Counter[str] = Counter()
         self._retry_time = -math.inf
 
     @property
     def is_accepting(self) -> bool:
-        return self._attempt is not None and self._attempt.proposal is not None
+        return self._attempt is not None and self._attempt.phase >= Phase.OWN_ACCEPT
 
     def advance_ballot(
         self, create_value: Callable[[], CommittedBatch] | None, priority: Priority, now: float
     ) -> None:
         """Take every step that is due. `create_value` is None until this site has its own result."""
-        register = self._context.acceptor.get_register(self._image_id)
-        if register.decision or not self._context.acceptor.may_vote(self._image_id):
+        register = self._acceptor.get_register(self._image_id)
+        if register.decision or not self._acceptor.may_vote(self._image_id):
             return
         if self._attempt and register.promised > self._attempt.ballot:
             self._abandon_ballot(now)
-        # Without a value, a ballot is started only if it cannot preempt another.
-        is_first = register.promised == NO_BALLOT
-        if not self._attempt and now >= self._retry_time and (create_value or register.value or is_first):
-            self._start_ballot(register, now)
-        if (attempt := self._attempt) is None:
-            return
-        if attempt.required and not attempt.proposal and register.accepted_ballot >= attempt.required:
-            value = register.value or (create_value() if create_value else None)
-            if value is None:
-                return
-            self._accept_locally(attempt, value)
-        if now >= attempt.request_time:
-            self._send_request(attempt, priority, now)
+        if not self._attempt and now >= self._retry_time and self._list_coordinators():
+            # Without a value, a ballot is started only if it cannot preempt the other site's.
+            is_harmless = register.promised.site in (NO_BALLOT.site, self._replicas.site)
+            if create_value or register.value or is_harmless:
+                self._attempt = _Attempt(self._create_ballot(register))
+        previous_phase = None
+        while (attempt := self._attempt) and attempt.phase != previous_phase:
+            previous_phase = attempt.phase
+            self._advance_phase(attempt, create_value, priority, now)
 
-    def handle_promise(self, source: str, promise: Promise) -> None:
+    def handle_vote(self, source: str, vote: Vote, now: float) -> BatchHeader | None:
+        """Count the vote of the site that `source` coordinated. Returns the committed header, if any."""
         attempt = self._attempt
-        if attempt is None or attempt.ballot != promise.ballot or attempt.required is not None:
-            return
-        attempt.required = promise.accepted.ballot if promise.accepted else NO_BALLOT
-        attempt.voter, attempt.request_time, attempt.is_reply_due = source, -math.inf, False
-        if promise.accepted:
-            self._context.acceptor.merge_register(Register(self._image_id, promise.ballot, promise.accepted))
-
-    def handle_reject(self, reject: Reject, now: float) -> None:
-        self._highest_round = max(self._highest_round, reject.promised.round)
-        if self._attempt and reject.promised > self._attempt.ballot:
-            self._abandon_ballot(now)
-
-    def handle_accept_reply(self, source: str, reply: AcceptReply) -> BatchHeader | None:
-        """Return the committed value's header if `reply` completes the quorum."""
-        attempt = self._attempt
-        if attempt is None or attempt.proposal is None or attempt.ballot != reply.ballot:
+        if isinstance(vote, Reject):
+            self._highest_round = max(self._highest_round, vote.promised.round)
+            if attempt and vote.promised > attempt.ballot:
+                self._abandon_ballot(now)
             return None
-        if reply.is_accepted and self._context.acceptor.get_register(self._image_id).promised == reply.ballot:
-            return attempt.proposal.header
-        if source == attempt.voter:
-            attempt.is_reply_due, attempt.is_value_missing = False, True
+        if attempt is None or attempt.ballot != vote.ballot:
+            return None
+        is_own_site = source == self._replicas.node_name
+        if not is_own_site and self._config.nodes[source].site not in self._list_partner_sites():
+            return None
+        self._silence_counts.pop(source, None)
+        if isinstance(vote, Promise):
+            if attempt.phase is (Phase.OWN_PREPARE if is_own_site else Phase.REMOTE_PREPARE):
+                self._count_promise(attempt, source, vote)
+        elif attempt.phase is (Phase.OWN_ACCEPT if is_own_site else Phase.REMOTE_ACCEPT):
+            return self._count_accept_reply(attempt, source, vote)
+        return None
+
+    def _count_promise(self, attempt: _Attempt, source: str, promise: Promise) -> None:
+        if promise.accepted and promise.accepted.ballot > attempt.reported_ballot:
+            attempt.reported_ballot, attempt.holder = promise.accepted.ballot, promise.holder or source
+            self._acceptor.merge_register(Register(self._image_id, promise.ballot, promise.accepted))
+        attempt.coordinator = source
+        attempt.enter_phase(Phase(attempt.phase + 1))
+
+    def _count_accept_reply(self, attempt: _Attempt, source: str, reply: AcceptReply) -> BatchHeader | None:
+        register = self._acceptor.get_register(self._image_id)
+        if not reply.is_accepted:
+            if source == attempt.coordinator:
+                attempt.is_reply_due, attempt.is_value_missing = False, True
+        elif attempt.phase is Phase.OWN_ACCEPT:
+            attempt.enter_phase(Phase.REMOTE_ACCEPT)
+        elif register.accepted and register.accepted.ballot == register.promised == reply.ballot:
+            return register.accepted.header
         return None
 
     def _create_ballot(self, register: Register) -> Ballot:
         next_round = max(register.promised.round, self._highest_round) + 1
-        return Ballot(next_round, self._context.site, self._context.incarnation)
-
-    def _create_prepare(self, ballot: Ballot) -> Prepare:
-        return Prepare(self._image_id, ballot, self._context.stamps.get_stamp(self._image_id))
-
-    def _start_ballot(self, register: Register, now: float) -> None:
-        if voters := self._list_live_voters(now):
-            self._attempt = _Attempt(self._create_ballot(register), voters[0])
-            self._context.acceptor.handle_prepare(self._create_prepare(self._attempt.ballot))
+        return Ballot(next_round, self._replicas.site, self._replicas.incarnation)
 
     def _abandon_ballot(self, now: float) -> None:
-        backoff_s = _double_timeout(self._context.backoff_s, self._preemption_count)
-        self._retry_time = now + backoff_s * self._context.rng.uniform(0.5, 1.5)
+        is_primary = self._config.sites[self._replicas.site].role is SiteRole.PRIMARY
+        backoff_s = _PRIMARY_BACKOFF_S if is_primary else _STANDBY_BACKOFF_S
+        backoff_s = _double_timeout(backoff_s, self._preemption_count)
+        self._retry_time = now + backoff_s * self._rng.uniform(0.5, 1.5)
         self._preemption_count += 1
         self._attempt = None
 
-    def _accept_locally(self, attempt: _Attempt, value: CommittedBatch) -> None:
-        proposal = Proposal(attempt.ballot, BatchHeader.from_batch(value))
-        if isinstance(self._context.acceptor.handle_accept(Accept(proposal, None, value)), AcceptReply):
-            attempt.proposal, attempt.request_time, attempt.is_reply_due = proposal, -math.inf, False
+    def _advance_phase(
+        self,
+        attempt: _Attempt,
+        create_value: Callable[[], CommittedBatch] | None,
+        priority: Priority,
+        now: float,
+    ) -> None:
+        register = self._acceptor.get_register(self._image_id)
+        prepare = Prepare(self._image_id, attempt.ballot, register.stamp)
+        if attempt.phase is Phase.PREPARED:
+            if register.accepted_ballot < attempt.reported_ballot:
+                self._fetch_value(attempt, priority, now)
+            elif value := register.value or (create_value() if create_value else None):
+                attempt.enter_phase(Phase.OWN_ACCEPT)
+                proposal = Proposal(attempt.ballot, BatchHeader.from_batch(value))
+                self._ask_own_site(attempt, Accept(proposal, register.stamp, value), now)
+        elif attempt.phase is Phase.OWN_PREPARE:
+            if now >= attempt.request_time:
+                self._ask_own_site(attempt, prepare, now)
+        elif attempt.phase is Phase.REMOTE_PREPARE:
+            if self._choose_coordinator(attempt, now):
+                self._outbox.send(attempt.coordinator, prepare)
+        elif register.accepted is None or register.accepted.ballot != attempt.ballot:
+            self._abandon_ballot(now)
+        elif attempt.phase is Phase.OWN_ACCEPT:
+            if now >= attempt.request_time:
+                self._ask_own_site(attempt, Accept(register.accepted, register.stamp, None), now)
+        elif self._choose_coordinator(attempt, now):
+            self._send_accept(
+                attempt, Accept(register.accepted, register.stamp, register.value), priority, now
+            )
 
-    def _list_live_voters(self, now: float) -> list[str]:
-        return [peer for peer in self._context.peers if self._context.monitor.is_live(peer, now)]
+    def _ask_own_site(self, attempt: _Attempt, request: VoteRequest, now: float) -> None:
+        node_name = self._replicas.node_name
+        attempt.request_time = now + self._replicas.peers.get_reply_timeout_s(node_name)
+        if vote := self._coordinator.start_vote(request, node_name):
+            self.handle_vote(node_name, vote, now)
 
-    def _send_request(self, attempt: _Attempt, priority: Priority, now: float) -> None:
-        voters = self._list_live_voters(now)
-        if not voters:
-            return
-        if attempt.is_reply_due or attempt.voter not in voters:
-            attempt.voter = next((voter for voter in voters if voter != attempt.voter), attempt.voter)
+    def _fetch_value(self, attempt: _Attempt, priority: Priority, now: float) -> None:
+        """Request the reported bytes once. If they do not come, a new ballot finds their current holder."""
+        if not attempt.request_count:
+            attempt.request_count = 1
+            attempt.request_time = self._schedule_transfer(attempt.holder, TYPICAL_BATCH_BYTES, now)
+            self._outbox.send(attempt.holder, RegisterRequest(self._image_id, priority))
+        elif now >= attempt.request_time:
+            self._attempt = None
+
+    def _list_partner_sites(self) -> list[str]:
+        """Return the sites whose vote completes a quorum with this site's, the preferred one first."""
+        if requires_summit_vote(self._acceptor.get_stamp(self._image_id)):
+            return [self._config.get_site(SiteRole.SOURCE)]
+        return [site for site in list_voting_sites(self._config) if site != self._replicas.site]
+
+    def _list_coordinators(self) -> list[str]:
+        sites = filter(self._replicas.has_majority, self._list_partner_sites())
+        ranked = [pair for site in sites for pair in enumerate(self._replicas.list_live_ledgers(site))]
+        ranked.sort(key=lambda pair: pair[0] >= _PREFERRED_COORDINATOR_COUNT)
+        return [ledger for _, ledger in ranked]
+
+    def _choose_coordinator(self, attempt: _Attempt, now: float) -> bool:
+        """Select the recipient of the next request to another site, and return whether that is due now."""
+        coordinators = self._list_coordinators()
+        is_live = attempt.coordinator in coordinators
+        if not coordinators or (is_live and now < attempt.request_time):
+            return False
+        if attempt.is_reply_due or not is_live:
+            self._silence_counts[attempt.coordinator] += attempt.is_reply_due
+            attempt.coordinator = min(coordinators, key=self._silence_counts.__getitem__)
             attempt.is_value_missing = False
-            if attempt.proposal is None:
-                attempt.required = None  # Any voter's promise completes the quorum.
-        attempt.request_time = now + self._context.monitor.get_reply_timeout_s(attempt.voter)
+        attempt.request_time = now + self._replicas.peers.get_reply_timeout_s(attempt.coordinator)
         attempt.is_reply_due = True
-        if attempt.proposal:
-            self._send_accept(attempt, attempt.proposal, priority, now)
-        elif attempt.required:
-            attempt.request_time = self._schedule_transfer(attempt, TYPICAL_BATCH_BYTES, now)
-            self._context.outbox.send(attempt.voter, RegisterRequest(self._image_id, priority))
-        else:
-            self._context.outbox.send(attempt.voter, self._create_prepare(attempt.ballot))
+        return True
 
-    def _send_accept(self, attempt: _Attempt, proposal: Proposal, priority: Priority, now: float) -> None:
-        stamp = self._context.stamps.get_stamp(self._image_id)
-        value = self._context.acceptor.find_value(proposal.header)
-        deadline = attempt.transfer_deadlines.get(attempt.voter)
-        if value and (deadline is None or (attempt.is_value_missing and now >= deadline)):
-            deadline = self._schedule_transfer(attempt, estimate_size_bytes(value), now)
-            attempt.transfer_deadlines[attempt.voter] = deadline
+    def _send_accept(self, attempt: _Attempt, accept: Accept, priority: Priority, now: float) -> None:
+        site = self._config.nodes[attempt.coordinator].site
+        transfer = attempt.transfers.get(site)
+        is_needed = (
+            transfer is None
+            or transfer.recipient not in self._replicas.list_live_ledgers(site)
+            or (attempt.is_value_missing and now >= transfer.deadline)
+        )
+        if accept.value and is_needed:
+            deadline = self._schedule_transfer(attempt.coordinator, estimate_size_bytes(accept.value), now)
+            attempt.transfers[site] = _Transfer(attempt.coordinator, deadline)
             attempt.is_reply_due = attempt.is_value_missing = False
-            self._context.outbox.send(attempt.voter, Accept(proposal, stamp, value), priority)
+            self._outbox.send(attempt.coordinator, accept, priority)
         else:
-            self._context.outbox.send(attempt.voter, Accept(proposal, stamp, None))
+            self._outbox.send(attempt.coordinator, Accept(accept.proposal, accept.stamp, None))
 
-    def _schedule_transfer(self, attempt: _Attempt, size_bytes: int, now: float) -> float:
+    def _schedule_transfer(self, peer: str, size_bytes: int, now: float) -> float:
         """Count one transfer of batch bytes, and return the time at which it is presumed lost."""
-        timeout_s = self._context.monitor.get_transfer_timeout_s(attempt.voter, size_bytes)
-        attempt.transfer_count += 1
-        return now + _double_timeout(timeout_s, attempt.transfer_count - 1)
+        timeout_s = self._replicas.peers.get_transfer_timeout_s(peer, size_bytes)
+        self._transfer_count += 1
+        return now + _double_timeout(timeout_s, self._transfer_count - 1)

@@ -3,6 +3,7 @@
 Invariants:
 - The primary site proposes whenever it has a result, and prepares while it is still processing.
 - The standby site proposes its own result only after the failover policy has given a reason.
+- Every replica of a processing site collects results, but only the designated one requests and proposes them.
 - The driver commits the register store before it sends the outbox. It may commit the batch store later.
 """
 
@@ -14,6 +15,9 @@ from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
 
+from cachetools import FIFOCache
+from msgspec.structs import replace
+
 from polaris_relay.model.api import Stage
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
@@ -23,11 +27,11 @@ from polaris_relay.model.network import Envelope, NetworkView, Outbox
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.publication.assembly import EarlyResults, ImageResults, assemble_batch
-from polaris_relay.publication.failover import FailoverPolicy
+from polaris_relay.publication.failover import FailoverPolicy, FailoverReason
 from polaris_relay.publication.peers import select_priority
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.publication.replication import BatchReplicator
-from polaris_relay.publication.stamps import StampRegistry
+from polaris_relay.publication.stamps import create_token_stamp, derive_supplementary_stamp
 from polaris_relay.publication.voter import Voter
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.register_store import RegisterStore
@@ -36,6 +40,8 @@ logger = logging.getLogger(__name__)
 
 _FRESH_REQUEST_INTERVAL_S = 0.5
 _LATE_REQUEST_INTERVAL_S = 2.0
+_STAMP_REQUEST_INTERVAL_S = 0.5
+_MAX_COMMITTED_STAMPS = 1024
 
 
 class PublicationEvent(NamedTuple):
@@ -51,7 +57,9 @@ class _PendingImage:
     results: ImageResults
     failover_deadline: float | None
     """None once this site may propose its own result."""
+    failover_reason: FailoverReason | None = None
     request_time: float = -math.inf
+    stamp_request_time: float = -math.inf
     stages: set[Stage] = dataclasses.field(default_factory=set)
 
 
@@ -77,12 +85,12 @@ class Publisher:
         self._relays = config.list_nodes(self._site, NodeRole.RELAY)
         self._result_sources = {node_name, *self._relays}
         self._live_relays: list[str] = []
-        self._summit_ledger = config.get_ledger(config.get_site(SiteRole.SOURCE))
-        self._stamps = StampRegistry(self._site, incarnation)
-        self._replicator = BatchReplicator(config, node_name, batches, outbox)
+        self.replicas = ReplicaMonitor(config, node_name, incarnation, outbox)
+        self._replicator = BatchReplicator(config, node_name, batches, outbox, self.replicas)
         self.camera_clock = self._replicator.camera_clock
-        self.replicas = ReplicaMonitor(config, node_name, incarnation, self._replicator.monitor, outbox)
-        self._policy = FailoverPolicy(config, self._replicator.monitor)
+        self._policy = FailoverPolicy(config, self.replicas)
+        self._committed_stamps: FIFOCache[str, Stamp] = FIFOCache(_MAX_COMMITTED_STAMPS)
+        """The stamps of recent images, for their supplementary images."""
         self._early_results = EarlyResults()
         self._images: dict[str, _PendingImage] = {}
         self._has_resumed = False
@@ -93,16 +101,15 @@ class Publisher:
         if self._role is not SiteRole.ARCHIVE:
             self._voter = Voter(
                 config,
-                node_name,
-                incarnation,
+                self.replicas,
                 registers=registers,
                 batches=batches,
-                stamps=self._stamps,
                 replicator=self._replicator,
                 outbox=outbox,
                 rng=rng,
                 get_readout_monotonic=self._get_readout_monotonic,
             )
+        self._releaser = self._voter.releaser if self._voter else None
 
     @property
     def is_recovered(self) -> bool:
@@ -126,6 +133,7 @@ class Publisher:
             self._advance_image(self._images[image_id], now)
 
     def handle_tick(self, now: float) -> None:
+        self.replicas.is_recovered, self.replicas.is_writable = self.is_recovered, self._batches.is_writable
         self.replicas.handle_tick(now)
         if self._voter:
             self._voter.handle_tick(now)
@@ -146,10 +154,11 @@ class Publisher:
         self._replicator.monitor.update_view(view)
         self.handle_tick(now)
 
-    def add_image(
-        self, manifest: Manifest, readout_monotonic: float, stamp: Stamp | None, now: float
-    ) -> None:
-        """Work on `manifest` until its image has a committed batch. The first manifest of an image stands."""
+    def add_image(self, manifest: Manifest, readout_monotonic: float, now: float) -> None:
+        """Work on `manifest` until its image has a committed batch.
+
+        The first sequence number of an image stands. Its manifest may change, to pin another reference.
+        """
         image_id = manifest.object_id
         if not manifest.needs_batch or self._role not in (SiteRole.PRIMARY, SiteRole.STANDBY):
             return
@@ -163,34 +172,47 @@ class Publisher:
                 deadline = self._policy.compute_deadline(readout_monotonic, results.start_time, now)
             image = _PendingImage(manifest, manifest.total_bytes, readout_monotonic, results, deadline)
             self._images[image_id] = image
-        self._images[image_id].readout_monotonic = readout_monotonic
-        self._stamps.record_stamp(image_id, stamp)
-        self._advance_image(self._images[image_id], now)
-
-    def record_incarnation(self, site: str, incarnation: bytes) -> None:
-        """Name `incarnation`, which the ledger of `site` has just sent, in later stamps."""
-        if site in self._config.processing_sites:
-            self._stamps.record_incarnation(site, incarnation)
+        image = self._images[image_id]
+        image.readout_monotonic = readout_monotonic
+        if manifest.sequence == image.manifest.sequence and manifest != image.manifest:
+            image.manifest, image.request_time = manifest, now
+            image.results.expect_tasks(manifest.list_tasks())
+        if manifest.parent_image_id is not None:
+            parent_stamp = self._committed_stamps.get(manifest.parent_image_id, {})
+            self.record_stamp(manifest, derive_supplementary_stamp(parent_stamp))
+        self._advance_image(image, now)
 
     def create_incarnation_token(self) -> bytes:
         """Return the opaque token that an ingest client journals before it first submits an image."""
-        return self.replicas.incarnations[self.replicas.node_name]
+        return self._releaser.create_token() if self._releaser else self.replicas.incarnation
 
     def is_token_issuer(self, incarnation_token: bytes | None) -> bool:
         """Return whether this very process created `incarnation_token`."""
-        return (incarnation_token or b"").startswith(self.replicas.incarnations[self.replicas.node_name])
+        return (incarnation_token or b"").startswith(self.replicas.incarnation)
 
-    def register_token(self, manifest: Manifest, token: bytes | None) -> None:
-        """Record the ingest client's `token` for `manifest`, which this summit ledger has just sealed."""
-        if manifest.needs_batch and not self._batches.find_header(manifest.object_id):
-            self._stamps.register_token(manifest.object_id, token)
+    def register_token(self, manifest: Manifest, incarnation_token: bytes | None) -> None:
+        """Record the ingest client's token for `manifest`, which this summit ledger has just sealed."""
+        self.record_stamp(manifest, create_token_stamp(incarnation_token) or None)
+
+    def record_stamp(self, manifest: Manifest, stamp: Stamp | None) -> None:
+        """Store the `stamp` that came with `manifest`."""
+        if self._voter and manifest.needs_batch:
+            self._voter.acceptor.merge_stamp(manifest.object_id, stamp)
 
     def get_stamp(self, manifest: Manifest) -> Stamp | None:
-        """Return the stamp to send with `manifest`. Call it whenever a manifest leaves the ledger."""
-        if not manifest.needs_batch:
+        """Return the stamp to send with `manifest`."""
+        if self._voter is None or not manifest.needs_batch:
             return None
-        self._stamps.issue_stamp(manifest.object_id)
-        return self._stamps.get_stamp(manifest.object_id)
+        return self._voter.acceptor.get_stamp(manifest.object_id) or None
+
+    def request_release(self, manifest: Manifest, now: float) -> bool:
+        """Return whether `manifest` may go to another site now. If not, `take_releases` returns it later."""
+        if self._releaser is None or not manifest.needs_batch or manifest.parent_image_id is not None:
+            return True
+        return self._releaser.request_release(manifest, now)
+
+    def take_releases(self) -> list[Manifest]:
+        return self._releaser.take_releases() if self._releaser else []
 
     def get_results(self, image_id: str) -> ImageResults | None:
         """Return the results collected so far, or None unless this site is working on the image."""
@@ -198,7 +220,9 @@ class Publisher:
 
     def restore_batch(self, batch: CommittedBatch, now: float) -> None:
         """Store `batch`, which must be the value that a quarantined batch's header identifies."""
-        self._replicator.add_batch(batch, None, now)
+        summary = self._batches.get_summary(batch.manifest.object_id)
+        failover_reason = summary.failover_reason if summary else None
+        self._replicator.add_batch(replace(batch, failover_reason=failover_reason), None, now)
 
     def take_events(self) -> list[PublicationEvent]:
         events, self._events = self._events, []
@@ -214,11 +238,11 @@ class Publisher:
             if register.value and register.image_id not in self._images:
                 readout_time = register.value.manifest.exposure.readout_time
                 age_s = self.camera_clock.estimate_age(readout_time, self._get_wall_time(), now)
-                self.add_image(register.value.manifest, now - age_s, None, now)
+                self.add_image(register.value.manifest, now - age_s, now)
 
     def _handle_results(self, message: ProcessResults, now: float) -> None:
         for task, result in message.results:
-            image_id = task.science.object_key.object_id
+            image_id = task.image_key.object_id
             if image := self._images.get(image_id):
                 image.results.add_result(task, result)
                 if not image.results.missing_tasks:
@@ -227,13 +251,21 @@ class Publisher:
                 self._early_results.add_result(image_id, task, result, now)
 
     def _advance_image(self, image: _PendingImage, now: float) -> None:
+        voter, image_id = self._voter, image.manifest.object_id
+        if voter is None:
+            return
         self._apply_failover_policy(image, now)
+        is_designated = voter.is_designated_proposer(image_id)
+        is_hot = image.failover_deadline is None or self._config.cluster.standby_mode == "hot"
         if not image.results.missing_tasks:
             self._record_stage(image, "processed")
-        elif image.failover_deadline is None or self._config.cluster.standby_mode == "hot":
+        elif is_designated and is_hot:
             self._request_results(image, now)
-        if self._voter and self._should_propose(self._voter, image, now):
-            proposer = self._voter.get_proposer(image.manifest.object_id)
+        if now >= image.stamp_request_time and voter.lacks_stamp(image_id):
+            image.stamp_request_time = now + _STAMP_REQUEST_INTERVAL_S
+            voter.request_stamp(image_id)
+        if self._should_propose(voter, image, is_designated=is_designated):
+            proposer = voter.get_proposer(image_id)
             create_value = None if image.results.missing_tasks else lambda: self._create_value(image)
             proposer.advance_ballot(
                 create_value, select_priority(self._config, now - image.readout_monotonic), now
@@ -246,21 +278,22 @@ class Publisher:
             return
         start_time = image.results.start_time
         if reason := self._policy.find_reason(image.image_bytes, start_time, image.failover_deadline, now):
-            image.failover_deadline = None
-            self.counters[f"failovers_{reason}"] += 1
-            logger.info("failing over: reason=%s", reason, extra={"image_id": image.manifest.object_id})
+            image.failover_deadline, image.failover_reason = None, reason
+            if self.replicas.is_active:
+                self.counters[f"failovers_{reason}"] += 1
+                logger.info("failing over: reason=%s", reason, extra={"image_id": image.manifest.object_id})
 
-    def _should_propose(self, voter: Voter, image: _PendingImage, now: float) -> bool:
-        """Return whether this site runs a ballot for `image`.
+    def _should_propose(self, voter: Voter, image: _PendingImage, *, is_designated: bool) -> bool:
+        """Return whether this replica runs a ballot for `image`.
 
-        Before failover, the standby runs one only for a value that it has accepted from the primary. That
-        value is already chosen, and a ballot with the summit confirms it one ocean round trip before the
-        primary's notice would.
+        Before failover, the standby runs one only for a value that its site has accepted from the primary.
+        That value is already chosen, and a ballot with the summit confirms it one ocean round trip before
+        the primary's notice would.
         """
         if image.failover_deadline is None:
-            return True
-        has_accepted = voter.acceptor.get_register(image.manifest.object_id).accepted is not None
-        return has_accepted and self._replicator.monitor.is_live(self._summit_ledger, now)
+            return is_designated
+        is_summit_live = self.replicas.has_majority(self._config.get_site(SiteRole.SOURCE))
+        return is_summit_live and image.manifest.object_id in voter.accepted_ids
 
     def _request_results(self, image: _PendingImage, now: float) -> None:
         if now < image.request_time:
@@ -285,7 +318,7 @@ class Publisher:
 
     def _create_value(self, image: _PendingImage) -> CommittedBatch:
         data = encode_record(assemble_batch(image.manifest, image.results.by_task))
-        return CommittedBatch(image.manifest, data, self._site, self._get_wall_time())
+        return CommittedBatch(image.manifest, data, self._site, self._get_wall_time(), image.failover_reason)
 
     def _record_stage(self, image: _PendingImage, stage: Stage) -> None:
         if stage not in image.stages:
@@ -297,12 +330,14 @@ class Publisher:
         for batch, _ in self._replicator.take_new_batches():
             image_id = batch.manifest.object_id
             self._events.append(PublicationEvent(image_id, "committed"))
-            self._stamps.remove_image(image_id)
             if self._voter:
+                if stamp := self._voter.acceptor.get_stamp(image_id):
+                    self._committed_stamps[image_id] = stamp
                 self._voter.remove_proposer(image_id)
             image = self._images.pop(image_id, None)
             results = image.results if image else self._early_results.take_results(image_id)
-            if results and batch.processing_site != self._site and results.differs_from(batch.decode_batch()):
+            is_compared = self.replicas.is_active and batch.processing_site != self._site
+            if results and is_compared and results.differs_from(batch.decode_batch()):
                 self.counters["differing_results"] += 1
                 logger.warning(
                     "local results differ from the committed batch: processing_site=%s",

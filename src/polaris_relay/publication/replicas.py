@@ -3,8 +3,8 @@
 The active replica does the work that one replica is enough for. This is only an optimization: for a moment a
 site may have no active replica or several, and safety never depends on it.
 
-A replica becomes active when no live sibling is active and it is the first live replica in the configuration.
-It then stays active, so a replica that returns, perhaps with an empty disk, does not take the work back.
+When no live replica is active, the first recovered one in the configuration takes over. It stays active while
+it can store batches, so a replica that returns, perhaps with an empty disk, does not take the work back.
 Siblings exchange heartbeats. Only the active replica sends them to other sites, with its live siblings.
 """
 
@@ -26,17 +26,18 @@ class _Report(NamedTuple):
 
 
 class ReplicaMonitor:
-    def __init__(
-        self, config: ClusterConfig, node_name: str, incarnation: bytes, peers: PeerMonitor, outbox: Outbox
-    ) -> None:
+    def __init__(self, config: ClusterConfig, node_name: str, incarnation: bytes, outbox: Outbox) -> None:
         self.node_name = node_name
+        self.incarnation = incarnation
+        self.peers = PeerMonitor(config, node_name)
         self.site = config.nodes[node_name].site
         self.siblings = [name for name in config.list_ledgers(self.site) if name != node_name]
         self.is_active = not self.siblings
+        self.is_recovered, self.is_writable = False, True
+        """The state of this process, which its heartbeats report."""
         self.incarnations = {node_name: incarnation}
         """The last known incarnation of each ledger, live or not."""
         self._config = config
-        self._peers = peers
         self._outbox = outbox
         self._ledgers = {site: config.list_ledgers(site) for site in config.sites}
         self._reports: dict[str, _Report] = {}
@@ -53,6 +54,12 @@ class ReplicaMonitor:
         """Return the replica of `site` to address: the active one, or the first if none is live."""
         return (self._live_ledgers[site] or self._ledgers[site])[0]
 
+    def has_majority(self, site: str) -> bool:
+        """Return whether enough replicas of `site` are live to vote. A site knows its own size best."""
+        heartbeat = self.get_heartbeat(self.get_active_ledger(site))
+        site_size = 1 + len(self.siblings) if site == self.site else heartbeat.site_size if heartbeat else 1
+        return 2 * len(self._live_ledgers[site]) > site_size
+
     def get_heartbeat(self, ledger: str) -> VoterHeartbeat | None:
         """Return the last heartbeat of `ledger`, however old it is."""
         return self._reports[ledger].heartbeat if ledger in self._reports else None
@@ -62,7 +69,7 @@ class ReplicaMonitor:
         site = self._config.nodes[source].site
         if not isinstance(heartbeat, VoterHeartbeat) or source not in self._ledgers[site]:
             return
-        self._peers.record_message(source, now)
+        self.peers.record_message(source, now)
         previous = self._reports.get(source)
         if previous and envelope.sent_time < previous.sent_time:
             return
@@ -74,7 +81,8 @@ class ReplicaMonitor:
             }
         if previous is None or previous.heartbeat != heartbeat:
             self.handle_tick(now)
-        if self._heartbeat and (previous is None or previous.heartbeat.incarnation != heartbeat.incarnation):
+        is_new_process = previous is None or previous.heartbeat.incarnation != heartbeat.incarnation
+        if is_new_process and self._heartbeat:
             self._outbox.send(source, self._heartbeat)
 
     def handle_tick(self, now: float) -> None:
@@ -85,10 +93,10 @@ class ReplicaMonitor:
         self._tick_time = now
         live_siblings = [name for name in self.siblings if self._is_sibling_live(name, now)]
         self._elect_active_replica(live_siblings, now)
-        for site in self._ledgers.keys() - {self.site}:
-            self._live_ledgers[site] = self._list_remote_ledgers(site, now)
-        incarnations = {name: self.incarnations[name] for name in live_siblings}
-        heartbeat = VoterHeartbeat(self.incarnations[self.node_name], self.is_active, incarnations)
+        for site in self._ledgers:
+            if site != self.site:
+                self._live_ledgers[site] = self._list_remote_ledgers(site, now)
+        heartbeat = self._create_heartbeat(live_siblings)
         if heartbeat != self._heartbeat or now >= self._heartbeat_time:
             self._heartbeat, self._heartbeat_time = heartbeat, now + timeout_s / HEARTBEATS_PER_TIMEOUT
             for site in self._ledgers if self.is_active else [self.site]:
@@ -96,26 +104,37 @@ class ReplicaMonitor:
                     if ledger != self.node_name:
                         self._outbox.send(ledger, heartbeat)
 
+    def _create_heartbeat(self, live_siblings: list[str]) -> VoterHeartbeat:
+        return VoterHeartbeat(
+            self.incarnation,
+            self.is_active,
+            {name: self.incarnations[name] for name in live_siblings},
+            site_size=1 + len(self.siblings),
+            is_recovered=self.is_recovered,
+            is_writable=self.is_writable,
+        )
+
     def _is_sibling_live(self, name: str, now: float) -> bool:
         """The view shows a dead or paused process, and the heartbeats show one that cannot write its disk."""
-        is_connected = name in self._peers.view.responsive_peers
-        return is_connected and name in self._reports and self._peers.is_live(name, now)
+        if name not in self._reports or self.peers.is_stalled_local_peer(name):
+            return False
+        return now - self._reports[name].sent_time < self._config.cluster.link_timeout_s
 
     def _elect_active_replica(self, live_siblings: list[str], now: float) -> None:
         live = [name for name in self._ledgers[self.site] if name in (self.node_name, *live_siblings)]
-        active = [
-            name
-            for name in live
-            if (self.is_active if name == self.node_name else self._reports[name].heartbeat.is_active)
-        ]
-        chosen = (active or live)[0]
+
+        def get_rank(name: str) -> tuple[bool, ...]:
+            state = self if name == self.node_name else self._reports[name].heartbeat
+            return state.is_writable, state.is_active, state.is_recovered
+
+        chosen = max(live, key=get_rank)
         is_informed = now >= self._election_time or live_siblings == self.siblings
         self.is_active = chosen == self.node_name and (self.is_active or is_informed)
         self._live_ledgers[self.site] = [chosen, *(name for name in live if name != chosen)]
 
     def _list_remote_ledgers(self, site: str, now: float) -> list[str]:
         """Follow the newest heartbeat of an active replica, because its predecessor may have just failed."""
-        live = [name for name in self._ledgers[site] if self._peers.is_live(name, now)]
+        live = [name for name in self._ledgers[site] if self.peers.is_live(name, now)]
         reports = {name: self._reports[name] for name in live if name in self._reports}
         active = [name for name, report in reports.items() if report.heartbeat.is_active]
         if not active:

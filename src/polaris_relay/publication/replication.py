@@ -5,8 +5,12 @@ Invariants:
 - A ledger takes batches only from ledgers, so a gateway, which faces the internet, cannot inject one.
 - Anti-entropy compares range sets, so its cost follows the difference and not the number of batches.
 
-A gateway follows the first current peer among: its own ledger, the other ledgers (nearest first), and the
-gateways across a gateway link. The followed peer pushes each new batch to it.
+A ledger exchanges batches with its siblings. Only the active replica also does so with the other sites, so a
+batch crosses a link once.
+
+A gateway follows the first current peer among: its site's ledgers, the other ledgers (nearest first), and the
+gateways across a gateway link. The followed peer pushes each new batch to it. So does every ledger of the
+gateway's own site, which makes the failure of one of them cost no time.
 """
 
 import itertools
@@ -35,6 +39,7 @@ from polaris_relay.publication.peers import (
     list_voters,
     select_priority,
 )
+from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.storage.batch_store import BatchStore
 
 logger = logging.getLogger(__name__)
@@ -89,8 +94,16 @@ def _update_peer_sequences(peer: _Peer, advertised: SequenceSet, fingerprint: by
 
 
 class BatchReplicator:
-    def __init__(self, config: ClusterConfig, node_name: str, batches: BatchStore, outbox: Outbox) -> None:
-        self.monitor = PeerMonitor(config, node_name)
+    def __init__(
+        self,
+        config: ClusterConfig,
+        node_name: str,
+        batches: BatchStore,
+        outbox: Outbox,
+        replicas: ReplicaMonitor | None = None,
+    ) -> None:
+        """A gateway has no `replicas`."""
+        self.monitor = replicas.peers if replicas else PeerMonitor(config, node_name)
         self.camera_clock = CameraClock()
         self.counters: Counter[str] = Counter()
         self.is_current = False
@@ -105,7 +118,10 @@ class BatchReplicator:
         self._voters = list_voters(config)
         self._is_voter = node_name in self._voters
         sites = dict.fromkeys([self._site, *config.processing_sites, *config.sites])
-        self._ledgers = [ledger for ledger in map(config.get_ledger, sites) if ledger != node_name]
+        self._replicas = replicas
+        self._ledgers = [name for site in sites for name in config.list_ledgers(site) if name != node_name]
+        self._local_ledgers = list(filter(self._is_local, self._ledgers))
+        self._other_sites = [site for site in sites if site != self._site]
         self._peers: dict[str, _Peer] = {}
         self._sources: list[str] = []
         self._has_current_ledger = False
@@ -188,8 +204,9 @@ class BatchReplicator:
         self._new_batches.append(NewBatch(batch, readout_monotonic))
         if readout_monotonic is not None:
             self._readout_times[sequence] = readout_monotonic
+        has_age = readout_monotonic is not None
         for name, peer in self._peers.items():
-            if peer.advertisement.is_following and (readout_monotonic is not None or self._is_local(name)):
+            if peer.advertisement.is_following and (has_age or (self._is_local(name) and self._is_active)):
                 self.push_batch(name, batch, now)
 
     def push_batch(self, peer_name: str, batch: CommittedBatch, now: float) -> None:
@@ -201,6 +218,17 @@ class BatchReplicator:
         queued_bytes = estimate_size_bytes(batch) * (len(peer.push_deadlines) + 1)
         peer.push_deadlines[sequence] = now + self.monitor.get_transfer_timeout_s(peer_name, queued_bytes)
         self._send_batch(peer_name, batch, now)
+
+    @property
+    def _is_active(self) -> bool:
+        return self._replicas is None or self._replicas.is_active
+
+    def _list_partner_ledgers(self) -> list[str]:
+        """Return the ledgers that this node exchanges advertisements with, those of its own site first."""
+        if self._replicas is None:
+            return self._ledgers
+        sites = self._other_sites if self._is_active else []
+        return self._local_ledgers + list(map(self._replicas.get_active_ledger, sites))
 
     def _is_gateway_node(self, name: str) -> bool:
         return name in self._config.nodes and self._config.nodes[name].role is NodeRole.GATEWAY
@@ -247,8 +275,9 @@ class BatchReplicator:
         if self._is_gateway:
             remote_peers = (name for name in sorted(self.monitor.view.live_peers) if not self._is_local(name))
             return self._ledgers + list(filter(self._is_gateway_node, remote_peers))
-        gateways = (name for name in self._peers if name not in self._ledgers)
-        return self._ledgers + [name for name in gateways if self.monitor.is_live(name, now)]
+        gateways = filter(self._is_gateway_node, self._peers)
+        served = (name for name in gateways if self._is_active or self._is_local(name))
+        return self._list_partner_ledgers() + [name for name in served if self.monitor.is_live(name, now)]
 
     def _send_advertisement(self, peer_name: str, now: float) -> None:
         if self._advertised is not self._batches.sequences:
@@ -266,31 +295,56 @@ class BatchReplicator:
             sequences=None if acknowledged == fingerprint else sequences - base,
             acknowledged=peer.fingerprint if peer else b"",
             is_current=self._has_current_ledger,
-            is_following=self._is_gateway and peer_name in (self._ledgers[0], *self._sources[-1:]),
+            is_following=self._is_gateway and peer_name in (*self._local_ledgers, *self._sources[-1:]),
             clock_sample=self.camera_clock.create_sample(now),
         )
         self._outbox.send(peer_name, advertisement)
 
     def _select_sources(self, now: float) -> bool:
         """Rank the live peers to fetch from, and return whether the ranking or `is_current` changed."""
-        sources = [name for name in self._ledgers if name in self._peers and self.monitor.is_live(name, now)]
+        partners = self._list_partner_ledgers()
+        sources = [name for name in partners if name in self._peers and self.monitor.is_live(name, now)]
         # A gateway follows the source with the least delay. A ledger avoids a second copy on a slow link.
         size_bytes = 0 if self._is_gateway else TYPICAL_BATCH_BYTES
         sources.sort(key=lambda name: self.monitor.estimate_transfer_s(name, size_bytes) or 0.0)
         if self._is_gateway:
+            sources.sort(key=self.monitor.is_stalled_local_peer)
             gateways = sorted(self._peers.keys() - self._ledgers)
             sources += [name for name in gateways if self.monitor.is_live(name, now)]
             followed = next((name for name in sources if self._peers[name].advertisement.is_current), None)
             if followed is not None:
-                del sources[sources.index(followed) + 1 :]
+                # The site's other ledgers remain sources, because the followed one may have an empty disk.
+                local = [name for name in sources if name != followed and name in self._local_ledgers]
+                preceding = [name for name in sources[: sources.index(followed)] if name not in local]
+                sources = [
+                    *itertools.filterfalse(self.monitor.is_stalled_local_peer, local),
+                    *preceding,
+                    followed,
+                ]
             is_current, has_current_ledger = followed is not None, followed in self._ledgers
         else:
-            # Two voters are a quorum. A ledger without a vote depends on a voter that is part of one.
-            voters = [self._peers[name].advertisement for name in sources if name in self._voters]
-            is_current = has_current_ledger = any(self._is_voter or voter.is_current for voter in voters)
+            is_current = has_current_ledger = any(map(self._is_source_of_commits, sources))
         has_changed = (sources, has_current_ledger) != (self._sources, self._has_current_ledger)
         self._sources, self.is_current, self._has_current_ledger = sources, is_current, has_current_ledger
         return has_changed
+
+    def _is_source_of_commits(self, ledger: str) -> bool:
+        """Two voting sites are a quorum. Any other ledger depends on an active replica that is current."""
+        is_current = self._peers[ledger].advertisement.is_current
+        if not self._is_local(ledger):
+            return ledger in self._voters and (self._is_voter or is_current)
+        return (
+            is_current
+            and self._replicas is not None
+            and ledger == self._replicas.get_active_ledger(self._site)
+        )
+
+    def _is_nearer_source_expected(self, index: int) -> bool:
+        """Return whether a source before the one at `index` may be about to offer what that one offers."""
+        if self._is_local(self._sources[index]):
+            return False
+        nearer = self._sources[:index]
+        return any(self._is_gateway or (name in self._voters and not self._is_local(name)) for name in nearer)
 
     def _get_missing(self, source: str) -> SequenceSet:
         offered = self._peers[source].sequences
@@ -310,8 +364,8 @@ class BatchReplicator:
         """Request the newest batches and, separately, the oldest, so that a backlog delays no fresh batch."""
         for index, source in enumerate(self._sources):
             missing = self._get_missing(source)
-            if missing and any(self._is_gateway or name in self._voters for name in self._sources[:index]):
-                missing &= self._overdue  # A nearer source may be about to offer them.
+            if missing and self._is_nearer_source_expected(index):
+                missing &= self._overdue
             if not missing:
                 continue
             newest = itertools.islice(reversed(self._peers[source].sequences), _RECENT_BATCH_COUNT)

@@ -1,7 +1,9 @@
-"""One voting ledger's part in the commit protocol: acceptor, recovery, proposers and learner.
+"""One voting replica's part in the commit protocol: acceptor, coordinator, recovery, proposers and learner.
 
-Invariant: a batch reaches the replicator only when this process's own ballot has a quorum, or when another
-voter reports it as committed.
+Invariants:
+- A batch reaches the replicator only when this process's own ballot has a quorum, or when another voter
+  reports it as committed.
+- A processing site votes for the other one only if the image's stamp permits a quorum without the summit.
 """
 
 import math
@@ -10,7 +12,7 @@ from collections.abc import Callable
 
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.errors import InvariantError
-from polaris_relay.model.network import Envelope, Message, Outbox
+from polaris_relay.model.network import Envelope, Outbox
 from polaris_relay.model.publication_messages import (
     MAX_BATCHES_PER_REQUEST,
     Accept,
@@ -24,14 +26,22 @@ from polaris_relay.model.publication_messages import (
     RegisterReply,
     RegisterRequest,
     Reject,
-    VoterHeartbeat,
+    SiblingVoteReply,
+    SiblingVoteRequest,
+    StampNotice,
+    StampRequest,
+    Vote,
+    VoteRequest,
 )
 from polaris_relay.publication.acceptor import Acceptor
-from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT, list_voters
-from polaris_relay.publication.proposer import PRIMARY_BACKOFF_S, STANDBY_BACKOFF_S, Proposer, ProposerContext
+from polaris_relay.publication.coordinator import Coordinator
+from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT, list_voters, list_voting_sites
+from polaris_relay.publication.proposer import Proposer, ProposerContext
 from polaris_relay.publication.recovery import Recovery
+from polaris_relay.publication.release import ManifestReleaser
+from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.publication.replication import BatchReplicator
-from polaris_relay.publication.stamps import StampRegistry
+from polaris_relay.publication.stamps import grants_eligibility, requires_summit_vote
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.register_store import RegisterStore
 
@@ -40,35 +50,34 @@ class Voter:
     def __init__(
         self,
         config: ClusterConfig,
-        node_name: str,
-        incarnation: bytes,
+        replicas: ReplicaMonitor,
         *,
         registers: RegisterStore,
         batches: BatchStore,
-        stamps: StampRegistry,
         replicator: BatchReplicator,
         outbox: Outbox,
         rng: random.Random,
         get_readout_monotonic: Callable[[str], float | None],
     ) -> None:
-        site = config.nodes[node_name].site
-        self.acceptor = Acceptor(registers, batches, stamps)
+        self._summit_site = config.get_site(SiteRole.SOURCE)
+        is_summit = replicas.site == self._summit_site
+        self.acceptor = Acceptor(registers, batches, replicas.incarnation, is_summit=is_summit)
+        self.releaser = ManifestReleaser(config, replicas, self.acceptor, outbox) if is_summit else None
+        self.accepted_ids: set[str] = set()
+        """The undecided images on which this process has completed its site's acceptance for another site."""
         self._config = config
-        self._incarnation = incarnation
+        self._replicas = replicas
         self._batches = batches
-        self._stamps = stamps
         self._replicator = replicator
         self._outbox = outbox
         self._get_readout_monotonic = get_readout_monotonic
-        self._peers = [voter for voter in list_voters(config) if voter != node_name]
-        self._summit_ledger = config.get_ledger(config.get_site(SiteRole.SOURCE))
-        self._recovery = Recovery(incarnation, self._peers, self.acceptor, batches, replicator, outbox)
-        backoff_s = PRIMARY_BACKOFF_S if config.sites[site].role is SiteRole.PRIMARY else STANDBY_BACKOFF_S
-        self._context = ProposerContext(
-            site, incarnation, self._peers, backoff_s, self.acceptor, stamps, replicator.monitor, outbox, rng
-        )
+        self._peers = [voter for voter in list_voters(config) if voter != replicas.node_name]
+        self._other_sites = [site for site in list_voting_sites(config) if site != replicas.site]
+        self._coordinator = Coordinator(replicas, self.acceptor, outbox)
+        self._recovery = Recovery(config, replicas, self.acceptor, batches, replicator, outbox)
+        self._context = ProposerContext(config, replicas, self.acceptor, self._coordinator, outbox, rng)
         self._proposers: dict[str, Proposer] = {}
-        self._heartbeat_time = -math.inf
+        self._resolution_time = -math.inf
 
     def get_proposer(self, image_id: str) -> Proposer:
         if image_id not in self._proposers:
@@ -77,30 +86,66 @@ class Voter:
 
     def remove_proposer(self, image_id: str) -> None:
         self._proposers.pop(image_id, None)
+        self.accepted_ids.discard(image_id)
+
+    def is_designated_proposer(self, image_id: str) -> bool:
+        """Return whether this is the active replica, or the next one while that may not vote on the image."""
+        stamp = self.acceptor.get_stamp(image_id)
+        for ledger in self._replicas.list_live_ledgers(self._replicas.site):
+            heartbeat = self._replicas.get_heartbeat(ledger)
+            if ledger == self._replicas.node_name or heartbeat is None:
+                return self._replicas.is_active or ledger != self._replicas.get_active_ledger(
+                    self._replicas.site
+                )
+            if heartbeat.is_recovered or grants_eligibility(stamp, heartbeat.incarnation, is_summit=False):
+                break
+        return False
+
+    def lacks_stamp(self, image_id: str) -> bool:
+        """Return whether a stamp that another voter holds could allow more ballots here."""
+        return not self.acceptor.may_vote(image_id) or not self.acceptor.get_stamp(image_id)
+
+    def request_stamp(self, image_id: str) -> None:
+        sites = self._other_sites if self._replicas.is_active else []
+        for ledger in (*self._replicas.siblings, *map(self._replicas.get_active_ledger, sites)):
+            self._outbox.send(ledger, StampRequest(image_id))
 
     def handle_message(self, envelope: Envelope, now: float) -> str | None:
         """Handle a message from another voter. Returns the ID of an image whose ballot may now advance."""
         source, message = envelope.source, envelope.message
+        if self.releaser:
+            self.releaser.handle_message(envelope, now)
         if source not in self._peers:
             return None
+        is_sibling = source in self._replicas.siblings
         match message:
-            case VoterHeartbeat():
-                self._stamps.record_incarnation(self._config.nodes[source].site, message.incarnation)
-            case Prepare() | Accept():
-                return self._handle_vote_request(source, message, now)
-            case Promise() | Reject() | AcceptReply() if message.image_id in self._proposers:
-                self._handle_vote(source, message, now)
+            case Prepare() | Accept() if not is_sibling:
+                self._handle_site_request(source, message, now)
                 return message.image_id
+            case Promise() | Reject() | AcceptReply() if not is_sibling:
+                self._count_vote(source, message, now)
+                return message.image_id
+            case SiblingVoteRequest() if is_sibling:
+                if not self._answer_if_decided(source, message.request.image_id, now):
+                    self._coordinator.handle_sibling_request(source, message)
+            case SiblingVoteReply() if is_sibling:
+                if vote := self._coordinator.handle_sibling_reply(source, message):
+                    self._deliver_site_vote(message.proposer, vote, now)
+                return message.vote.image_id
             case CommitNotice():
                 readout_monotonic = None if message.age_s is None else envelope.sent_time - message.age_s
                 self._learn_commit(message.header, readout_monotonic, message.commit_time, now)
+            case StampRequest(image_id) if stamp := self.acceptor.get_stamp(image_id):
+                self._outbox.send(source, StampNotice(image_id, stamp))
+            case StampNotice():
+                self.acceptor.merge_stamp(message.image_id, message.stamp)
+                return message.image_id
             case RegisterRequest():
                 self._handle_register_request(source, message, now)
             case RegisterReply():
                 self.acceptor.merge_register(message.register)
                 return message.register.image_id
             case RecoveryRequest():
-                self._stamps.record_incarnation(self._config.nodes[source].site, message.incarnation)
                 self._recovery.handle_request(source, message)
             case RecoveryReply():
                 self._recovery.handle_reply(source, message, now)
@@ -108,56 +153,69 @@ class Voter:
 
     def handle_tick(self, now: float) -> None:
         self._recovery.handle_tick(now)
-        if now >= self._heartbeat_time:
-            self._heartbeat_time = now + self._config.cluster.link_timeout_s / HEARTBEATS_PER_TIMEOUT
+        if self.releaser:
+            self.releaser.handle_tick(now)
+        if now >= self._resolution_time:
+            self._resolution_time = now + self._config.cluster.link_timeout_s / HEARTBEATS_PER_TIMEOUT
             self._resolve_decisions(now)
 
     def _create_notice(self, header: BatchHeader, now: float) -> CommitNotice:
         age_s = self._replicator.get_age_s(header.sequence, now)
         return CommitNotice(header, age_s, self._batches.get_commit_time(header.image_id))
 
-    def _handle_vote_request(self, source: str, request: Prepare | Accept, now: float) -> str:
-        image_id = request.image_id if isinstance(request, Prepare) else request.proposal.header.image_id
-        reply: Message | None
+    def _answer_if_decided(self, source: str, image_id: str, now: float) -> bool:
         if decision := self.acceptor.find_decision(image_id):
-            reply = self._create_notice(decision, now)
-        elif isinstance(request, Prepare):
-            reply = self.acceptor.handle_prepare(request)
-        else:
-            reply = self.acceptor.handle_accept(request)
-        if reply is not None:
-            self._outbox.send(source, reply)
-        return image_id
+            self._outbox.send(source, self._create_notice(decision, now))
+        return decision is not None
 
-    def _handle_vote(self, source: str, vote: Promise | Reject | AcceptReply, now: float) -> None:
-        proposer = self._proposers[vote.image_id]
-        if isinstance(vote, Promise):
-            proposer.handle_promise(source, vote)
-        elif isinstance(vote, Reject):
-            proposer.handle_reject(vote, now)
-        elif header := proposer.handle_accept_reply(source, vote):
-            self._declare_commit(header, source, now)
+    def _handle_site_request(self, source: str, request: VoteRequest, now: float) -> None:
+        if self._answer_if_decided(source, request.image_id, now):
+            return
+        self.acceptor.merge_stamp(request.image_id, request.stamp)
+        is_summit = self._replicas.site == self._summit_site
+        is_permitted = is_summit or not requires_summit_vote(self.acceptor.get_stamp(request.image_id))
+        if is_permitted and (vote := self._coordinator.start_vote(request, source)):
+            self._deliver_site_vote(source, vote, now)
+
+    def _deliver_site_vote(self, proposer: str, vote: Vote, now: float) -> None:
+        if proposer == self._replicas.node_name:
+            self._count_vote(proposer, vote, now)
+            return
+        self._outbox.send(proposer, vote)
+        is_open = self.acceptor.find_decision(vote.image_id) is None
+        if isinstance(vote, AcceptReply) and vote.is_accepted and is_open:
+            self.accepted_ids.add(vote.image_id)
+
+    def _count_vote(self, source: str, vote: Vote, now: float) -> None:
+        proposer = self._proposers.get(vote.image_id)
+        if proposer and (header := proposer.handle_vote(source, vote, now)):
+            self._declare_commit(header, self._config.nodes[source].site, now)
 
     def _handle_register_request(self, source: str, request: RegisterRequest, now: float) -> None:
         register = self.acceptor.get_register(request.image_id)
         if register.value is not None:
             self._outbox.send(source, RegisterReply(register), request.priority)
-        elif decision := self.acceptor.find_decision(request.image_id):
-            self._outbox.send(source, self._create_notice(decision, now))
+        else:
+            self._answer_if_decided(source, request.image_id, now)
 
-    def _declare_commit(self, header: BatchHeader, accepting_voter: str, now: float) -> None:
-        """Publish the value, notify the voters that hold its bytes, and push it to the other proposer."""
+    def _declare_commit(self, header: BatchHeader, accepting_site: str, now: float) -> None:
+        """Publish the value, notify the sites that hold its bytes, and push it to the primary site.
+
+        The standby site gets a batch that the primary committed with the summit from there.
+        """
         value = self.acceptor.find_value(header)
         if value is None:
             raise InvariantError(f"the committed value is not in the proposer's register: header={header}")
         readout_monotonic = self._get_readout_monotonic(header.image_id)
         commit_time = None if readout_monotonic is None else header.readout_time + now - readout_monotonic
         self._replicator.add_batch(value, readout_monotonic, now, commit_time)
+        holding_sites = (self._replicas.site, accepting_site, value.processing_site)
+        notice = self._create_notice(header, now)
         for peer in self._peers:
-            if peer == accepting_voter or self._config.nodes[peer].site == value.processing_site:
-                self._outbox.send(peer, self._create_notice(header, now))
-            elif peer != self._summit_ledger:
-                self._replicator.push_batch(peer, value, now)
+            if self._config.nodes[peer].site in holding_sites:
+                self._outbox.send(peer, notice)
+        if (primary_site := self._config.get_site(SiteRole.PRIMARY)) not in holding_sites:
+            self._replicator.push_batch(self._replicas.get_active_ledger(primary_site), value, now)
 
     def _learn_commit(
         self, header: BatchHeader, readout_monotonic: float | None, commit_time: float | None, now: float
@@ -176,10 +234,10 @@ class Voter:
         """
         unresolved = self.acceptor.list_quarantined(MAX_BATCHES_PER_REQUEST)
         for header in self.acceptor.list_open_decisions():
-            if self._learn_commit(header, None, None, now):
-                self.acceptor.release_register(header)
-            else:
+            if not self._learn_commit(header, None, None, now):
                 unresolved.append(header)
+            elif self.acceptor.release_register(header) and self.releaser:
+                self.releaser.remove_image(header.image_id)
         for header in unresolved:
             for peer in self._peers:
                 self._outbox.send(peer, self._create_notice(header, now))

@@ -2,9 +2,9 @@
 
 P1: a custody signal names only synced blocks. Each file of a saved image is at two sites, and so is each file
     of which a site has deleted its last copy.
-P3: every node stores the same complete batch for an image, its bytes are at two sites, and a sequence number
-    names one manifest, apart from the reference that the proposer resolves. No detector has alerts in two
-    batches among those of an image and its supplementary images.
+P3: every node stores the same complete batch for an image, most ledgers of two sites have its bytes, and a
+    sequence number names one manifest, apart from the reference that the proposer resolves. No detector has
+    alerts in two batches among those of an image and its supplementary images.
 
 A copy that a fault destroyed still counts until it is repaired, because no protocol can prevent that
 loss. The fault injector damages one site at a time, so at least one counted copy is real.
@@ -23,6 +23,7 @@ from polaris_relay.model.publication_messages import BatchHeader
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.testbed.simulation.ledger_stores import LedgerDisk
+from polaris_relay.testbed.simulation.loss_budget import LossBudget
 from polaris_relay.testbed.simulation.relay_store import RelayDisk
 
 REQUIRED_SITE_COUNT = 2
@@ -55,12 +56,12 @@ class SafetyChecker:
         """(relay, file) copies that a fault destroyed and that the relay has not stored again."""
         self._lost_files: set[FileKey] = set()
         """Files whose only copy a fault destroyed. Their batch may mark them as failed."""
-        self.unrecovered_ledgers: set[str] = set()
-        """Ledgers that have not recovered since a disk loss."""
+        self.losses = LossBudget(config)
         self.replaced_ledgers: set[str] = set()
         """Ledgers that have ever had a disk loss."""
         self.eviction_count = 0
         self._sites = {name: node.site for name, node in config.nodes.items()}
+        self._site_ledgers = {site: set(config.list_ledgers(site)) for site in config.sites}
         self._synced_blocks: dict[tuple[str, FileKey], RangeSet] = {}
         self._manifests: dict[SequenceNumber, Manifest] = {}
 
@@ -83,13 +84,21 @@ class SafetyChecker:
     def find_batch_holders(self, header: BatchHeader) -> set[str]:
         return {ledger for ledger, disk in self.ledger_disks.items() if disk.holds_value(header)}
 
+    def find_majority_sites(self, ledgers: set[str]) -> set[str]:
+        """Return the sites of whose ledgers `ledgers` contains the majority."""
+        return {site for site, names in self._site_ledgers.items() if 2 * len(names & ledgers) > len(names)}
+
     def find_damaged_sites(self) -> set[str]:
         """Return the sites whose destroyed copies still count towards a promise."""
-        nodes = self.unrecovered_ledgers | {relay for relay, _ in self._destroyed_files}
+        nodes = self.losses.unrecovered_ledgers | {relay for relay, _ in self._destroyed_files}
         for header in self.published.values():
-            if len(self.find_batch_holders(header)) < REQUIRED_SITE_COUNT:
+            if len(self.find_majority_sites(self.find_batch_holders(header))) < REQUIRED_SITE_COUNT:
                 nodes |= self._find_corrupt_holders(header)
         return {self._sites[node] for node in nodes}
+
+    def has_only_ledger_losses(self) -> bool:
+        """Return whether the unrecovered ledgers are the only damage, so that their budget alone applies."""
+        return not self._destroyed_files and not any(map(self._find_corrupt_holders, self.published.values()))
 
     def check_signal(self, relay: str, signal: CustodySignal) -> None:
         for custody in signal.files:
@@ -162,7 +171,8 @@ class SafetyChecker:
 
     def _check_batch_copies(self, header: BatchHeader) -> None:
         holders = self.find_batch_holders(header)
-        if len(holders | self._find_corrupt_holders(header) | self.unrecovered_ledgers) < REQUIRED_SITE_COUNT:
+        counted = holders | self._find_corrupt_holders(header) | self.losses.unrecovered_ledgers
+        if len(self.find_majority_sites(counted)) < REQUIRED_SITE_COUNT:
             raise PromiseViolationError(
                 f"P3: the published batch of {header.image_id} is durable only at ledgers={sorted(holders)}"
             )

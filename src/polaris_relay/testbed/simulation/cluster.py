@@ -102,6 +102,9 @@ class SimulatedCluster:
     def list_site_processes(self, site: str) -> list[SimulatedProcess[Any]]:
         return [process for process in self.processes.values() if process.site == site]
 
+    def list_batch_holders(self) -> list[BatchHolderProcess]:
+        return [holder for holder in self.batch_holders if not holder.is_destroyed]
+
     def update_topology(self) -> None:
         """Apply a change of links or liveness. Each node detects it after a delay of its own."""
         self.network.responsive_nodes = {name for name, node in self.processes.items() if node.is_responsive}
@@ -144,6 +147,8 @@ class SimulatedCluster:
         for submission in self.camera.submissions:
             yield from self._find_missing_copies(submission)
         for name, ledger in self.ledgers.items():
+            if ledger.is_destroyed:
+                continue
             if not ledger.machine.publisher.is_recovered:
                 yield f"progress: {name} has not recovered"
             if ledger.disk.registers:
@@ -163,6 +168,6 @@ class SimulatedCluster:
                 yield f"P2: {file} is missing or corrupt at sites={sorted(missing_sites)}"
         if submission.key.kind is ObjectKind.IMAGE:
             header = self.checker.published.get(submission.key.object_id)
-            for holder in self.batch_holders:
+            for holder in self.list_batch_holders():
                 if header is None or not holder.disk.batches.get(header.sequence):
                     yield f"progress: {holder.name} lacks the batch of {submission.key}"

@@ -52,9 +52,10 @@ class CommitCore:
         self._counters = itertools.count()
         rows = catalog.list_objects(ObjectKind.IMAGE, None, None, None)
         self._unresolved = list(filter(None, (catalog.get_manifest(row.sequence) for row in rows)))
+        self._unsent: list[Manifest] = []
 
     def seal_image(
-        self, key: ObjectKey, exposure: Exposure, entries: list[FileEntry], token: bytes | None
+        self, key: ObjectKey, exposure: Exposure, entries: list[FileEntry], incarnation_token: bytes | None
     ) -> None:
         if self._catalog.list_sequences(key):
             return
@@ -68,16 +69,15 @@ class CommitCore:
         )
         self._catalog.put_manifest(manifest)
         self._unresolved.append(manifest)
-        self.publisher.register_token(manifest, token)
-        self._send_manifest(manifest)
+        self._unsent.append(manifest)
+        self.publisher.register_token(manifest, incarnation_token)
 
     def handle_message(self, envelope: Envelope, now: float) -> None:
         if not isinstance(delivery := envelope.message, ManifestDelivery):
             self.publisher.handle_message(envelope, now)
             return
-        self.publisher.add_image(
-            delivery.manifest, envelope.sent_time - (delivery.age_s or 0), delivery.stamp, now
-        )
+        self.publisher.record_stamp(delivery.manifest, delivery.stamp)
+        self.publisher.add_image(delivery.manifest, envelope.sent_time - (delivery.age_s or 0), now)
         if delivery.manifest not in self._unresolved:
             self._unresolved.append(delivery.manifest)
             self._send_results(delivery.manifest)
@@ -93,16 +93,23 @@ class CommitCore:
             if self._config.nodes[self._node_name].site in self._config.processing_sites:
                 self._send_results(manifest)
             else:
-                self._send_manifest(manifest)
+                self._send_manifest(manifest, now)
 
     def finish_step(self, now: float) -> None:
         self.publisher.take_events()
+        unsent, self._unsent = self._unsent, []
+        for manifest in (*unsent, *self.publisher.take_releases()):
+            self._send_manifest(manifest, now)
 
-    def _send_manifest(self, manifest: Manifest) -> None:
+    def _send_manifest(self, manifest: Manifest, now: float) -> None:
+        sites = self._config.processing_sites
+        is_reachable = any(map(self.publisher.replicas.list_live_ledgers, sites))
+        if not is_reachable or not self.publisher.request_release(manifest, now):
+            return
         age_s = max(0.0, self._get_wall_time() - manifest.exposure.readout_time)
         delivery = ManifestDelivery(manifest, age_s, self.publisher.get_stamp(manifest))
-        for site in self._config.processing_sites:
-            self._outbox.send(self._config.get_ledger(site), delivery)
+        for ledger in itertools.chain(*map(self._config.list_ledgers, sites)):
+            self._outbox.send(ledger, delivery)
 
     def _send_results(self, manifest: Manifest) -> None:
         results = [(task, create_result(task, self._rng)) for task in manifest.list_tasks()]

@@ -44,7 +44,7 @@ class ScriptedCluster(SimulatedCluster):
         super().__init__(options, Scheduler(random.Random(0)))
         self._isolation: list[MessageFilter] = []
         self.start_cluster()
-        self.wait_for_recovery(SUMMIT, BASE, MAIN)
+        self.wait_for_recovery(*self.ledgers)
         self.scheduler.advance_clock(1.0)
 
     def advance_past_failover(self) -> None:
@@ -59,7 +59,7 @@ class ScriptedCluster(SimulatedCluster):
 
     def submit_image_once(self) -> Submission:
         submission = self.camera.create_submission()
-        self.camera.submit_once(submission)
+        self.camera.submit_once(submission, self.ledgers[SUMMIT])
         return submission
 
     def restart_ledger(self, ledger: str) -> None:
@@ -236,10 +236,16 @@ class Counterexample(NamedTuple):
     violation: str
     """Start of the message that the checker reports when `script` runs with `bug` in `bug_scope`."""
     bug_scope: Scope = Scope.COMMIT
+    replicated_sites: tuple[str, ...] = ()
+    """The sites that have three ledgers."""
+    relays_per_site: int = 1
 
     def run_script(self, scope: Scope) -> None:
         """Run the script, end its faults and wait for convergence. Raises PromiseViolationError."""
-        cluster = ScriptedCluster(SimulationOptions(scope, gateways_per_site=0, tick_interval_s=0.1))
+        ledger_counts = dict.fromkeys(self.replicated_sites, 3)
+        cluster = ScriptedCluster(
+            SimulationOptions(scope, self.relays_per_site, 0, ledger_counts, tick_interval_s=0.1)
+        )
         self.script(cluster)
         cluster.advance_past_failover()
         cluster.network.filters.clear()

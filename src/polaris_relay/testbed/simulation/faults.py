@@ -1,4 +1,7 @@
-"""Random faults. Every combination is allowed, except that only one site at a time has destroyed data."""
+"""Random faults. Every combination is allowed, except that only one site at a time has destroyed data.
+
+Ledgers may also lose their disks at several sites at once, within the budget of the commit protocol.
+"""
 
 import math
 from collections import Counter
@@ -10,9 +13,10 @@ from polaris_relay.model import custody_messages, publication_messages
 from polaris_relay.model.batch_listing import remove_listing_fields
 from polaris_relay.model.network import Message
 from polaris_relay.model.wire import MESSAGE_TYPES
+from polaris_relay.publication.peers import list_voters
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.checker import REQUIRED_SITE_COUNT
-from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, SimulatedCluster
+from polaris_relay.testbed.simulation.cluster import SimulatedCluster
 from polaris_relay.testbed.simulation.process import SimulatedProcess
 
 COMMIT_ANNOUNCEMENTS = (publication_messages.CommitNotice, publication_messages.BatchTransfer)
@@ -31,6 +35,7 @@ class FaultInjector:
         self._cluster = cluster
         self._rng = cluster.scheduler.rng
         self._snapshots = {name: [process.copy_disk()] for name, process in cluster.processes.items()}
+        self._voters = list_voters(cluster.config)
         self._active_faults: list[list[Repair]] = []
         self._faults: dict[str, Callable[[], list[Repair] | None]] = {
             "crash": self._inject_crash,
@@ -41,6 +46,7 @@ class FaultInjector:
             "message_filter": self._inject_message_filter,
             "disk_loss": partial(self._inject_disk_loss, is_rollback=False),
             "disk_rollback": partial(self._inject_disk_loss, is_rollback=True),
+            "host_death": self._inject_host_death,
             "full_disk": self._inject_full_disk,
             "file_bit_rot": self._inject_file_bit_rot,
             "batch_bit_rot": self._inject_batch_bit_rot,
@@ -80,13 +86,36 @@ class FaultInjector:
             repairs.pop(0)()
 
     def _choose_processes(self) -> list[SimulatedProcess[Any]]:
-        """Return a voter, or any one process, or every process of a site."""
-        process = self._rng.choice(list(self._cluster.processes.values()))
-        voter = self._cluster.processes[self._rng.choice((SUMMIT, BASE, MAIN))]
-        return self._rng.choice(([voter], [process], self._cluster.list_site_processes(process.site)))
+        """Return a voter, two replicas of a site, any one process, or every process of a site."""
+        cluster = self._cluster
+        process = self._rng.choice(list(cluster.processes.values()))
+        voter = cluster.processes[self._rng.choice(self._voters)]
+        choices = [[voter], [process], cluster.list_site_processes(process.site)]
+        if len(replicas := cluster.config.list_ledgers(voter.site)) > 1:
+            choices.append([cluster.processes[name] for name in self._rng.sample(replicas, 2)])
+        return self._rng.choice(choices)
 
     def _may_damage(self, site: str) -> bool:
         return self._cluster.checker.find_damaged_sites() <= {site}
+
+    def _may_lose_disks(self, processes: list[SimulatedProcess[Any]]) -> bool:
+        checker = self._cluster.checker
+        if not checker.losses.permits_loss([process.name for process in processes]):
+            return False
+        has_relay = any(process.name in self._cluster.relays for process in processes)
+        return self._may_damage(processes[0].site) or (not has_relay and checker.has_only_ledger_losses())
+
+    def _inject_host_death(self) -> list[Repair] | None:
+        """Destroy one of a site's three ledgers. No repair brings it back."""
+        cluster = self._cluster
+        ledger = self._rng.choice(list(cluster.ledgers.values()))
+        replicas = [cluster.ledgers[name] for name in cluster.config.list_ledgers(ledger.site)]
+        if len(replicas) == 1 or any(replica.is_destroyed for replica in replicas):
+            return None
+        if not self._may_lose_disks([ledger]):
+            return None
+        ledger.destroy_host()
+        return []
 
     def _inject_crash(self) -> list[Repair]:
         processes = self._choose_processes()
@@ -138,7 +167,7 @@ class FaultInjector:
         )
 
     def _inject_voter_isolation(self) -> list[Repair]:
-        voter = self._rng.choice((SUMMIT, BASE, MAIN))
+        voter = self._rng.choice(self._voters)
         return [
             self._withhold_messages(source=voter, destination=None),
             self._withhold_messages(source=None, destination=voter),
@@ -147,12 +176,12 @@ class FaultInjector:
     def _inject_message_filter(self) -> list[Repair]:
         # Without announcements only the proposer knows of a commit, so later ballots must preserve it.
         types = COMMIT_ANNOUNCEMENTS if self._rng.random() < 0.5 else self._rng.sample(_PROTOCOL_MESSAGES, 4)
-        destination = self._rng.choice((None, None, SUMMIT, BASE, MAIN))
+        destination = self._rng.choice(self._voters) if self._rng.random() < 0.6 else None
         return [self._withhold_messages(*types, source=None, destination=destination)]
 
     def _inject_disk_loss(self, *, is_rollback: bool) -> list[Repair] | None:
         processes = self._choose_processes()
-        if not self._may_damage(processes[0].site):
+        if not self._may_lose_disks(processes):
             return None
         for process in processes:
             snapshots = self._snapshots[process.name]
@@ -187,7 +216,8 @@ class FaultInjector:
         sequence = self._rng.choice(list(holder.disk.batches))
         header = remove_listing_fields(holder.disk.headers[sequence])
         other_holders = self._cluster.checker.find_batch_holders(header) - {holder.name}
-        if len(other_holders) < REQUIRED_SITE_COUNT and not self._may_damage(holder.site):
+        other_sites = self._cluster.checker.find_majority_sites(other_holders)
+        if len(other_sites) < REQUIRED_SITE_COUNT and not self._may_damage(holder.site):
             return None
         holder.corrupt_batch(sequence)
         return []

@@ -78,6 +78,7 @@ class LedgerProcess(BatchHolderProcess):
 
     def _create_machine(self, rng: random.Random) -> None:
         config = self._environment.config
+        self._checker.losses.record_start(self.name)
         self._open_batches()
         catalog, registers = MemoryCatalog(self.disk), MemoryRegisterStore(self.disk)
         self._stores = (registers, catalog, self.batches)
@@ -98,7 +99,7 @@ class LedgerProcess(BatchHolderProcess):
             self._scrub_batches()
 
     def _record_disk_loss(self, replacement: LedgerDisk) -> None:
-        self._checker.unrecovered_ledgers.add(self.name)
+        self._checker.losses.record_loss(self.name)
         self._checker.replaced_ledgers.add(self.name)
 
     def _commit_stores(self, store_count: int) -> None:
@@ -114,7 +115,7 @@ class LedgerProcess(BatchHolderProcess):
             self._outbox.take_messages()
         else:
             if self.machine.publisher.is_recovered:
-                self._checker.unrecovered_ledgers.discard(self.name)
+                self._checker.losses.record_recovery(self.name)
         self._checker.check_ledger_commit(self.name)
         if isinstance(self.machine, LedgerCore):
             for sequence, manifest in self.disk.manifests.items():

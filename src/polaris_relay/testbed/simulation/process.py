@@ -50,6 +50,8 @@ class SimulatedProcess(abc.ABC, Generic[Disk]):
         self.site = environment.config.nodes[name].site
         self.disk = disk
         self.is_running = self.is_paused = False
+        self.is_destroyed = False
+        """The host is gone, and nothing starts the process until `replace_host`."""
         self.clock_error_s = 0.0
         self._environment = environment
         self._scheduler = environment.scheduler
@@ -66,7 +68,7 @@ class SimulatedProcess(abc.ABC, Generic[Disk]):
         return WALL_CLOCK_ORIGIN + self._scheduler.now + self.clock_error_s
 
     def start_process(self) -> None:
-        if not self.is_running:
+        if not self.is_running and not self.is_destroyed:
             self._start_count += 1
             self._outbox, self._is_step_open = Outbox(), False
             self._create_machine(random.Random(self._scheduler.rng.getrandbits(64)))
@@ -99,6 +101,15 @@ class SimulatedProcess(abc.ABC, Generic[Disk]):
         self._record_disk_loss(replacement)
         vars(self.disk).update({name: copy.copy(value) for name, value in vars(replacement).items()})
         self.set_disk_full(False)
+
+    def destroy_host(self) -> None:
+        self.replace_disk(None)
+        self.is_destroyed = True
+
+    def replace_host(self) -> None:
+        self.replace_disk(None)
+        self.is_destroyed = False
+        self.start_process()
 
     def receive_message(self, envelope: Envelope) -> None:
         self.run_event(self._handle_message, envelope)

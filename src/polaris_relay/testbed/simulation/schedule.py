@@ -8,6 +8,7 @@ from collections.abc import Callable
 import msgspec
 from blake3 import blake3
 
+from polaris_relay.deployment.topology import STANDARD_SITES
 from polaris_relay.model.config import Settings
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
@@ -20,6 +21,8 @@ from polaris_relay.testbed.simulation.seeded_bugs import SeededBug, inject_bug
 _FAULT_PERIODS_S = (4.0, 8.0, 20.0)
 _MAX_IMAGE_COUNT = 5
 _MAX_FAULT_COUNT = 30
+_SETTLING_TIME_S = 10.0
+"""Longer than any failure detection, and than a recovery that nothing blocks."""
 
 
 class ScheduleResult(msgspec.Struct, frozen=True):
@@ -29,6 +32,13 @@ class ScheduleResult(msgspec.Struct, frozen=True):
     """Events, outcomes, and injected faults by kind."""
     fingerprint: str
     """Digest of the published batches and the generator's final state. A replay has the same value."""
+
+
+def _draw_ledger_counts(scope: Scope, rng: random.Random) -> dict[str, int]:
+    """The archive does not vote, so it seldom has three ledgers. They make a schedule slower."""
+    if scope is Scope.SYSTEM:
+        return {}
+    return {site: 3 for site in STANDARD_SITES if rng.random() < (0.1 if site == "archive" else 0.5)}
 
 
 def _draw_options(scope: Scope, rng: random.Random) -> SimulationOptions:
@@ -42,6 +52,7 @@ def _draw_options(scope: Scope, rng: random.Random) -> SimulationOptions:
         scope,
         relays_per_site=rng.choice((1, 1, 2, 2, 3)),
         gateways_per_site=rng.choice((0, 0, 1)),
+        ledger_counts=_draw_ledger_counts(scope, rng),
         has_bypass=rng.random() < 0.3,
         settings=settings,
         tick_interval_s=rng.choice((0.25, 0.5)),
@@ -71,6 +82,24 @@ def _run_fault_period(cluster: SimulatedCluster, injector: FaultInjector) -> Non
     injector.end_faults()
 
 
+def _check_progress_without_destroyed_hosts(cluster: SimulatedCluster) -> None:
+    """A new image must commit. The hosts are replaced only if one of them blocks a sibling's recovery."""
+    destroyed = [process for process in cluster.processes.values() if process.is_destroyed]
+    if not destroyed:
+        return
+    cluster.scheduler.advance_clock(_SETTLING_TIME_S)
+    image_id = cluster.submit_object().key.object_id
+    cluster.wait_until(
+        lambda: all(holder.batches.find_header(image_id) for holder in cluster.list_batch_holders()),
+        "the batch of a new image while hosts are dead",
+    )
+    dead_sites = {process.site for process in destroyed}
+    siblings = [ledger for ledger in cluster.ledgers.values() if ledger.site in dead_sites]
+    if not all(ledger.is_destroyed or ledger.machine.publisher.is_recovered for ledger in siblings):
+        for process in destroyed:
+            process.replace_host()
+
+
 def run_schedule(
     seed: int, scope: Scope, bug: SeededBug | None = None, write_trace: Callable[[str], None] | None = None
 ) -> ScheduleResult:
@@ -85,6 +114,7 @@ def run_schedule(
         with inject_bug(bug):
             cluster.start_cluster()
             _run_fault_period(cluster, injector)
+            _check_progress_without_destroyed_hosts(cluster)
             cluster.wait_for_convergence()
     except PromiseViolationError as error:
         violation = str(error)

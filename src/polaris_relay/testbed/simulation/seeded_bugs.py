@@ -3,7 +3,7 @@
 import contextlib
 import enum
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 from unittest import mock
 
@@ -15,19 +15,29 @@ from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.custody_messages import Chunk, FileCustody
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.network import Envelope
-from polaris_relay.model.publication_messages import Ballot, Prepare, RecoveryReply, RecoveryRequest, Register
+from polaris_relay.model.publication_messages import (
+    Ballot,
+    Prepare,
+    RecoveryReply,
+    RecoveryRequest,
+    Register,
+    VoteRequest,
+)
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber
+from polaris_relay.publication import proposer as proposer_module
+from polaris_relay.publication import voter as voter_module
 from polaris_relay.publication.acceptor import Acceptor
-from polaris_relay.publication.proposer import Proposer
+from polaris_relay.publication.coordinator import Coordinator
+from polaris_relay.publication.proposer import Phase, Proposer
 from polaris_relay.publication.publisher import Publisher
 from polaris_relay.publication.recovery import Recovery
-from polaris_relay.publication.stamps import StampRegistry
+from polaris_relay.publication.release import ManifestReleaser
 from polaris_relay.publication.voter import Voter
 from polaris_relay.storage.catalog import Catalog
-from polaris_relay.testbed.simulation import commit_core
+from polaris_relay.testbed.simulation import commit_core, replica_bugs
+from polaris_relay.testbed.simulation.loss_budget import LossBudget
 from polaris_relay.testbed.simulation.relay_process import RelayProcess
-
-Original = Callable[..., Any]
+from polaris_relay.testbed.simulation.replica_bugs import Original
 
 
 class SeededBug(enum.StrEnum):
@@ -45,6 +55,17 @@ class SeededBug(enum.StrEnum):
     MERGE_WITHOUT_BYTES = "merge-without-bytes"
     CONTINUE_SEQUENCE = "continue-sequence"
     LOCAL_SEQUENCE = "local-sequence"
+    COORDINATOR_VOTES_LAST = "coordinator-votes-last"
+    SIBLING_REPLIES_DIRECTLY = "sibling-replies-directly"
+    SITES_IN_PARALLEL = "sites-in-parallel"
+    SKIP_SILENT_SIBLING = "skip-silent-sibling"
+    ASK_SITES_EARLY = "ask-sites-early"
+    ANY_MAJORITY_ANSWERS = "any-majority-answers"
+    SIMULTANEOUS_BUDGET = "simultaneous-budget"
+    EXTEND_ALONE = "extend-alone"
+    EXTEND_WITH_ONE_RELAY = "extend-with-one-relay"
+    DELETE_FOR_SIBLING = "delete-for-sibling"
+    EXEMPT_RESUBMISSION = "exempt-resubmission"
 
 
 def _signal_before_sync(
@@ -62,26 +83,34 @@ def _publish_before_commit(original: Original, publisher: Publisher, image: Any)
 
 
 def _stamp_without_token(
-    original: Original, stamps: StampRegistry, image_id: str, token: bytes | None
+    original: Original, publisher: Publisher, manifest: Manifest, incarnation_token: bytes | None
 ) -> None:
     """Every simulated submission has a current readout time, so trusting that time means stamping always."""
-    original(stamps, image_id, stamps._incarnation)
+    original(publisher, manifest, publisher.create_incarnation_token())
 
 
 def _stamp_after_recovery(
-    original: Original, publisher: Publisher, manifest: Manifest, token: bytes | None
+    original: Original, publisher: Publisher, manifest: Manifest, incarnation_token: bytes | None
 ) -> None:
-    original(publisher, manifest, publisher._stamps._incarnation if publisher.is_recovered else token)
+    original(
+        publisher,
+        manifest,
+        publisher.create_incarnation_token() if publisher.is_recovered else incarnation_token,
+    )
 
 
 def _use_fixed_first_ballot(original: Original, proposer: Proposer, register: Register) -> Any:
-    is_first = proposer._context.site == "main" and proposer._preemption_count == 0
+    is_first = proposer._replicas.site == "main" and proposer._preemption_count == 0
     return Ballot(1, "main", b"") if is_first else original(proposer, register)
 
 
-def _skip_own_promise(original: Original, proposer: Proposer, *arguments: object) -> None:
-    with mock.patch.object(Acceptor, "handle_prepare"):
-        original(proposer, *arguments)
+def _skip_own_promise(
+    original: Original, proposer: Proposer, attempt: Any, request: VoteRequest, now: float
+) -> None:
+    if isinstance(request, Prepare):
+        attempt.enter_phase(Phase.REMOTE_PREPARE)
+    else:
+        original(proposer, attempt, request, now)
 
 
 def _count_incarnations(original: Original, catalog: Catalog, rng: random.Random) -> bytes:
@@ -132,31 +161,60 @@ def _use_local_sequence(original: Original, publisher: Publisher, *arguments: ob
     vars(publisher._replicator)["add_batch"] = add_renumbered_batch
 
 
-_WRAPPERS: dict[SeededBug, tuple[object, str, Callable[..., object]]] = {
-    SeededBug.SIGNAL_BEFORE_SYNC: (RelayProcess, "receive_chunk", _signal_before_sync),
-    SeededBug.PUBLISH_BEFORE_COMMIT: (Publisher, "_create_value", _publish_before_commit),
-    SeededBug.VOTE_BEFORE_RECOVERY: (Acceptor, "may_vote", lambda *arguments: True),
-    SeededBug.STAMP_WITHOUT_TOKEN: (StampRegistry, "register_token", _stamp_without_token),
-    SeededBug.STAMP_AFTER_RECOVERY: (Publisher, "register_token", _stamp_after_recovery),
-    SeededBug.FIXED_FIRST_BALLOT: (Proposer, "_create_ballot", _use_fixed_first_ballot),
-    SeededBug.OWN_PROMISE_LAST: (Proposer, "_start_ballot", _skip_own_promise),
-    SeededBug.INCARNATION_COUNTER: (commit_core, "create_incarnation", _count_incarnations),
-    SeededBug.FENCE_BY_INCARNATION: (Voter, "handle_message", _fence_by_incarnation),
-    SeededBug.ANSWER_ONLY_RECOVERED: (Recovery, "handle_request", _answer_only_recovered),
-    SeededBug.MERGE_WITHOUT_BYTES: (Recovery, "handle_reply", _merge_without_bytes),
-    SeededBug.CONTINUE_SEQUENCE: (SequenceAllocator, "create_sequence", _continue_sequence),
-    SeededBug.LOCAL_SEQUENCE: (Publisher, "__init__", _use_local_sequence),
-}
+_WRAPPERS: tuple[tuple[SeededBug, object, str, Callable[..., object]], ...] = (
+    (SeededBug.SIGNAL_BEFORE_SYNC, RelayProcess, "receive_chunk", _signal_before_sync),
+    (SeededBug.PUBLISH_BEFORE_COMMIT, Publisher, "_create_value", _publish_before_commit),
+    (SeededBug.VOTE_BEFORE_RECOVERY, Acceptor, "may_vote", lambda *arguments: True),
+    (SeededBug.STAMP_WITHOUT_TOKEN, Publisher, "register_token", _stamp_without_token),
+    (SeededBug.STAMP_AFTER_RECOVERY, Publisher, "register_token", _stamp_after_recovery),
+    (SeededBug.FIXED_FIRST_BALLOT, Proposer, "_create_ballot", _use_fixed_first_ballot),
+    (SeededBug.OWN_PROMISE_LAST, Proposer, "_ask_own_site", _skip_own_promise),
+    (SeededBug.INCARNATION_COUNTER, commit_core, "create_incarnation", _count_incarnations),
+    (SeededBug.FENCE_BY_INCARNATION, Voter, "handle_message", _fence_by_incarnation),
+    (SeededBug.ANSWER_ONLY_RECOVERED, Recovery, "handle_request", _answer_only_recovered),
+    (SeededBug.MERGE_WITHOUT_BYTES, Recovery, "handle_reply", _merge_without_bytes),
+    (SeededBug.CONTINUE_SEQUENCE, SequenceAllocator, "create_sequence", _continue_sequence),
+    (SeededBug.LOCAL_SEQUENCE, Publisher, "__init__", _use_local_sequence),
+    (SeededBug.COORDINATOR_VOTES_LAST, Coordinator, "start_vote", replica_bugs.ask_siblings_first),
+    (SeededBug.COORDINATOR_VOTES_LAST, Coordinator, "handle_sibling_reply", replica_bugs.vote_after_sibling),
+    (
+        SeededBug.SIBLING_REPLIES_DIRECTLY,
+        Coordinator,
+        "handle_sibling_request",
+        replica_bugs.reply_to_proposer,
+    ),
+    (SeededBug.SITES_IN_PARALLEL, Proposer, "_ask_own_site", replica_bugs.ask_both_sites),
+    (SeededBug.SITES_IN_PARALLEL, Proposer, "handle_vote", replica_bugs.count_sites_in_any_order),
+    (SeededBug.SKIP_SILENT_SIBLING, Recovery, "_has_sibling_answers", replica_bugs.skip_silent_sibling),
+    (SeededBug.ASK_SITES_EARLY, Recovery, "_list_needed_peers", replica_bugs.ask_other_sites_early),
+    (SeededBug.ANY_MAJORITY_ANSWERS, Recovery, "_has_site_answers", replica_bugs.accept_any_majority),
+    (SeededBug.SIMULTANEOUS_BUDGET, LossBudget, "permits_loss", replica_bugs.count_simultaneous_losses),
+    (SeededBug.EXTEND_ALONE, ManifestReleaser, "_advance_release", replica_bugs.extend_without_witness),
+    (SeededBug.EXTEND_WITH_ONE_RELAY, ManifestReleaser, "_may_extend", replica_bugs.extend_with_one_relay),
+    (SeededBug.DELETE_FOR_SIBLING, Voter, "_resolve_decisions", replica_bugs.delete_for_advertised_batch),
+    (
+        SeededBug.EXEMPT_RESUBMISSION,
+        proposer_module,
+        "requires_summit_vote",
+        replica_bugs.exempt_resubmission,
+    ),
+    (SeededBug.EXEMPT_RESUBMISSION, voter_module, "requires_summit_vote", replica_bugs.exempt_resubmission),
+)
 
 
-def inject_bug(bug: SeededBug | None) -> contextlib.AbstractContextManager[object]:
+def _wrap_function(original: Original, wrapper: Callable[..., object]) -> Callable[..., object]:
+    return lambda *arguments, **keywords: wrapper(original, *arguments, **keywords)
+
+
+@contextlib.contextmanager
+def inject_bug(bug: SeededBug | None) -> Iterator[None]:
     """Return a context in which this process runs with `bug`."""
-    if bug is None:
-        return contextlib.nullcontext()
-    if bug is SeededBug.EVICT_WITH_ONE_COPY:
-        return mock.patch.object(eviction, "REQUIRED_COPY_COUNT", 1)
-    owner, name, wrapper = _WRAPPERS[bug]
-    original = getattr(owner, name)
-    return mock.patch.object(
-        owner, name, lambda *arguments, **keywords: wrapper(original, *arguments, **keywords)
-    )
+    with contextlib.ExitStack() as stack:
+        if bug is SeededBug.EVICT_WITH_ONE_COPY:
+            stack.enter_context(mock.patch.object(eviction, "REQUIRED_COPY_COUNT", 1))
+        for wrapped_bug, owner, name, wrapper in _WRAPPERS:
+            if wrapped_bug is bug:
+                stack.enter_context(
+                    mock.patch.object(owner, name, _wrap_function(getattr(owner, name), wrapper))
+                )
+        yield

@@ -1,0 +1,110 @@
+"""The commit with three ledgers a site, on a virtual clock."""
+
+import pytest
+
+from polaris_relay.model.custody_messages import ProcessResults
+from polaris_relay.model.publication_messages import BatchAdvertisement, VoterHeartbeat
+from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
+from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
+
+
+def list_active_ledgers(cluster, site):
+    ledgers = [ledger for ledger in cluster.ledgers.values() if ledger.site == site and ledger.is_responsive]
+    return [ledger.name for ledger in ledgers if ledger.machine.publisher.replicas.is_active]
+
+
+def list_site_transfers(cluster):
+    sites = [tuple(cluster.config.nodes[name].site for name in pair) for pair in cluster.list_transfers()]
+    return sorted(pair for pair in sites if pair[0] != pair[1])
+
+
+@pytest.mark.parametrize(("links", "crossing"), [((), ("main", "base")), (OCEAN_LINKS[:1], ("base", "main"))])
+def test_batch_enters_each_site_once(links, crossing):
+    cluster = RecordingCluster(ledger_count=3)
+    cluster.cut_links(*links)
+    cluster.publish_image()
+    cluster.wait_for_convergence()
+    assert list_site_transfers(cluster) == sorted([crossing, ("base", "summit"), ("main", "archive")])
+
+
+def test_siblings_add_no_ocean_round_trip():
+    single_s, replicated_s = (RecordingCluster(ledger_count=count).publish_image()[1] for count in (1, 3))
+    assert replicated_s - single_s < 0.05
+
+
+def test_only_active_replicas_send_periodic_messages_to_other_sites():
+    cluster = RecordingCluster(ledger_count=3)
+    cluster.advance_past_failover()
+    nodes = cluster.config.nodes
+    senders = {
+        source
+        for source, outgoing in cluster.list_messages(VoterHeartbeat | BatchAdvertisement)
+        if source in cluster.ledgers and nodes[source].site != nodes[outgoing.destination].site
+    }
+    assert senders == {SUMMIT, BASE, MAIN, "archive-ledger"}
+
+
+@pytest.mark.parametrize("fault", ["crash_process", "pause_process"])
+def test_replica_that_returns_does_not_become_active_again(fault):
+    cluster = RecordingCluster(ledger_count=3)
+    getattr(cluster.ledgers[MAIN], fault)()
+    cluster.advance_past_failover()
+    assert list_active_ledgers(cluster, "main") == ["main-ledger-1"]
+    cluster.ledgers[MAIN].resume_process()
+    cluster.ledgers[MAIN].start_process()
+    cluster.advance_past_failover()
+    assert list_active_ledgers(cluster, "main") == ["main-ledger-1"]
+    assert cluster.ledgers[BASE].machine.publisher.replicas.get_active_ledger("main") == "main-ledger-1"
+
+
+@pytest.mark.parametrize("links", [(), OCEAN_LINKS])
+@pytest.mark.parametrize("fault", ["destroy_host", "pause_process"])
+@pytest.mark.parametrize("delay_s", [0.02, 0.1, 0.2, 0.28, 0.312, 0.35])
+def test_image_commits_when_the_active_replica_of_every_site_fails(links, fault, delay_s):
+    cluster = RecordingCluster(ledger_count=3)
+    cluster.cut_links(*links)
+    results = cluster.network.add_filter(ProcessResults)
+    cluster.scheduler.call_later(0.19, cluster.network.release_filter, results)
+    for ledger in (SUMMIT, BASE, MAIN):
+        cluster.scheduler.call_later(delay_s, getattr(cluster.ledgers[ledger], fault))
+    assert cluster.publish_image([BASE_GATEWAY])[1] < 5.0
+
+
+@pytest.mark.parametrize("ledger", [SUMMIT, BASE])
+def test_emptied_replica_recovers_from_its_siblings_in_an_ocean_outage(ledger):
+    cluster = RecordingCluster(ledger_count=3)
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.publish_image([BASE_GATEWAY])
+    cluster.lose_disk(ledger)
+    cluster.wait_for_recovery(ledger)
+    assert cluster.ledgers[ledger].disk.holds_value(cluster.checker.published["image-0"])
+
+
+def test_unrecovered_sibling_of_a_dead_host_votes_on_new_images():
+    cluster = RecordingCluster(ledger_count=3)
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.ledgers[SUMMIT].destroy_host()
+    cluster.restart_ledger("summit-ledger-1")
+    cluster.advance_past_failover()
+    cluster.publish_image([BASE_GATEWAY])
+    assert not cluster.ledgers["summit-ledger-1"].machine.publisher.is_recovered
+
+
+def test_replica_that_cannot_store_batches_gives_up_the_active_role():
+    cluster = RecordingCluster(ledger_count=3)
+    cluster.ledgers["archive-ledger"].set_disk_full(True)
+    cluster.publish_image()
+    cluster.advance_past_failover()
+    assert list_active_ledgers(cluster, "archive") == ["archive-ledger-1"]
+
+
+def test_every_ledger_lists_the_reason_of_a_failover():
+    cluster = RecordingCluster(ledger_count=3)
+    cluster.publish_image()
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.publish_image([BASE_GATEWAY])
+    cluster.cut_links()
+    cluster.wait_for_convergence()
+    for ledger in cluster.ledgers.values():
+        reasons = [ledger.batches.get_summary(f"image-{index}").failover_reason for index in range(2)]
+        assert reasons == [None, "unreachable"]
