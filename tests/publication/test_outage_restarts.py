@@ -54,6 +54,16 @@ def test_unsent_backlog_commits_after_a_restart_of_the_summit_ledger(relay_count
     assert not cluster.ledgers[SUMMIT].machine.publisher.is_recovered
 
 
+def test_image_sealed_just_after_a_silent_cut_counts_as_unsent():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.cut_links(*OCEAN_LINKS)
+    blackhole = cluster.network.add_filter(source=SUMMIT, destination=BASE)
+    submit_images(cluster)
+    cluster.restart_ledger(SUMMIT)
+    cluster.network.filters.remove(blackhole)
+    wait_for_batches(cluster)
+
+
 def test_stamp_survives_a_restart_so_that_an_image_commits_without_the_summit():
     cluster = RecordingCluster(ledger_count=3)
     requests = cluster.network.add_filter(Prepare)

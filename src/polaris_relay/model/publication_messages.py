@@ -76,6 +76,17 @@ class VoterHeartbeat(Message, frozen=True):
     """False while the sender cannot store batches."""
 
 
+class ContactProbe(Message, frozen=True):
+    """Asks a ledger of another site for a ContactReply, which shows that a route works at this moment."""
+
+    probe_time: float
+    """On the sender's monotonic clock."""
+
+
+class ContactReply(Message, frozen=True):
+    probe_time: float
+
+
 class MarkRequest(Message, frozen=True):
     """From a summit ledger that is about to release an image's manifest, to its siblings or its relays."""
 

@@ -3,6 +3,9 @@
 A token names the processes that were running before the image was submitted. The *extension* of its stamp
 adds those that started later, but before any manifest of the image left the summit. Marks prove that.
 
+A mark rules out every later extension, so marking waits until another site has answered a probe. An image
+that is sealed just after a link has failed silently therefore still counts as unsent.
+
 Invariants:
 - Before a manifest leaves, this process and one *witness* mark its image. The witnesses are the two siblings,
   or the summit's relays if the ledger has no sibling.
@@ -17,7 +20,13 @@ import math
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.manifest import Manifest, Stamp
 from polaris_relay.model.network import Envelope, Outbox
-from polaris_relay.model.publication_messages import MarkReply, MarkRequest, StampNotice
+from polaris_relay.model.publication_messages import (
+    ContactProbe,
+    ContactReply,
+    MarkReply,
+    MarkRequest,
+    StampNotice,
+)
 from polaris_relay.publication.acceptor import Acceptor
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.publication.stamps import (
@@ -59,6 +68,9 @@ class ManifestReleaser:
         self._poll_time = -math.inf
         self._marks: dict[str, bytes] = {}
         """By image ID, the incarnation that asked for the mark first, so that its retries get one answer."""
+        self._unprobed: dict[str, tuple[Manifest, float]] = {}
+        """By image ID, each manifest that waits for the reply to a probe, and when its wait began."""
+        self._probe_time = -math.inf
         self._pending: dict[str, _Release] = {}
         self._released_ids: set[str] = set()
         self._new_releases: list[Manifest] = []
@@ -77,14 +89,16 @@ class ManifestReleaser:
         image_id = manifest.object_id
         if image_id in self._released_ids or self._acceptor.find_decision(image_id):
             return True
-        if image_id not in self._pending:
-            extension = create_extension(self._config, self._list_voter_incarnations())
-            own_incarnation = self._replicas.incarnation
-            is_first = self._mark_image(image_id, own_incarnation) and self._is_named(
-                image_id, own_incarnation
-            )
-            self._pending[image_id] = _Release(manifest, extension, is_first, now + _EXTENSION_TIMEOUT_S)
-        return self._advance_release(self._pending[image_id], now)
+        if image_id in self._pending:
+            return False
+        if self._has_ledger_without_probes():
+            self._unprobed.pop(image_id, None)
+            return self._advance_release(self._start_release(manifest, now), now)
+        if image_id not in self._unprobed:
+            self._unprobed[image_id] = manifest, now
+            if len(self._unprobed) == 1:
+                self._send_probes(now)
+        return False
 
     def take_releases(self) -> list[Manifest]:
         releases, self._new_releases = self._new_releases, []
@@ -94,10 +108,13 @@ class ManifestReleaser:
         """Forget the marks of an image whose batch is durable here. The decision now stands for them."""
         self._marks.pop(image_id, None)
         self._released_ids.discard(image_id)
+        self._unprobed.pop(image_id, None)
         self._pending.pop(image_id, None)
 
     def handle_message(self, envelope: Envelope, now: float) -> None:
         source, message = envelope.source, envelope.message
+        if isinstance(message, ContactReply):
+            self._handle_contact(message.probe_time, now)
         if source not in self._witnesses:
             return
         if isinstance(message, MarkRequest) and message.image_id is not None:
@@ -118,7 +135,41 @@ class ManifestReleaser:
             self._poll_time = now + _RELAY_POLL_INTERVAL_S
             for relay in self._witnesses:
                 self._outbox.send(relay, MarkRequest(None, self._replicas.incarnation))
+        if self._unprobed and now >= self._probe_time:
+            self._send_probes(now)
         self._advance_pending(list(self._pending.values()), now)
+
+    def _list_remote_ledgers(self) -> list[str]:
+        sites = (site for site in self._config.sites if site != self._replicas.site)
+        return [ledger for site in sites for ledger in self._replicas.list_live_ledgers(site)]
+
+    def _has_ledger_without_probes(self) -> bool:
+        """Return whether a live ledger of release 0.3, which answers no probe, waits for manifests."""
+        for site in self._config.sites:
+            heartbeat = self._replicas.get_heartbeat(self._replicas.get_active_ledger(site))
+            is_live = site != self._replicas.site and bool(self._replicas.list_live_ledgers(site))
+            if is_live and not (heartbeat and heartbeat.is_active):
+                return True
+        return False
+
+    def _send_probes(self, now: float) -> None:
+        self._probe_time = now + _RETRY_INTERVAL_S
+        for ledger in self._list_remote_ledgers():
+            self._outbox.send(ledger, ContactProbe(now))
+
+    def _handle_contact(self, probe_time: float, now: float) -> None:
+        ready_ids = [image_id for image_id, (_, time) in self._unprobed.items() if time <= probe_time]
+        manifests = [self._unprobed.pop(image_id)[0] for image_id in ready_ids]
+        self._advance_pending([self._start_release(manifest, now) for manifest in manifests], now)
+        if manifests and self._unprobed:
+            self._send_probes(now)
+
+    def _start_release(self, manifest: Manifest, now: float) -> _Release:
+        image_id, own_incarnation = manifest.object_id, self._replicas.incarnation
+        extension = create_extension(self._config, self._list_voter_incarnations())
+        is_first = self._mark_image(image_id, own_incarnation) and self._is_named(image_id, own_incarnation)
+        self._pending[image_id] = _Release(manifest, extension, is_first, now + _EXTENSION_TIMEOUT_S)
+        return self._pending[image_id]
 
     def _is_outage(self) -> bool:
         """A standby ledger of release 0.3 would commit an image with an outage token without the summit."""

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.network import Envelope, Outbox
-from polaris_relay.model.publication_messages import VoterHeartbeat
+from polaris_relay.model.publication_messages import ContactProbe, ContactReply, VoterHeartbeat
 from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT, PeerMonitor
 
 _STARTUP_TIMEOUT_RATIO = 0.4
@@ -67,6 +67,8 @@ class ReplicaMonitor:
     def handle_message(self, envelope: Envelope, now: float) -> None:
         source, heartbeat = envelope.source, envelope.message
         site = self._config.nodes[source].site
+        if isinstance(envelope.message, ContactProbe):
+            self._outbox.send(source, ContactReply(envelope.message.probe_time))
         if not isinstance(heartbeat, VoterHeartbeat) or source not in self._ledgers[site]:
             return
         self.peers.record_message(source, now)
