@@ -1,0 +1,100 @@
+"""Running clusters commit every image while hosts fail and ledgers restart in an outage."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.model.api import Milestone
+from polaris_relay.model.config import NodeRole
+from polaris_relay.testbed.network.conditions import LinkChange
+from tests.node.test_site_faults import TIMEOUT_S, run_survey
+
+pytestmark = pytest.mark.slow
+
+OCEAN_LINKS = ("base-main-primary", "base-main-backup", "base-archive")
+
+
+async def change_links(cluster, names, state):
+    for name in names:
+        await cluster.change_link(name, LinkChange(state=state))
+
+
+async def wait_for_status(cluster, site, predicate):
+    """Return the first status of `site` for which `predicate` holds."""
+    async with AsyncOperatorClient(cluster.config) as operator, asyncio.timeout(TIMEOUT_S):
+        while True:
+            status = (await operator.query_sites(operator.get_site_status, [site]))[site]
+            if not isinstance(status, Exception) and predicate(status):
+                return status
+            await asyncio.sleep(0.1)
+
+
+async def receive_batches(survey, image_count):
+    batches = [await asyncio.wait_for(anext(survey.batches), TIMEOUT_S) for _ in range(image_count)]
+    assert all(batch.alert_count > 0 and not batch.detector_problems for batch in batches)
+    return {batch.image_id for batch in batches}
+
+
+async def find_active_host(cluster, site):
+    """Return the active ledger of `site`, with the relay and the gateway at the same index."""
+    status = await wait_for_status(cluster, site, lambda status: status.is_recovered)
+    index = cluster.config.list_ledgers(site).index(status.active_ledger)
+    return [name for role in NodeRole for name in cluster.config.list_nodes(site, role)[index : index + 1]]
+
+
+async def test_images_commit_after_restarts_while_main_is_unreachable(tiny_cluster):
+    cluster = tiny_cluster
+    async with run_survey(cluster) as survey:
+        await survey.observe_image()
+        await cluster.kill_nodes("main")
+        await wait_for_status(cluster, "summit", lambda status: "main" in status.unreachable_sites)
+
+        await change_links(cluster, ["summit-base"], "blackhole")
+        for _ in range(2):
+            await survey.submit_image(wait=Milestone.HELD)
+        await cluster.kill_nodes("summit-ledger")
+        await cluster.start_nodes("summit-ledger")
+        await change_links(cluster, ["summit-base"], "up")
+        assert await receive_batches(survey, 2) == {"image-1", "image-2"}
+
+        await cluster.kill_nodes("base-ledger")
+        for _ in range(2):
+            await survey.submit_image()
+        shutil.rmtree(*cluster.list_data_directories("base-ledger"))
+        await cluster.start_nodes("base-ledger")
+        assert await receive_batches(survey, 2) == {"image-3", "image-4"}
+        for site in ("summit", "base"):
+            assert not (await wait_for_status(cluster, site, lambda status: True)).is_recovered
+
+
+async def test_alerts_continue_while_one_host_of_each_site_fails(start_cluster):
+    cluster = await start_cluster(ledgers_per_site=3, relays_per_site=3)
+
+    async def observe_with_fault(site, inject_fault):
+        host = await find_active_host(cluster, site)
+        submission = asyncio.create_task(survey.submit_image())
+        await asyncio.sleep(0)
+        await asyncio.gather(*map(inject_fault, host))
+        await survey.receive_batch(await submission)
+        return host
+
+    async def empty_node(name):
+        await cluster.kill_nodes(name)
+        shutil.rmtree(*cluster.list_data_directories(name))
+        await cluster.start_nodes(name)
+
+    async with run_survey(cluster) as survey:
+        await survey.observe_image()
+        await observe_with_fault("main", cluster.kill_nodes)
+        await change_links(cluster, OCEAN_LINKS, "blackhole")
+        paused_host = await observe_with_fault("summit", cluster.pause_nodes)
+        await asyncio.gather(*map(cluster.resume_nodes, paused_host))
+        await observe_with_fault("summit", cluster.kill_nodes)
+        await observe_with_fault("base", empty_node)
+        assert (await survey.observe_image()).processing_site == "base"
+        await change_links(cluster, OCEAN_LINKS, "up")
+        image_count = len(survey.inspector.originals)
+        await wait_for_status(cluster, "main", lambda status: status.batch_count == image_count)
+        await survey.observe_image()
