@@ -52,6 +52,8 @@ class Background:
 def compute_median(values: NDArray[Any]) -> Any:
     """Return the median along the last axis. Sorting is several times faster than numpy.median here."""
     ordered, count = np.sort(values), values.shape[-1]
+    if values.ndim == 1:  # Arithmetic on scalars is cheaper than on arrays without an axis.
+        return (ordered[(count - 1) // 2] + ordered[count // 2]) / 2
     return (ordered[..., (count - 1) // 2] + ordered[..., count // 2]) / 2
 
 
@@ -132,21 +134,37 @@ def _subtract_levels(pixels: Pixels, levels: NDArray[np.float64]) -> None:
             line[column] -= above[column] + (below[column] - above[column]) * fraction
 
 
+@compile_loop
+def _measure_cell_moments(samples: NDArray[np.float64], is_source: NDArray[np.uint8]) -> NDArray[np.float64]:
+    """Return the count, the sum and the sum of squares of each cell's finite samples that are not sources."""
+    size = _CELL_SAMPLES_PER_AXIS
+    moments = np.zeros((3, samples.shape[0] // size, samples.shape[1] // size))
+    for row in range(len(samples)):
+        for cell in range(moments.shape[2]):
+            count = total = square_total = 0.0
+            for column in range(cell * size, (cell + 1) * size):
+                value = samples[row, column]
+                if is_source[row, column] == 0 and abs(value) < math.inf:
+                    count, total, square_total = count + 1, total + value, square_total + value * value
+            moments[0, row // size, cell] += count
+            moments[1, row // size, cell] += total
+            moments[2, row // size, cell] += square_total
+    return moments
+
+
 def _estimate_noise(samples: NDArray[np.float64]) -> NDArray[np.float64]:
     """Return the standard deviation of each cell of `samples`, without sources and their surroundings."""
-    deviations, is_valid = np.abs(samples), np.isfinite(samples)
-    cells = _group_by_cell(np.where(is_valid, samples, 0))
+    deviations = np.abs(samples)
     noise = _reject_outlier_cells(_SIGMA_PER_MEDIAN_DEVIATION * _compute_cell_medians(deviations))
     for _ in range(2):
         limits = cv2.resize(_CLIP_SIGMA * noise, samples.shape[::-1], interpolation=cv2.INTER_NEAREST)
         is_source = cv2.dilate((deviations > limits).view(np.uint8), _NEIGHBORHOOD)
-        is_sky = _group_by_cell(is_valid & (is_source == 0))
-        counts = is_sky.sum(axis=2)
-        weights = is_sky / np.maximum(counts, 1)[..., None]
+        moments = _measure_cell_moments(samples, np.asarray(is_source, np.uint8))
+        counts, (means, mean_squares) = moments[0], moments[1:] / np.maximum(moments[0], 1)
         is_measured = counts >= min(_MIN_CELL_SAMPLES, counts.max())
         # Crowded sources of one sign bias the level of every cell alike, which is not noise.
-        bias = compute_median(np.vecdot(cells, weights)[is_measured])
-        noise = np.sqrt(np.vecdot((cells - bias) ** 2, weights))
+        bias = compute_median(means[is_measured])
+        noise = np.sqrt(np.maximum(mean_squares - means**2, 0) + (means - bias) ** 2)
         typical = compute_median(noise[is_measured])
         noise = _reject_outlier_cells(np.where(is_measured, noise, typical))
     highest_nearby = cv2.dilate(noise, _NEIGHBORHOOD)
@@ -155,11 +173,19 @@ def _estimate_noise(samples: NDArray[np.float64]) -> NDArray[np.float64]:
 
 def subtract_background(pixels: Pixels, is_undefined: NDArray[np.bool_] | None) -> Background:
     """Subtract a smooth background from the finite `pixels` in place, and measure the remaining noise."""
-    grid = np.ix_(*map(_get_sample_indexes, pixels.shape))
-    nan_if_undefined: NDArray[Any] = np.where(is_undefined is not None and is_undefined[grid], np.nan, 0.0)
-    levels = _estimate_levels(pixels[grid] + nan_if_undefined)
+    rows, columns = map(_get_sample_indexes, pixels.shape)
+
+    def take_samples(values: NDArray[Any]) -> NDArray[Any]:
+        return values.take(rows, 0).take(columns, 1)
+
+    nan_if_undefined: NDArray[Any] = np.where(
+        is_undefined is not None and take_samples(is_undefined), np.nan, 0.0
+    )
+    levels = _estimate_levels(take_samples(pixels) + nan_if_undefined)
     _subtract_levels(pixels, levels)
-    return Background(_estimate_noise(pixels[grid] + nan_if_undefined), float(np.ptp(levels[1:-1, 1:-1])))
+    return Background(
+        _estimate_noise(take_samples(pixels) + nan_if_undefined), float(np.ptp(levels[1:-1, 1:-1]))
+    )
 
 
 def match_background(science: Pixels, reference: Pixels, flux_scale: float) -> None:

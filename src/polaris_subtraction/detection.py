@@ -30,9 +30,10 @@ from polaris_subtraction.surfaces import Shape
 
 _EXTENDED_AREA_RATIO = 8
 """A peak is extended if its area at half maximum is this multiple of a point source's."""
-_APERTURE_STAR_COUNT = 12
+_APERTURE_STAR_COUNT = 9
 _MIN_APERTURE_STAR_COUNT = 3
-_APERTURE_CORRECTION_RANGE = (0.8, 1.5)
+_MIN_APERTURE_CORRECTION = 0.8
+_MAX_APERTURE_CORRECTION = 1.5
 _MIN_FIELD_SOURCES = 12
 _BLANK_SIGMA = 7
 _MIN_NOISE_RATIO = 0.1
@@ -66,13 +67,14 @@ def _bound_noise(
 def _measure_aperture_correction(image: Image, positions: NDArray[np.float64], psf_variance: Vector) -> float:
     """Return the total flux of a star over its Gaussian flux, which lacks the wings of a real profile."""
     ratios = measure_aperture_ratios(image.pixels, positions, float(np.prod(psf_variance) ** 0.5))
-    ratios = np.sort(ratios[np.isfinite(ratios)])
+    ratios = ratios[np.isfinite(ratios)]
     if len(ratios) < _MIN_APERTURE_STAR_COUNT:
         return 1.0
-    # Neighbors raise more ratios than they lower, so the estimate is below the median.
-    ratio = ratios[2 * len(ratios) // 5]
+    ratio = compute_median(ratios)
     error = 2 * compute_median(np.abs(ratios - ratio)) / math.sqrt(len(ratios))
-    return float(np.clip(ratio, *_APERTURE_CORRECTION_RANGE)) if abs(ratio - 1) > 2 * error else 1.0
+    # A correction counts only to the extent that it exceeds its own error.
+    weight = max(1 - error**2 / max((ratio - 1) ** 2, 1e-12), 0)
+    return float(min(max(1 + weight * (ratio - 1), _MIN_APERTURE_CORRECTION), _MAX_APERTURE_CORRECTION))
 
 
 def _measure_aperture_corrections(science: Image, reference: Image, match: Match) -> tuple[float, float]:

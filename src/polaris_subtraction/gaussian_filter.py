@@ -46,13 +46,11 @@ def _pad_kernel(kernel: NDArray[np.float64]) -> tuple[Pixels, int]:
 @compile_loop
 def _correlate(source: Pixels, offsets: NDArray[np.uint64], weights: Pixels, output: Pixels) -> None:
     """Set output[x] to the sum of weights[tap] * source[offsets[tap] + x]."""
-    for x in range(output.size):
-        output[x] = 0
     for start in range(0, weights.size, _TAPS_PER_PASS):
         pass_offsets = _convert_to_tuple(offsets[start:], _TAPS_PER_PASS)
         pass_weights = _convert_to_tuple(weights[start:], _TAPS_PER_PASS)
         for x in range(output.size):
-            value = output[x]
+            value = output[x] if start else np.float32(0)
             for tap in range(_TAPS_PER_PASS):
                 value += pass_weights[tap] * source[pass_offsets[tap] + np.uint64(x)]
             output[x] = value

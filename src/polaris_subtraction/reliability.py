@@ -8,15 +8,19 @@ a satellite trail or a bad column.
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
 from polaris_relay.pipeline.jit import compile_loop
 from polaris_relay.pipeline.plugin import Pixels
 from polaris_subtraction.difference import Difference
 from polaris_subtraction.matching import Match
 from polaris_subtraction.saturation import Column
+from polaris_subtraction.stars import estimate_local_background
 
 _MIN_PSF_VARIANCE = 0.4
 """A field without stars has only hot pixels to measure, and these must not pass for its point sources."""
+_NARROW_RATIO = 3.5
+_MIN_NARROW_VARIANCE = 0.7
 _MAX_SHARP_PIXELS = 8
 _PIXEL_SIGNIFICANCE_SQUARED = 4.0
 """Subtracted from each squared pixel, in units of the variance: the highest noise pixels reach this."""
@@ -25,10 +29,20 @@ _STATIC_PEAK_RATIO = 2.0
 _MAX_RADIUS_PIXELS = 12
 _SHARPNESS_LIMIT = 0.95
 _RAY_COUNT = 64
-_RAY_DISTANCES_SIGMA = (2.5, 3.7, 4.9, 6.1, 7.3, 8.5, 9.7)
+_RAY_POINTS = np.exp(2j * np.pi * np.arange(_RAY_COUNT) / _RAY_COUNT)[:, None] * np.linspace(2.5, 9.7, 7)
+_RAY_SAMPLES = np.dstack([_RAY_POINTS.real, _RAY_POINTS.imag])
+"""(x, y) of each sample of each ray, in widths of a filtered point source."""
 _ELONGATION_LIMIT = 0.33
 _STEEPNESS = 6
 """A measure at 0.8 times its limit gives a reliability of 0.8, and at 1.25 times its limit one of 0.2."""
+
+
+@compile_loop
+def _replace_lowest(ascending: Column, value: float) -> None:
+    index = 0
+    while index + 1 < len(ascending) and ascending[index + 1] < value:
+        ascending[index], index = ascending[index + 1], index + 1
+    ascending[index] = value
 
 
 @compile_loop
@@ -38,58 +52,58 @@ def _measure_sharpness(
     """Return the energy of the few highest pixels of a change over the energy that a point source explains.
 
     `stamp` is the unfiltered image in which the source at (`x`, `y`) is brighter, and `static` the filtered
-    other image. Energy is a sum of squared pixel values.
+    other image. Energy is a sum of squared pixel values. Overwrites `stamp`.
     """
     height, width = stamp.shape
-    floor = static.min()
-    excess, rim = np.empty((height, width)), np.empty(2 * (height + width))
-    rim_count = 0
+    floor = static[0, 0]
     for row in range(height):
         for column in range(width):
-            excess[row, column] = stamp[row, column] - _STATIC_PEAK_RATIO * (static[row, column] - floor)
-            if not (0 < row < height - 1 and 0 < column < width - 1):
-                rim[rim_count], rim_count = excess[row, column], rim_count + 1
-    background = np.median(rim[:rim_count])
+            floor = min(floor, static[row, column])
+    for row in range(height):
+        for column in range(width):
+            stamp[row, column] -= np.float32(_STATIC_PEAK_RATIO) * (static[row, column] - floor)
+    background, noise_energy = estimate_local_background(stamp), _PIXEL_SIGNIFICANCE_SQUARED * noise**2
     # A source may be narrower than the measured stars, so a narrower profile is fitted as well.
-    narrow_variance = max(psf_variance / 3.5, min(psf_variance, 0.7))
-    highest = np.zeros(min(max(round(math.pi * narrow_variance * 1.5), 2), _MAX_SHARP_PIXELS))
+    narrow_variance = max(psf_variance / _NARROW_RATIO, min(psf_variance, _MIN_NARROW_VARIANCE))
+    highest = np.zeros(min(max(round(1.5 * math.pi * narrow_variance), 2), _MAX_SHARP_PIXELS))
+    column_profile = np.exp((np.arange(width) - x) ** 2 / (-2 * narrow_variance))
     product = norm = 0.0
     for row in range(height):
+        row_profile = math.exp((row - y) ** 2 / (-2 * narrow_variance))
         for column in range(width):
-            distance_squared = (column - x) ** 2 + (row - y) ** 2
-            if distance_squared < 4 * psf_variance + 4:
-                value, profile = (
-                    excess[row, column] - background,
-                    math.exp(-0.5 * distance_squared / narrow_variance),
-                )
+            if (column - x) ** 2 + (row - y) ** 2 < 4 * psf_variance + 4:
+                value, profile = stamp[row, column] - background, row_profile * column_profile[column]
                 product, norm = product + value * profile, norm + profile * profile
-                energy, lowest = (
-                    max(value, 0.0) ** 2 - _PIXEL_SIGNIFICANCE_SQUARED * noise**2,
-                    highest.argmin(),
-                )
-                highest[lowest] = max(highest[lowest], energy)
+                energy = value * abs(value) - noise_energy
+                if energy > highest[0]:
+                    _replace_lowest(highest, energy)
     return float(highest.sum() / max(flux**2 / (4 * math.pi * psf_variance), max(product, 0.0) ** 2 / norm))
 
 
 @compile_loop
-def _measure_elongation(score: Pixels, x: float, y: float, peak: float, sigma: float) -> float:
-    """Return the fraction of `peak` that `score` keeps along one line, and not across that line."""
-    height, width = score.shape
-    near, far = np.zeros(_RAY_COUNT), np.zeros(_RAY_COUNT)
-    values = np.empty(len(_RAY_DISTANCES_SIGMA))
+def _measure_elongation(score: Pixels, x: int, y: int, peak: float, offsets: NDArray[np.int64]) -> float:
+    """Return the fraction of `peak` that `score` keeps along one line, and not across that line.
+
+    `offsets` holds (x, y) of each sample of each ray, nearest first.
+    """
+    (height, width), inverse_peak = score.shape, 1 / peak
+    near, far, negated_lowest = np.zeros(_RAY_COUNT), np.zeros(_RAY_COUNT), np.empty(3)
     for ray in range(_RAY_COUNT):
-        angle, count = 2 * math.pi * ray / _RAY_COUNT, 0
-        step_x, step_y = sigma * math.cos(angle), sigma * math.sin(angle)
-        for distance in _RAY_DISTANCES_SIGMA:
-            column, row = round(x + distance * step_x), round(y + distance * step_y)
-            if 0 <= column < width and 0 <= row < height:
-                value, index = score[row, column] / peak, count
-                near[ray] = value if count == 0 else near[ray]
-                while index > 0 and values[index - 1] > value:  # An insertion sort allocates nothing.
-                    values[index], index = values[index - 1], index - 1
-                values[index], count = value, count + 1
-        # A neighboring source raises some samples of a ray, and a trail raises nearly all.
-        far[ray] = values[count // 3] if count > 3 else 0.0
+        # A neighboring source raises some samples of a ray, and a trail nearly all: the third lowest counts.
+        negated_lowest[0] = negated_lowest[1] = negated_lowest[2] = -math.inf
+        for sample in range(offsets.shape[1]):
+            column, row = x + offsets[ray, sample, 0], y + offsets[ray, sample, 1]
+            if not (0 <= column < width and 0 <= row < height):
+                break
+            value = score[row, column] * inverse_peak
+            if sample == 0:
+                near[ray] = value
+            if -value > negated_lowest[0]:
+                _replace_lowest(negated_lowest, -value)
+            is_low = -negated_lowest[0] < _ELONGATION_LIMIT / 2
+            far[ray] = 0.0 if is_low or sample < 4 else -negated_lowest[0]
+            if is_low:
+                break
     highest, quarter = 0.0, _RAY_COUNT // 4
     for ray in range(_RAY_COUNT):
         left, right, opposite = ray - quarter, ray - 3 * quarter, ray - 2 * quarter
@@ -111,7 +125,10 @@ def _measure_shapes(
 ) -> Column:
     """Return the sharpness and the elongation of each (x, y, score) column of `peaks`, as two rows."""
     science, reference, score, template = images
-    measures = np.empty((2, peaks.shape[1]))
+    measures, ray_offsets = (
+        np.empty((2, peaks.shape[1])),
+        np.rint(point_sigma * _RAY_SAMPLES).astype(np.int64),
+    )
     for index in range(peaks.shape[1]):
         x, y, peak = peaks[0, index], peaks[1, index], peaks[2, index]
         side = int(peak < 0)
@@ -128,7 +145,7 @@ def _measure_shapes(
         measures[0, index] = _measure_sharpness(
             stamp, static, x - left, y - top, psf_variances[side], noises[side], flux
         )
-        measures[1, index] = _measure_elongation(score, x, y, peak, point_sigma)
+        measures[1, index] = _measure_elongation(score, round(x), round(y), peak, ray_offsets)
     return measures
 
 

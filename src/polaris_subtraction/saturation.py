@@ -36,16 +36,26 @@ def _list_bright_pixels(flat_pixels: Pixels, limit: np.float32) -> tuple[NDArray
 
 
 @compile_loop
-def _measure_maxima(values: Pixels, starts: NDArray[np.intp], stops: NDArray[np.intp]) -> NDArray[np.float64]:
-    """Return the maximum of `values` over each row of ranges, and the number of values that equal it."""
-    results = np.empty((2, len(starts)))
-    for row in range(len(starts)):
-        maximum, count = -math.inf, 0
-        for column in range(starts.shape[1]):
-            for index in range(starts[row, column], stops[row, column]):
+def _measure_maxima(
+    indexes: NDArray[np.int32], values: Pixels, width: int, x: Column, y: Column, radius: int
+) -> NDArray[np.float64]:
+    """Return the maximum of the listed pixels around each position, and the number of them that equal it."""
+    results = np.empty((2, x.size))
+    for position in range(x.size):
+        center_x, center_y, maximum, count = round(x[position]), round(y[position]), -math.inf, 0
+        index = np.searchsorted(indexes, (center_y - radius) * width)
+        for row in range(center_y - radius, center_y + radius + 1):
+            start, stop = (
+                row * width + max(center_x - radius, 0),
+                row * width + min(center_x + radius + 1, width),
+            )
+            if index < indexes.size and indexes[index] < start:
+                index += np.searchsorted(indexes[index : index + 2 * width], start)
+            while index < indexes.size and indexes[index] < stop:
                 if values[index] >= maximum:
                     maximum, count = values[index], count + 1 if values[index] == maximum else 1
-        results[0, row], results[1, row] = maximum, count
+                index += 1
+        results[0, position], results[1, position] = maximum, count
     return results
 
 
@@ -58,11 +68,6 @@ class BrightPixels:
 
     def flag_saturated(self, x: Column, y: Column, radius: int) -> NDArray[np.bool_]:
         """Flag the positions within `radius` of saturated pixels. A flat top is saturated at any value."""
-        row_starts = (np.rint(y)[:, None] + np.arange(-radius, radius + 1)) * self._width
-        starts, stops = (
-            self._indexes.searchsorted(row_starts + np.clip(np.rint(x)[:, None] + offset, 0, self._width))
-            for offset in (-radius, radius + 1)
-        )
-        maxima, counts = _measure_maxima(self._values, starts, stops)
+        maxima, counts = _measure_maxima(self._indexes, self._values, self._width, x, y, radius)
         is_flat = (counts >= self._sky.min_plateau_pixels) & (maxima > self._sky.bright_level)
         return np.asarray(is_flat | (maxima >= self._saturation))

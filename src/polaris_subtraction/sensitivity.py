@@ -7,7 +7,7 @@ from polaris_relay.pipeline.plugin import Image
 from polaris_subtraction.difference import Difference
 from polaris_subtraction.saturation import Column
 
-_PROBES_PER_AXIS = 6
+_PROBES_PER_AXIS = 5
 _MAX_LIMIT_RATIO = 20
 """A probe is insensitive if its detection limit is this multiple of that from the science image's noise."""
 _MIN_SENSITIVE_SHARE = 0.25

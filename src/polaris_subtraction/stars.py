@@ -19,8 +19,9 @@ MIN_RESOLVED_VARIANCE = 0.15
 """A narrower source is a hot pixel or a cosmic ray."""
 _MAX_VARIANCE = 150.0
 _MAX_DRIFT_PIXELS = 4.0
-_APERTURE_SIGMA = 7.0
-"""This radius holds 97% of a Moffat profile with an exponent of 2.5."""
+_RING_SIGMAS = (3.0, 5.0, 7.0)
+"""The last radius is the aperture, which holds 97% of a Moffat profile with an exponent of 2.5."""
+_SKY_RING_SIGMA = 9.0
 _BLOCK_PIXELS = 16
 _MIN_CONTRAST_SIGMA = 7.0
 _MAX_CANDIDATE_COUNT = 1000
@@ -62,7 +63,7 @@ def _search_strips(pixels: Pixels, pixel_noise: float, stride: int) -> NDArray[n
 
 
 @compile_loop
-def _estimate_local_background(stamp: Pixels) -> float:
+def estimate_local_background(stamp: Pixels) -> float:
     """Return the median of the means of the four edges of `stamp`, which ignores one neighboring star."""
     height, width = stamp.shape
     top = bottom = left = right = 0.0
@@ -90,7 +91,7 @@ def _refine_star(pixels: Pixels, saturation: float, star: NDArray[np.float64]) -
     if not (margin <= x <= pixels.shape[1] - 1 - margin and margin <= y <= pixels.shape[0] - 1 - margin):
         return math.nan
     stamp = pixels[top : round(y) + radius + 1, left : round(x) + radius + 1]
-    background = _estimate_local_background(stamp)
+    background = estimate_local_background(stamp)
     column_weights = np.empty(stamp.shape[1])
     for column in range(stamp.shape[1]):
         column_weights[column] = math.exp(-0.5 * (left + column - x) ** 2 / window_x)
@@ -98,15 +99,16 @@ def _refine_star(pixels: Pixels, saturation: float, star: NDArray[np.float64]) -
     for row in range(stamp.shape[0]):
         dy = top + row - y
         row_weight = math.exp(-0.5 * dy * dy / window_y)
+        row_total = row_x = row_xx = 0.0
         for column in range(stamp.shape[1]):
             if stamp[row, column] >= saturation:
                 return math.nan
-            dx = left + column - x
-            value = (stamp[row, column] - background) * row_weight * column_weights[column]
-            if math.isfinite(value):
-                total += value
-                sum_x, sum_xx = sum_x + value * dx, sum_xx + value * dx * dx
-                sum_y, sum_yy = sum_y + value * dy, sum_yy + value * dy * dy
+            dx, value = left + column - x, (stamp[row, column] - background) * column_weights[column]
+            if abs(value) < math.inf:
+                row_total, row_x, row_xx = row_total + value, row_x + value * dx, row_xx + value * dx * dx
+        row_total *= row_weight
+        total, sum_x, sum_xx = total + row_total, sum_x + row_x * row_weight, sum_xx + row_xx * row_weight
+        sum_y, sum_yy = sum_y + row_total * dy, sum_yy + row_total * dy * dy
     mean_x, mean_y = sum_x / total, sum_y / total
     moment_x, moment_y = sum_xx / total - mean_x * mean_x, sum_yy / total - mean_y * mean_y
     if not total > 0:
@@ -128,27 +130,35 @@ def measure_aperture_ratios(
 
     The ratio is NaN for a star near the border or undefined pixels.
     """
-    ratios, radius = np.full(len(positions), math.nan), _APERTURE_SIGMA * math.sqrt(variance)
-    reach = int(1.3 * radius) + 1
+    ratios, reach = np.full(len(positions), math.nan), int(_SKY_RING_SIGMA * math.sqrt(variance)) + 1
+    core_limit, wing_limit, aperture_limit = (
+        _RING_SIGMAS[0] ** 2 * variance,
+        _RING_SIGMAS[1] ** 2 * variance,
+        _RING_SIGMAS[2] ** 2 * variance,
+    )
     for index in range(len(positions)):
         x, y = positions[index, 0], positions[index, 1]
         if not (reach <= round(x) < pixels.shape[1] - reach and reach <= round(y) < pixels.shape[0] - reach):
             continue
-        # The sky is the median of eight sectors of a ring, which ignores a neighboring star.
-        sums, counts = np.zeros(8), np.zeros(8)
+        # The level of each ring is the median of its eight sectors, which ignores a neighboring star.
+        sums, counts = np.zeros((3, 8)), np.zeros((3, 8))
         total = area = product = weight_sum = 0.0
         for row in range(round(y) - reach, round(y) + reach + 1):
             for column in range(round(x) - reach, round(x) + reach + 1):
                 dx, dy, value = column - x, row - y, pixels[row, column]
-                if dx * dx + dy * dy >= radius * radius:
-                    sector = 4 * (dx > 0) + 2 * (dy > 0) + (abs(dx) > abs(dy))
-                    sums[sector], counts[sector] = sums[sector] + value, counts[sector] + 1
-                    continue
-                total, area = total + value, area + 1
-                if dx * dx + dy * dy < 16 * variance:
-                    weight = math.exp(-0.5 * (dx * dx + dy * dy) / variance)
+                distance_squared = dx * dx + dy * dy
+                if distance_squared < core_limit:
+                    weight = math.exp(-0.5 * distance_squared / variance)
+                    total, area = total + value, area + 1
                     product, weight_sum = product + weight * value, weight_sum + weight
-        sky = np.median(sums / counts)
+                elif distance_squared < reach * reach:
+                    ring = int(distance_squared > wing_limit) + int(distance_squared > aperture_limit)
+                    sector = 4 * (dx > 0) + 2 * (dy > 0) + (abs(dx) > abs(dy))
+                    sums[ring, sector] += value
+                    counts[ring, sector] += 1
+        sky = np.median(sums[2] / counts[2])
+        for ring in range(2):
+            total += (np.median(sums[ring] / counts[ring]) - sky) * counts[ring].sum()
         ratios[index] = (total - sky * area) / (2 * (product - sky * weight_sum))
     return ratios
 

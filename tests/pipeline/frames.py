@@ -13,6 +13,8 @@ from polaris_relay.pipeline.jobs import Job, Reply
 from polaris_relay.pipeline.worker import run_job
 
 READOUT_TIME = 1_800_000_000.0
+SIDE = 256
+TRANSIENT = (100.3, 140.6, 3000.0)
 TANGENT_WCS = {
     "CTYPE1": "RA---TAN",
     "CTYPE2": "DEC--TAN",
@@ -61,6 +63,18 @@ def render_gaussians(side: int, sources, sigma: float = 1.5) -> np.ndarray:
     x, y, flux = np.reshape(sources, (-1, 3)).T
     columns, rows = (np.exp(-0.5 * ((np.arange(side) - center[:, None]) / sigma) ** 2) for center in (x, y))
     return (rows.T * flux) @ columns / (2 * np.pi * sigma**2)
+
+
+def create_stars(seed: int, count: int = 40) -> np.ndarray:
+    rng = np.random.default_rng(seed)
+    stars = np.column_stack([rng.uniform(-2, SIDE + 2, (count, 2)), 10 ** rng.uniform(3.3, 5.7, count)])
+    return stars[np.hypot(*(stars[:, :2] - TRANSIENT[:2]).T) > 20]
+
+
+def observe_sources(sources, seed: int, sky: float = 200, sigma: float = 1.5) -> np.ndarray:
+    return (
+        np.random.default_rng(seed).poisson(sky + render_gaussians(SIDE, sources, sigma)).astype(np.float32)
+    )
 
 
 def assert_detections_match(detections: np.ndarray, sources, tolerance_pixels: float = 1.0) -> None:

@@ -21,7 +21,7 @@ def render_moffat(x, y, fwhm: float, beta: float) -> np.ndarray:
 
 def render_moffat_field(side: int, sources, fwhm: float, beta: float) -> np.ndarray:
     y, x = np.indices((side, side))
-    return sum(flux * render_moffat(x - x0, y - y0, fwhm, beta) for x0, y0, flux in sources)
+    return sum((flux * render_moffat(x - x0, y - y0, fwhm, beta) for x0, y0, flux in sources), 0.0 * x)
 
 
 def _create_stamp(kind: str, rng: np.random.Generator, fwhm: float) -> np.ndarray:
@@ -47,7 +47,10 @@ def _detect(directory: Path, frames) -> tuple[np.ndarray, np.ndarray, np.ndarray
 def list_reliabilities(
     directory: Path, science, reference, fwhms, round_count: int
 ) -> dict[str, list[float]]:
-    """Return the reliabilities of the alerts on each kind of injection. `fwhms` holds each frame's seeing."""
+    """Return the reliabilities of the alerts on each kind of injection.
+
+    `fwhms` holds the seeing of the science image, and of the reference if it gets injections too.
+    """
     rng, results = np.random.default_rng(0), defaultdict(list)
     known_points = _detect(directory, (science, reference))[0]
     noise = (
@@ -61,7 +64,7 @@ def list_reliabilities(
             for column in range(30, width - 30, 48):
                 x, y = column + rng.integers(-8, 9), row + rng.integers(-8, 9)
                 kind = str(rng.choice(["point source", "cosmic ray", "hot pixel"]))
-                frame_index = int(rng.random() < 0.25)
+                frame_index = int(rng.random() < 0.25 and len(fwhms) > 1)
                 stamp = _create_stamp(kind, rng, fwhms[frame_index])
                 filtered_peak = ndimage.gaussian_filter(stamp, fwhms[0] / 2.355).max() * 1.5 * fwhms[0]
                 window = np.s_[
@@ -87,3 +90,12 @@ def list_reliabilities(
             is_new & (np.abs(((points - center) / normal).real) < fwhms[0])
         ].tolist()
     return results
+
+
+def assert_reliability_separates(directory: Path, science, reference, fwhms, round_count: int) -> None:
+    results = list_reliabilities(directory, science, reference, fwhms, round_count)
+    assert min(len(results[kind]) for kind in ("point source", "cosmic ray", "hot pixel")) >= 40
+    assert len(results["trail"]) >= 5
+    kept_shares = {kind: np.mean(np.array(values) > 0.5) for kind, values in results.items()}
+    assert kept_shares.pop("point source") >= 0.95
+    assert max(kept_shares.values()) <= 0.1, kept_shares

@@ -7,28 +7,17 @@ from scipy import ndimage
 from polaris_relay.pipeline.jobs import FailureKind
 from polaris_subtraction.stars import find_star_candidates
 from tests.pipeline.frames import (
+    SIDE,
+    TRANSIENT,
     assert_detections_match,
+    create_stars,
     detect_in_arrays,
     get_detections,
+    observe_sources,
     process_files,
     render_gaussians,
     write_pair,
 )
-
-SIDE = 256
-TRANSIENT = (100.3, 140.6, 3000.0)
-
-
-def create_stars(seed: int, count: int = 40) -> np.ndarray:
-    rng = np.random.default_rng(seed)
-    stars = np.column_stack([rng.uniform(-2, SIDE + 2, (count, 2)), 10 ** rng.uniform(3.3, 5.7, count)])
-    return stars[np.hypot(*(stars[:, :2] - TRANSIENT[:2]).T) > 20]
-
-
-def observe_sources(sources, seed: int, sky: float = 200, sigma: float = 1.5) -> np.ndarray:
-    return (
-        np.random.default_rng(seed).poisson(sky + render_gaussians(SIDE, sources, sigma)).astype(np.float32)
-    )
 
 
 def create_backgrounds(kind: str, side: int) -> np.ndarray:

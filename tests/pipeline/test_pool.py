@@ -16,7 +16,7 @@ import pytest
 from polaris_relay.model.batch import DETECTION_FIELDS, DetectorStatus
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.pipeline.cutout_format import CutoutPosition
-from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
+from polaris_relay.pipeline.pool import _MAX_UNUSED_INTERVALS, CorruptInputError, WorkerPool
 from polaris_relay.pipeline.registry import ENTRY_POINT_GROUP, list_pipeline_ids
 from polaris_relay.testbed.site_pipeline import SITE_PIPELINE_ID, install_site_pipeline, register_pipelines
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
@@ -85,6 +85,14 @@ async def test_results_are_identical_for_any_worker_count_and_order(pairs):
 async def test_worker_is_replaced_only_while_other_workers_run_every_job(tmp_path, pairs, monkeypatch):
     monkeypatch.setattr("polaris_relay.pipeline.pool._USAGE_INTERVAL_S", 0.2)
     monkeypatch.setattr("polaris_relay.pipeline.pool._MIN_UNUSED_S", 0.2)
+    interval_ended, sleep = asyncio.Event(), asyncio.sleep
+
+    async def signal_intervals(delay_s):
+        await sleep(delay_s)
+        if asyncio.current_task().get_coro().__name__ == "_replace_unused_workers":
+            interval_ended.set()
+
+    monkeypatch.setattr(asyncio, "sleep", signal_intervals)
     log_path = tmp_path / "calls"
     async with start_pool(2, {"logging": {"log_path": str(log_path)}}) as pool, asyncio.timeout(300):
 
@@ -95,7 +103,11 @@ async def test_worker_is_replaced_only_while_other_workers_run_every_job(tmp_pat
 
         while len(peak_ids := await run_jobs(2)) < 2:
             pass
-        await asyncio.sleep(1.2)
+        # This many intervals would replace a worker if the pool counted idle ones.
+        for _ in range(2 * _MAX_UNUSED_INTERVALS):
+            interval_ended.clear()
+            await interval_ended.wait()
+        assert len(pool._last_used_intervals) == 2
         assert all(map(is_running, peak_ids))
         active_ids = await run_jobs(1)
         (unused_id,) = peak_ids - active_ids

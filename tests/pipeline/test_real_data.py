@@ -11,6 +11,7 @@ from astropy.wcs import WCS
 from scipy import ndimage
 
 from tests.pipeline.frames import assert_detections_match, get_detections, process_files, render_gaussians
+from tests.pipeline.injections import assert_reliability_separates
 
 SAMPLES = Path(os.environ.get("POLARIS_SAMPLES", ""))
 DECAM = ["DEC-OBS04a.mini.fits", "DEC-OBS18a.mini.fits"]
@@ -87,3 +88,12 @@ def test_rotated_copy_of_a_frame_with_undersampled_sources_gives_no_alerts(tmp_p
     pixels = fits.getdata(path := SAMPLES / "a8280271.fits").astype(np.float64)
     fits.writeto(tmp_path / "reference.fits", ndimage.rotate(pixels, angle, reshape=False, cval=np.nan))
     assert len(get_detections(process_files(path, tmp_path / "reference.fits"))) == 0
+
+
+@pytest.mark.parametrize(
+    ("names", "fwhms", "round_count"),
+    [(DECAM, (5.2, 3.9), 20), (DECAM[::-1], (3.9, 5.2), 20), (JWST, (2.4, 2.4), 4)],
+)
+def test_reliability_separates_injections_in_real_pairs(tmp_path, names, fwhms, round_count):
+    frames = (fits.getdata(SAMPLES / name).astype(np.float32) for name in names)
+    assert_reliability_separates(tmp_path, *frames, fwhms, round_count)

@@ -92,6 +92,8 @@ def select_science_hdus(file: FitsFile) -> list[Hdu]:
     if not images:
         axes = [hdu.axes[:4] for hdu in file.hdus[:4]]
         raise InvalidInputError(f"no two-dimensional image, or a truncated FITS file: HDU axes={axes}")
+    if len(images) == 1:
+        return images
     if declared := [hdu for hdu in images if hdu.name[0] == "SCI"]:
         return declared
     candidates = [

@@ -100,9 +100,11 @@ class FilePair:
 
     def list_absent_extensions(self) -> list[str]:
         """Return the names of the reference's extensions that a science file with several lacks."""
+        if self.extension_count == 1:
+            return []
         hdus, paired_indexes = self.reference.science_hdus, {hdu.index for hdu in self._reference_hdus if hdu}
         names = zip(list_extension_names(hdus), hdus, strict=True)
-        return [name for name, hdu in names if self.extension_count > 1 and hdu.index not in paired_indexes]
+        return [name for name, hdu in names if hdu.index not in paired_indexes]
 
     def get_file_images(self, extension_index: int) -> tuple[tuple[FitsFile, Hdu], tuple[FitsFile, Hdu]]:
         """Return the science file and HDU, and the reference's. Raises NoReferenceExtensionError."""
@@ -120,13 +122,14 @@ class FilePair:
     def read_images(self, extension_index: int) -> tuple[Image, Image]:
         """Return the science image and the reference image, with NaN in the pixels that are not sky."""
         science, reference = self.get_file_images(extension_index)
+        science_image = _read_image(self.task.science, *science)
         reference_image = _read_image(self.task.reference, *reference)
         if self.is_mosaic and _is_constant(reference_image) and not self._is_reference_blank:
             raise NoReferenceExtensionError(
                 f"this extension of reference {self.task.reference.name} is dead: every pixel is "
                 f"{reference_image.pixels[0, 0]:g}"
             )
-        return _read_image(self.task.science, *science), reference_image
+        return science_image, reference_image
 
     @cached_property
     def _is_reference_blank(self) -> bool:

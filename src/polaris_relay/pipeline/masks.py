@@ -24,6 +24,7 @@ _MIN_MINIMUM_SHARE = 0.08
 _MIN_MINIMUM_COUNT = 30
 """Local minima along a row show noise: a third of white noise, and hardly any pixel of a smooth source."""
 _BRIGHT_PERCENTILE = 90
+_MAX_SKY_SHARE = 0.1
 
 
 def _parse_section(header: Header, keyword: str) -> tuple[slice, slice] | None:
@@ -74,28 +75,34 @@ def _list_runs(pixels: Pixels) -> NDArray[np.int64]:
     return starts[:count]
 
 
-def _sample_noisy_pixels(pixels: Pixels) -> Pixels | None:
-    """Return a sample of the pixels that differ from both neighbors, or None if the image has no noise."""
+def _sample_noise(pixels: Pixels) -> Pixels | None:
+    """Return (left neighbor, pixel, right neighbor) columns of pixels that differ from both neighbors.
+
+    Returns None if the image has no noise.
+    """
     rows = pixels[:: max(len(pixels) // _SAMPLE_ROW_COUNT, 1)]
     before, center, after = rows[:, :-2], rows[:, 1:-1], rows[:, 2:]
     is_varying = (center != before) & (center != after) & np.isfinite(before + center + after)
     minimum_count = np.count_nonzero(is_varying & (center < before) & (center < after))
     if minimum_count < max(_MIN_MINIMUM_COUNT, _MIN_MINIMUM_SHARE * np.count_nonzero(is_varying)):
         return None
-    return np.asarray(center[is_varying])
+    return np.array([before[is_varying], center[is_varying], after[is_varying]])
 
 
 def _mask_padding(pixels: Pixels) -> None:
     """Mask each connected region of one value that contains a run, in an image that otherwise has noise."""
     starts = _list_runs(pixels)
-    if starts.size == 0 or (sample := _sample_noisy_pixels(pixels)) is None:
+    if starts.size == 0 or (sample := _sample_noise(pixels)) is None:
         return
-    run_values, bright_level = pixels.ravel()[starts], np.percentile(sample, _BRIGHT_PERCENTILE)
+    run_values, bright_level = pixels.ravel()[starts], np.percentile(sample[1], _BRIGHT_PERCENTILE)
     values, counts = np.unique(run_values, return_counts=True)
     border = np.concatenate([pixels[0], pixels[-1], pixels[:, 0], pixels[:, -1]])
     for value in values[np.argsort(-counts, kind="stable")[:_MAX_FILL_VALUE_COUNT]]:
         # A bright plateau is a saturated star, unless it lines a part of the border as padding does.
         if value > bright_level and np.count_nonzero(border == value) < min(pixels.shape) / 2:
+            continue
+        # Runs of a value that also surrounds the noise are the sky of an image with few counts.
+        if np.mean((sample[0] == value) & (sample[2] == value)) > _MAX_SKY_SHARE:
             continue
         region_count, labels = cv2.connectedComponents((pixels == value).view(np.uint8), connectivity=4)
         is_padding = np.zeros(region_count, np.bool_)

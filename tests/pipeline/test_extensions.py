@@ -1,0 +1,142 @@
+"""Files with several HDUs: which are searched, how they pair, and that each has its own outcome."""
+
+import io
+
+import numpy as np
+import pytest
+from astropy.io import fits
+
+from polaris_relay.model.batch import DetectorStatus
+from polaris_relay.pipeline.cutout_format import CutoutPosition
+from polaris_relay.pipeline.detection import run_pipeline
+from polaris_relay.pipeline.inputs import open_file_pair
+from polaris_relay.pipeline.plugin import Detections
+from tests.pipeline.frames import (
+    SIDE,
+    TANGENT_WCS,
+    TRANSIENT,
+    assert_detections_match,
+    create_stars,
+    create_task,
+    get_detections,
+    observe_sources,
+    process_files,
+)
+
+NAMES = ["S1", "S2", "N1", "N2"]
+SCIENCE = [observe_sources([*create_stars(index), TRANSIENT], index) for index in range(4)]
+REFERENCE = [observe_sources(create_stars(index), index + 10) for index in range(4)]
+
+
+def create_ccds(frames, indexes=range(4), labels=lambda index: {"EXTNAME": NAMES[index]}):
+    return [
+        fits.ImageHDU(
+            frames[index], fits.Header({**TANGENT_WCS, "CRVAL2": -30 + 0.06 * index, **labels(index)})
+        )
+        for index in indexes
+    ]
+
+
+def write_files(directory, science_hdus, reference_hdus):
+    paths = directory / "science.fits", directory / "reference.fits"
+    for path, hdus in zip(paths, (science_hdus, reference_hdus), strict=True):
+        primary = fits.PrimaryHDU(header=fits.Header({"DATE-OBS": "2027-01-05T03:00:00", "EXPTIME": 30}))
+        fits.HDUList([primary, *hdus]).writeto(path)
+    return paths
+
+
+def list_failures(result):
+    return [(item.extension, item.status) for item in result.problems if item.status is not DetectorStatus.OK]
+
+
+@pytest.mark.parametrize("has_wcs", [False, True])
+@pytest.mark.parametrize("names", [("", "", "", "", ""), ("DATA", "BITS", "SPREAD", "COVERAGE", "SMALL")])
+def test_planes_and_previews_are_not_searched(tmp_path, names, has_wcs):
+    def create_planes(pixels):
+        planes = pixels, (pixels > 400).astype("i2"), pixels / 2 + 9, 1 / pixels, pixels[::4, ::4]
+        header = fits.Header(TANGENT_WCS if has_wcs else {})
+        return [fits.ImageHDU(plane, header, name or None) for plane, name in zip(planes, names, strict=True)]
+
+    reply = process_files(*write_files(tmp_path, create_planes(SCIENCE[0]), create_planes(REFERENCE[0])))
+    assert_detections_match(get_detections(reply), [TRANSIENT])
+    assert (reply.result.extension_names, list_failures(reply.result)) == ((), [])
+
+
+def test_cube_is_refused_and_its_preview_is_not_searched_instead(tmp_path):
+    hdus = [fits.ImageHDU(np.array(SCIENCE)), fits.ImageHDU(SCIENCE[0][:64, :64])]
+    assert "is a cube" in process_files(*write_files(tmp_path, hdus, hdus)).reason
+
+
+def test_unnamed_ccds_without_a_wcs_are_all_searched(tmp_path):
+    paths = write_files(tmp_path, map(fits.ImageHDU, SCIENCE), map(fits.ImageHDU, REFERENCE))
+    result = process_files(*paths).result
+    assert (result.extension_names, result.extension_counts) == (("1", "2", "3", "4"), (1, 1, 1, 1))
+
+
+@pytest.mark.parametrize(
+    ("labels", "expected_names"),
+    [
+        (lambda index: {"EXTNAME": NAMES[index]}, ("N2", "S2", "N1")),
+        (lambda index: {"EXTNAME": "SCI", "EXTVER": index + 1}, ("SCI,4", "SCI,2", "SCI,3")),
+        (lambda index: {"CCDNUM": index + 1}, ("1", "2", "3")),
+        (lambda index: {}, ("1", "2", "3")),
+    ],
+    ids=["name", "version", "card", "wcs"],
+)
+def test_absent_and_reordered_ccds_pair_with_their_own_reference(tmp_path, labels, expected_names):
+    science, reference = create_ccds(SCIENCE, [3, 1, 2], labels), create_ccds(REFERENCE, labels=labels)
+    reply = process_files(*write_files(tmp_path, science, reference))
+    assert (reply.result.extension_names, reply.result.extension_counts) == (expected_names, (1, 1, 1))
+    assert get_detections(reply)["dec"] == pytest.approx(-29.978 + 0.06 * np.array([3, 1, 2]), abs=1e-3)
+    assert [status for _, status in list_failures(reply.result)] == [DetectorStatus.MISSING]
+
+
+@pytest.mark.parametrize(
+    ("science_pixels", "reference_pixels", "expected_status"),
+    [
+        (observe_sources([], 5), REFERENCE[1], DetectorStatus.FAILED),
+        (np.zeros((SIDE, SIDE)), REFERENCE[1], DetectorStatus.FAILED),
+        (np.full((SIDE, SIDE), np.nan), REFERENCE[1], DetectorStatus.FAILED),
+        (SCIENCE[0], REFERENCE[1], DetectorStatus.FAILED),
+        (SCIENCE[1], np.zeros((SIDE, SIDE)), DetectorStatus.NO_REFERENCE),
+        (SCIENCE[1], None, DetectorStatus.NO_REFERENCE),
+        (None, REFERENCE[1], DetectorStatus.MISSING),
+    ],
+    ids=["noise", "zero", "nan", "other field", "dead reference", "empty reference", "empty"],
+)
+def test_one_bad_ccd_fails_alone(tmp_path, science_pixels, reference_pixels, expected_status):
+    science, reference = create_ccds(SCIENCE), create_ccds(REFERENCE)
+    science[1].data, reference[1].data = science_pixels, reference_pixels
+    result = process_files(*write_files(tmp_path, science, reference)).result
+    counts = dict(zip(result.extension_names, result.extension_counts, strict=True))
+    assert {"S2": 0} | counts == {"S1": 1, "S2": 0, "N1": 1, "N2": 1}
+    assert (result.status, list_failures(result)) == (DetectorStatus.OK, [("S2", expected_status)])
+
+
+def test_file_fails_if_every_ccd_fails(tmp_path):
+    reply = process_files(*write_files(tmp_path, create_ccds(SCIENCE[::-1]), create_ccds(REFERENCE)))
+    assert reply.reason.startswith("all 4 extensions failed; S1: cannot register")
+
+
+def test_exception_of_a_plugin_is_retried_and_fails_only_its_extension(tmp_path):
+    hdu_indexes = []
+
+    def detect_changes(science, reference, parameters):
+        hdu_indexes.append(science.hdu_index)
+        if science.hdu_index == 2 or hdu_indexes == [1]:
+            raise ZeroDivisionError("bad flat field")
+        return Detections([1], [2], [3], [1])
+
+    paths = write_files(tmp_path, create_ccds(SCIENCE), create_ccds(REFERENCE))
+    with open_file_pair(create_task(*paths), *paths) as files:
+        result = run_pipeline(files, detect_changes, {})
+    assert (hdu_indexes, result.extension_counts) == ([1, 1, 2, 2, 2, 3, 4], (1, 0, 1, 1))
+    assert "bad flat field" in result.problems[0].reason
+
+
+def test_cutouts_come_from_the_alerts_own_ccd(tmp_path):
+    science = create_ccds([np.zeros((SIDE, SIDE)), *SCIENCE[1:]], [0, 3, 2])
+    paths = write_files(tmp_path, science, create_ccds(REFERENCE))
+    (cutouts,) = process_files(*paths, cutout_positions=[CutoutPosition(1, 100, 140)]).cutouts
+    assert np.array_equal(fits.getdata(io.BytesIO(cutouts.science)), SCIENCE[3][103:178, 63:138])
+    assert np.array_equal(fits.getdata(io.BytesIO(cutouts.reference)), REFERENCE[3][103:178, 63:138])

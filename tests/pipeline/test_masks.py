@@ -1,0 +1,144 @@
+"""Overscan and padding give the same alerts as NaN, and a mask hides only what is under it."""
+
+import numpy as np
+import pytest
+from astropy.io import fits
+
+from tests.pipeline.frames import (
+    SIDE,
+    TRANSIENT,
+    assert_detections_match,
+    create_stars,
+    detect_in_arrays,
+    get_detections,
+    observe_sources,
+    process_files,
+    write_pair,
+)
+
+STARS = create_stars(1)
+SCIENCE = observe_sources([*STARS * (1, 1, 1.2), TRANSIENT], 1, 900, 1.8)
+REFERENCE = observe_sources(STARS, 2)
+Y, X = np.indices((SIDE, SIDE))
+PADDED_REGIONS = {
+    "strip": X < 40,
+    "one column": X == SIDE - 1,
+    "one row": Y == 0,
+    "most of the image": np.hypot(X - 110, Y - 130) > 85,
+    "rotated corners": np.abs(X - 128) + np.abs(Y - 128) > 190,
+    "chip gap": (Y > 60) & (Y < 66),
+}
+
+
+@pytest.mark.parametrize("frame_index", [0, 1])
+@pytest.mark.parametrize("region", PADDED_REGIONS)
+@pytest.mark.parametrize(("fill_value", "sky_change"), [(0, 0), (0, -200.5), (-1e30, 0)])
+def test_padding_gives_the_same_alerts_as_nan(tmp_path, frame_index, region, fill_value, sky_change):
+    results = []
+    for value in np.nan, fill_value:
+        frames = np.array([SCIENCE, REFERENCE + sky_change])
+        frames[frame_index][PADDED_REGIONS[region]] = value
+        results.append(detect_in_arrays(tmp_path, *frames))
+    assert_detections_match(results[1], [TRANSIENT])
+    assert results[1].tobytes() == results[0].tobytes()
+
+
+def test_bright_padding_is_masked_and_a_wide_saturated_star_is_not(tmp_path):
+    science = np.minimum(
+        observe_sources([*STARS, TRANSIENT], 1) + 1e9 * (np.hypot(X - 200, Y - 40) < 10), 6e4
+    )
+    science[:, :30] = 1e5
+    detections = detect_in_arrays(tmp_path, science, REFERENCE)
+    assert_detections_match(detections, [TRANSIENT, (200, 40, 1)])
+
+
+@pytest.mark.parametrize(
+    "cards",
+    [
+        {"DATASEC": "[1:224,1:256]"},
+        {"DATASEC": "[224:1, 1:256]"},
+        {"TRIMSEC": "[   1: 224,   1: 256]"},
+        {"BIASSEC": "[225:256,1:256]"},
+    ],
+)
+def test_overscan_gives_the_same_alerts_as_nan(tmp_path, cards):
+    frames = np.array([SCIENCE, REFERENCE]) + 5000
+    frames[:, :, 224:] = np.random.default_rng(0).normal(5000, 3, (2, SIDE, 32))
+    frames[0, 100, 240] += 9000
+    detections = detect_in_arrays(tmp_path, *frames, cards)
+    frames[:, :, 224:] = np.nan
+    assert_detections_match(detections, [TRANSIENT])
+    assert detections.tobytes() == detect_in_arrays(tmp_path, *frames).tobytes()
+
+
+@pytest.mark.parametrize("section", ["[120:300,1:256]", "[0:0,0:0]", "unknown"])
+def test_section_that_does_not_describe_the_image_masks_nothing(tmp_path, section):
+    assert_detections_match(detect_in_arrays(tmp_path, SCIENCE, REFERENCE, {"DATASEC": section}), [TRANSIENT])
+
+
+def test_integer_image_with_little_noise_is_not_taken_for_padding(tmp_path):
+    frames = np.rint(np.random.default_rng(0).normal(100, 0.4, (2, SIDE, SIDE))).astype("i2")
+    sources = [(x, y, 60) for x in range(20, SIDE, 50) for y in range(20, SIDE, 50)]
+    for x, y, flux in sources:
+        frames[0, y, x] += flux
+    assert_detections_match(detect_in_arrays(tmp_path, *frames), sources)
+
+
+@pytest.mark.parametrize("masked_index", [0, 1])
+@pytest.mark.parametrize("source_index", [0, 1])
+@pytest.mark.parametrize("distance", [0, 1, 3])
+def test_source_beside_a_masked_edge_is_reported(tmp_path, masked_index, source_index, distance):
+    source = (109.5 - distance, 140.6, 6000)
+    frames = [observe_sources([*STARS, *[source] * (index == source_index)], index) for index in range(2)]
+    frames[masked_index][:, 110:] = np.nan
+    expected = (*source[:2], 1 - 2 * source_index)
+    assert_detections_match(detect_in_arrays(tmp_path, *frames), [expected], 1.6)
+
+
+def test_variable_star_beside_an_undefined_pixel_is_reported(tmp_path):
+    science, reference = (observe_sources([*STARS, (100, 140, flux)], int(flux)) for flux in (1.4e5, 1e5))
+    science[140, 104] = np.nan
+    assert_detections_match(detect_in_arrays(tmp_path, science, reference), [(100, 140, 1)])
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_stars_that_a_mask_cuts_give_no_alerts(tmp_path, seed):
+    stars = create_stars(seed, 120)
+    frames = [
+        observe_sources(stars * (1, 1, 1.2) + (0.4, 0.3, 0), 1, 400, [1.9, 1.2][seed % 2]),
+        observe_sources(stars, 2),
+    ]
+    frames[seed // 3][(X >= 110) | (X == 50) | (np.abs(Y - 75) < 15)] = np.nan
+    assert len(detect_in_arrays(tmp_path, *frames)) == 0
+
+
+def list_sensitivity_warnings(directory, science, reference, header=None) -> list[str]:
+    problems = process_files(*write_pair(directory, science, reference, header)).result.problems
+    return [problem.reason for problem in problems if problem.reason.startswith("no sensitivity")]
+
+
+@pytest.mark.parametrize(
+    ("science", "reference", "cause"),
+    [
+        (np.where(Y < 20, SCIENCE, np.nan), REFERENCE, "the science image is undefined"),
+        (SCIENCE, np.where(Y < 20, REFERENCE, 0), "the reference does not cover"),
+        (np.full((SIDE, SIDE), 7.0), observe_sources([], 1), "every pixel of the science image is 7"),
+        (observe_sources([], 1, 70_000), observe_sources([], 2), "saturated"),
+        (observe_sources([], 1), 100 * observe_sources([], 2), "times as noisy"),
+    ],
+)
+def test_pair_without_sensitivity_names_the_cause(tmp_path, science, reference, cause):
+    (warning,) = list_sensitivity_warnings(tmp_path, science, reference, {"SATURATE": 60_000})
+    assert cause in warning
+
+
+def test_ordinary_pair_with_padding_has_no_sensitivity_warning(tmp_path):
+    assert list_sensitivity_warnings(tmp_path, SCIENCE, np.where(X < 100, 0, REFERENCE)) == []
+
+
+def test_reference_without_sources_is_named(tmp_path):
+    fits.writeto(tmp_path / "science.fits", SCIENCE)
+    fits.writeto(tmp_path / "reference.fits", observe_sources([], 2))
+    reply = process_files(tmp_path / "science.fits", tmp_path / "reference.fits")
+    assert len(get_detections(reply)) > 20
+    assert any("the reference shows no source" in problem.reason for problem in reply.result.problems)
