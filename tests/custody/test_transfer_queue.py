@@ -105,3 +105,23 @@ def test_backlog_that_precedes_a_sendable_file_is_queried_one_window_at_a_time(q
     assert QUERY_WINDOW_FILES <= queried_count < 1.2 * QUERY_WINDOW_FILES
     urgent_file = add_unqueried_file("unprocessed", Urgency.UNPROCESSED)
     assert [query.files for query in queue.take_queries(0.0)] == [[urgent_file]]
+
+
+def test_refused_file_is_probed_with_one_block_until_the_peer_accepts_it(queue):
+    file = add_file(queue, "image", Urgency.BACKLOG, block_count=64)
+    refusal, now = FileCustody(file, EMPTY_RANGES, refusal=Refusal.STORAGE_FAILURE), 0.0
+
+    def take_blocks():
+        chunks = iter(lambda: queue.take_chunk(file.size, Urgency.BACKLOG.priority, now), None)
+        return [len(chunk.blocks) for chunk in chunks]
+
+    assert take_blocks() == [64]
+    for _ in range(3):
+        queue.handle_custody(refusal, None, now)
+        now += 20.0
+        queue.handle_tick(now)
+        (query,) = queue.take_queries(now)
+        queue.handle_custody(FileCustody(file, EMPTY_RANGES), query.query_id, now)
+        assert take_blocks() == [1]
+    queue.handle_custody(FileCustody(file, RangeSet((0, 1))), None, now)
+    assert take_blocks() == [63]

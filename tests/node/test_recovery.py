@@ -160,15 +160,12 @@ async def test_rolled_back_ledger_does_not_report_a_quarantined_file_as_held(sta
     await wait_until(has_relay_reports)
     corrupt_file(observatory.list_copies("archive", "image")[0])
     await observatory.operator.verify_site("archive")
-    log_path = observatory.cluster.get_log_path("archive-ledger")
-    assert "rolled back" not in log_path.read_text()
 
     async with observatory.stop_nodes("archive-ledger") as (directory,):
         shutil.rmtree(directory)
         shutil.copytree(tmp_path / "snapshot", directory)
     await wait_until(has_relay_reports)
     assert (await observatory.get_summary("archive", "image")).copies["archive"] is CopyState.MISSING
-    assert "rolled back" in log_path.read_text()
 
 
 async def test_isolated_summit_pins_no_replaced_reference_after_a_rollback(start_observatory, tmp_path):

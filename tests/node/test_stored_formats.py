@@ -8,6 +8,8 @@ again with later code.
 
 import contextlib
 import json
+import math
+import os
 import tarfile
 from pathlib import Path
 
@@ -22,6 +24,11 @@ from polaris_relay.model.identifiers import FileKey
 from polaris_relay.node.store_process import run_store_process
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.catalog import SqliteCatalog
+from polaris_relay.storage.files import complete_files
+from polaris_relay.storage.files.chunk_store import ChunkStore
+from polaris_relay.storage.files.file_index import FileIndex
+from polaris_relay.storage.files.layout import StoreLayout
+from polaris_relay.storage.files.shares import confirm_share, get_manifest
 from polaris_relay.storage.register_store import FileRegisterStore
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
@@ -89,3 +96,22 @@ async def test_cluster_resumes_the_cursor_and_subtracts_the_stored_reference(exp
         await ingest.ingest_image(tmp_path / "frames" / "image-0", "new")
         batch = await anext(batches)
         assert (batch.image_id, batch.alert_count) == ("new", 2)
+
+
+async def test_shares_of_an_earlier_release_are_claimed_without_reading_a_file(
+    expected, tmp_path, monkeypatch
+):
+    directory = tmp_path / "data" / "base-relay-0"
+    with contextlib.closing(FileIndex(StoreLayout(directory))) as index:
+        assert not index.summary.claims.confirmed
+        # The archive does not keep the nanoseconds of modification times, which a real upgrade does.
+        for _, row in index.list_rows(math.inf, 100):
+            for entry in row.entries.values():
+                path = StoreLayout(directory).get_file_path(entry.get_file(row.key))
+                os.utime(path, ns=(entry.mtime_ns, entry.mtime_ns))
+    monkeypatch.setattr(complete_files, "hash_file", None)
+    with contextlib.closing(ChunkStore(directory, None)) as store:
+        manifests = [get_manifest(store, sequence) for sequence in store.index.summary.manifests]
+        held_count = sum(len(confirm_share(store, manifest, False, {}).held) for manifest in manifests)
+        assert held_count == len([*directory.glob("images/*/*/*"), *directory.glob("references/*/*/*")]) > 0
+        assert store.index.summary.claims.stored == store.index.summary.manifests
