@@ -9,10 +9,14 @@ import dataclasses
 import logging
 import math
 
-from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.images import ImageTracker
+from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.config import NodeRole, SiteRole
 from polaris_relay.model.custody_messages import FileRequest, Urgency
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
+from polaris_relay.model.network import NetworkView
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.publication.publisher import Publisher
 from polaris_relay.transport.routing import list_neighbors
@@ -34,24 +38,34 @@ class _ImageProgress:
 
 
 class BackupScheduler:
-    def __init__(self, state: SiteState, publisher: Publisher) -> None:
-        self._state = state
+    def __init__(
+        self,
+        context: LedgerContext,
+        images: ImageTracker,
+        holdings: SiteHoldings,
+        timeline: Timeline,
+        publisher: Publisher,
+    ) -> None:
+        self._context = context
+        self._tracker = images
+        self._holdings = holdings
+        self._timeline = timeline
         self._publisher = publisher
-        self._summit_site = state.config.get_site(SiteRole.SOURCE)
+        self._summit_site = context.config.get_site(SiteRole.SOURCE)
         self._images: dict[SequenceNumber, _ImageProgress] = {}
 
-    def handle_tick(self, now: float) -> None:
-        state = self._state
+    def handle_tick(self, view: NetworkView, now: float) -> None:
+        context, manifests = self._context, self._tracker.fresh_manifests
         # A link outage delays relays unequally, so their progress is compared anew after it.
-        is_connected = self._summit_site in list_neighbors(state.config, state.view.live_links, state.site)
+        is_connected = self._summit_site in list_neighbors(context.config, view.live_links, context.site)
         self._images = {
             sequence: self._images.get(sequence) or _ImageProgress(now + _CHECK_INTERVAL_S)
-            for sequence in state.images.fresh_manifests
-            if is_connected and state.replicas.is_active
+            for sequence in manifests
+            if is_connected and self._publisher.replicas.is_active
         }
         for sequence, progress in self._images.items():
             if now >= progress.check_time:
-                self._check_image(state.images.fresh_manifests[sequence], progress, now)
+                self._check_image(manifests[sequence], progress, now)
 
     def _check_image(self, manifest: Manifest, progress: _ImageProgress, now: float) -> None:
         progress.check_time = now + scale_retry_interval(_CHECK_INTERVAL_S, len(manifest.entries))
@@ -62,11 +76,11 @@ class BackupScheduler:
         unfinished = [entry for entry in manifest.entries if entry.file in unfinished_files]
         busy_relays = self._find_owners(unfinished)
         idle_relays = (
-            self._state.holdings.reports.keys() & self._state.placement.list_relays(self._state.site)
+            self._holdings.reports.keys() & self._context.placement.list_relays(self._context.site)
         ) - busy_relays
         if len(idle_relays) < len(busy_relays):
             return
-        grace_s = self._state.config.cluster.deadline_s * _MAX_GRACE_DEADLINE_SHARE
+        grace_s = self._context.config.cluster.deadline_s * _MAX_GRACE_DEADLINE_SHARE
         # A relay without a share of the image says nothing about the time that a share takes.
         if idle_relays & self._find_owners([entry for entry in manifest.entries if entry.reference]):
             grace_s = min(grace_s, now - results.start_time)
@@ -83,17 +97,17 @@ class BackupScheduler:
                 )
 
     def _find_owners(self, entries: list[FileEntry]) -> set[str]:
-        return {self._state.placement.list_owners(self._state.site, entry)[0] for entry in entries}
+        return {self._context.placement.list_owners(self._context.site, entry)[0] for entry in entries}
 
     def _request_files(
         self, manifest: Manifest, entries: list[FileEntry], targets: set[str], now: float
     ) -> None:
         """Have the summit send `entries` to `targets`. The next ProcessRequest starts the tasks."""
-        state = self._state
+        context = self._context
         request = FileRequest(
-            state.placement.assign_files(state.site, entries, targets),
+            context.placement.assign_files(context.site, entries, targets),
             Urgency.FRESH,
-            state.estimate_age(manifest, now),
+            self._timeline.estimate_manifest_age(manifest, now),
         )
-        for relay in state.config.list_nodes(self._summit_site, NodeRole.RELAY):
-            state.outbox.send(relay, request)
+        for relay in context.config.list_nodes(self._summit_site, NodeRole.RELAY):
+            context.outbox.send(relay, request)

@@ -83,8 +83,11 @@ class LedgerCore:
         self._custodian = Custodian(self.state, self._check_batch)
         self.acquirer, self.verifier = self._custodian.acquirer, self._custodian.verifier
         self._manifest_sync = ManifestSync(self.state, self.publisher)
-        self._restorer = BatchRestorer(self.state, self.publisher, batches)
-        self._backups = BackupScheduler(self.state, self.publisher)
+        context, holdings, timeline = self.state.context, self.state.holdings, self.state.timeline
+        self._restorer = BatchRestorer(
+            context, self.state.manifests, holdings, timeline, self.publisher, batches
+        )
+        self._backups = BackupScheduler(context, self.state.images, holdings, timeline, self.publisher)
         self._is_processing_site = site in config.processing_sites
         self.sequences = SequenceAllocator(self.state)
         self.contents = ContentsIndex(self.state, batches.find_sequence)
@@ -134,7 +137,7 @@ class LedgerCore:
                 machine.handle_tick(now)
         self._restorer.handle_tick(now)
         if self.state.role is SiteRole.STANDBY:
-            self._backups.handle_tick(now)
+            self._backups.handle_tick(self.state.view, now)
         self.outages.record_view(self.state.view, self.state.get_wall_time())
         self.deliveries.handle_tick(now)
         self.publisher.handle_tick(now)

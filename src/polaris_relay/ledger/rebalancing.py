@@ -79,7 +79,7 @@ class Rebalancer:
                     manifest.entries[index].file
                 )
         urgency = Urgency.REFERENCE if manifest.object_key.kind is ObjectKind.REFERENCE else Urgency.REFILL
-        age_s = self._timeline.estimate_age(manifest.object_key, manifest.exposure, now)
+        age_s = self._timeline.estimate_manifest_age(manifest, now)
         for holder, files_by_target in requests.items():
             self._context.outbox.send(holder, FileRequest(files_by_target, urgency, age_s))
 

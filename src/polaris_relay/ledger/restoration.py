@@ -11,7 +11,10 @@ import logging
 import math
 from typing import NamedTuple
 
-from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import NodeRole
 from polaris_relay.model.custody_messages import ProcessRequest, ProcessResults
@@ -39,11 +42,22 @@ class _Restoration(NamedTuple):
 
 
 class BatchRestorer:
-    def __init__(self, state: SiteState, publisher: Publisher, batches: BatchStore) -> None:
-        self._state = state
+    def __init__(
+        self,
+        context: LedgerContext,
+        manifests: ManifestIndex,
+        holdings: SiteHoldings,
+        timeline: Timeline,
+        publisher: Publisher,
+        batches: BatchStore,
+    ) -> None:
+        self._context = context
+        self._manifests = manifests
+        self._holdings = holdings
+        self._timeline = timeline
         self._publisher = publisher
         self._batches = batches
-        nodes = state.config.nodes
+        nodes = context.config.nodes
         self._gateways = itertools.cycle([name for name in nodes if nodes[name].role is NodeRole.GATEWAY])
         self._window: dict[SequenceNumber, _Restoration] = {}
         self._untried = EMPTY_SEQUENCES
@@ -58,11 +72,13 @@ class BatchRestorer:
         if not self._window or now >= self._window_deadline:
             self._open_window(lost, now)
         if self._window and (gateway := next(self._gateways, None)):
-            self._state.outbox.send(gateway, BatchRequest(list(self._window)))
+            self._context.outbox.send(gateway, BatchRequest(list(self._window)))
         for _, manifest, results in self._window.values():
-            request = ProcessRequest(list(results.missing_tasks), self._state.estimate_age(manifest, now))
-            for relay in self._state.holdings.reports if request.tasks else ():
-                self._state.outbox.send(relay, request)
+            request = ProcessRequest(
+                list(results.missing_tasks), self._timeline.estimate_manifest_age(manifest, now)
+            )
+            for relay in self._holdings.reports if request.tasks else ():
+                self._context.outbox.send(relay, request)
 
     def handle_message(self, message: Message, now: float) -> None:
         match message:
@@ -80,11 +96,11 @@ class BatchRestorer:
         for sequence in sequences:
             header, manifest = (
                 self._batches.get_header(sequence),
-                self._state.manifests.get_manifest(sequence),
+                self._manifests.get_manifest(sequence),
             )
             if header and manifest:
                 self._window[sequence] = _Restoration(header, manifest, results := ImageResults(now))
-                if header.summary.processing_site == self._state.site:
+                if header.summary.processing_site == self._context.site:
                     results.expect_tasks(manifest.list_tasks())
                     self._assemble_if_complete(self._window[sequence], now)
 

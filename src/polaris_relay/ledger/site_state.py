@@ -84,7 +84,7 @@ class SiteState:
         return join_sequences(remote + local) - self.manifests.sequences
 
     def estimate_age(self, manifest: Manifest, now: float) -> float:
-        return self.timeline.estimate_age(manifest.object_key, manifest.exposure, now)
+        return self.timeline.estimate_manifest_age(manifest, now)
 
     def is_fresh(self, manifest: Manifest, now: float) -> bool:
         return self.estimate_age(manifest, now) < self.config.cluster.deadline_s

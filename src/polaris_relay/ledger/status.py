@@ -313,9 +313,8 @@ def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
     if acquisition and (failure := state.holdings.find_fault(acquisition.manifest.object_key)):
         return f"storage error at {failure[0]}: {failure[1].cause}"
     if sequence in state.find_lost():
-        return (
-            f"no site has an intact copy of {', '.join(_list_lost_names(state, sequence)[:10]) or 'a file'}"
-        )
+        names = ", ".join(_list_lost_names(state, sequence)[:10]) or "a file"
+        return f"no site has an intact copy of {names}: ingest it again"
     if acquisition and (missing_files := core.acquirer.list_missing_files(sequence)):
         progress = f"{len(missing_files)} of {len(acquisition.manifest.entries)} files are missing"
         if inventory.is_full:

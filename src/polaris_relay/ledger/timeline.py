@@ -41,6 +41,9 @@ class Timeline:
             return age_s
         return self.camera_clock.estimate_age(exposure.readout_time, self._get_wall_time(), now)
 
+    def estimate_manifest_age(self, manifest: Manifest, now: float) -> float:
+        return self.estimate_age(manifest.object_key, manifest.exposure, now)
+
     def record_stage(self, key: ObjectKey, stage: Stage, now: float) -> None:
         """Record the first time that the object reaches `stage`."""
         stage_times = self._stage_times.setdefault(key, {})
