@@ -59,6 +59,8 @@ class SafetyChecker:
         self.losses = LossBudget(config)
         self.replaced_ledgers: set[str] = set()
         """Ledgers that have ever had a disk loss."""
+        self.dead_nodes: set[str] = set()
+        """Nodes whose host has died. A sibling repairs the copies of such a relay."""
         self.eviction_count = 0
         self._sites = {name: node.site for name, node in config.nodes.items()}
         self._site_ledgers = {site: set(config.list_ledgers(site)) for site in config.sites}
@@ -71,7 +73,8 @@ class SafetyChecker:
             self._synced_blocks.get((relay, file), EMPTY_RANGES) | disk.blocks[file]
         )
         if disk.holds_file(file):
-            self._destroyed_files.discard((relay, file))
+            dead_siblings = (node for node in self.dead_nodes if self._sites[node] == self._sites[relay])
+            self._destroyed_files -= {(node, file) for node in (relay, *dead_siblings)}
 
     def record_destruction(self, relay: str, file: FileKey) -> None:
         self._destroyed_files.add((relay, file))
@@ -95,6 +98,14 @@ class SafetyChecker:
             if len(self.find_majority_sites(self.find_batch_holders(header))) < REQUIRED_SITE_COUNT:
                 nodes |= self._find_corrupt_holders(header)
         return {self._sites[node] for node in nodes}
+
+    def has_spare_copies(self, site: str) -> bool:
+        """Return whether no batch is corrupt, and two other sites have each file that `site` has."""
+        disks = (disk for relay, disk in self.relay_disks.items() if self._sites[relay] == site)
+        files = {file for disk in disks for file in disk.blocks}
+        return not any(map(self._find_corrupt_holders, self.published.values())) and all(
+            len(self.find_file_sites(file) - {site}) >= REQUIRED_SITE_COUNT for file in files
+        )
 
     def has_only_ledger_losses(self) -> bool:
         """Return whether the unrecovered ledgers are the only damage, so that their budget alone applies."""

@@ -1,6 +1,7 @@
 """Random faults. Every combination is allowed, except that only one site at a time has destroyed data.
 
-Ledgers may also lose their disks at several sites at once, within the budget of the commit protocol.
+Ledgers may also lose their disks at several sites at once, within the budget of the commit protocol, and a
+host may die at each site whose files two other sites have.
 """
 
 import math
@@ -106,15 +107,29 @@ class FaultInjector:
         return self._may_damage(processes[0].site) or (not has_relay and checker.has_only_ledger_losses())
 
     def _inject_host_death(self) -> list[Repair] | None:
-        """Destroy one of a site's three ledgers. No repair brings it back."""
+        """Destroy one of a site's three ledgers, and the relay on its host unless that is the only one.
+
+        No repair brings them back.
+        """
         cluster = self._cluster
         ledger = self._rng.choice(list(cluster.ledgers.values()))
         replicas = [cluster.ledgers[name] for name in cluster.config.list_ledgers(ledger.site)]
         if len(replicas) == 1 or any(replica.is_destroyed for replica in replicas):
             return None
-        if not self._may_lose_disks([ledger]):
+        relays = [relay for relay in cluster.relays.values() if relay.site == ledger.site]
+        processes: list[SimulatedProcess[Any]] = [ledger]
+        if len(relays) > max(1, index := replicas.index(ledger)):
+            processes.append(relays[index])
+        is_tolerated = self._may_lose_disks(processes) or (
+            cluster.checker.losses.permits_loss([ledger.name])
+            and cluster.checker.has_spare_copies(ledger.site)
+        )
+        if not is_tolerated:
             return None
-        ledger.destroy_host()
+        for process in processes:
+            process.destroy_host()
+            cluster.checker.dead_nodes.add(process.name)
+        self.counts["relay_death"] += len(processes) - 1
         return []
 
     def _inject_crash(self) -> list[Repair]:

@@ -21,6 +21,8 @@ from polaris_relay.testbed.simulation.seeded_bugs import SeededBug, inject_bug
 _FAULT_PERIODS_S = (4.0, 8.0, 20.0)
 _MAX_IMAGE_COUNT = 5
 _MAX_FAULT_COUNT = 30
+_REPLACEMENT_TIMEOUT_S = 30.0
+"""Longer than any fault that ends, so a site gives up only a relay that is dead."""
 _SETTLING_TIME_S = 10.0
 """Longer than any failure detection, and than a recovery that nothing blocks."""
 
@@ -34,10 +36,8 @@ class ScheduleResult(msgspec.Struct, frozen=True):
     """Digest of the published batches and the generator's final state. A replay has the same value."""
 
 
-def _draw_ledger_counts(scope: Scope, rng: random.Random) -> dict[str, int]:
+def _draw_ledger_counts(rng: random.Random) -> dict[str, int]:
     """The archive does not vote, so it seldom has three ledgers. They make a schedule slower."""
-    if scope is Scope.SYSTEM:
-        return {}
     return {site: 3 for site in STANDARD_SITES if rng.random() < (0.1 if site == "archive" else 0.5)}
 
 
@@ -46,13 +46,14 @@ def _draw_options(scope: Scope, rng: random.Random) -> SimulationOptions:
         deadline_s=rng.choice((5.0, 60.0)),
         failover_threshold_s=rng.choice((0.1, 1.0, 3.0)),
         seal_timeout_s=rng.choice((3.0, 30.0)),
+        relay_replacement_timeout_s=_REPLACEMENT_TIMEOUT_S,
         standby_mode="hot" if rng.random() < 0.7 else "on_demand",
     )
     return SimulationOptions(
         scope,
         relays_per_site=rng.choice((1, 1, 2, 2, 3)),
         gateways_per_site=rng.choice((0, 0, 1)),
-        ledger_counts=_draw_ledger_counts(scope, rng),
+        ledger_counts=_draw_ledger_counts(rng),
         has_bypass=rng.random() < 0.3,
         settings=settings,
         tick_interval_s=rng.choice((0.25, 0.5)),
@@ -83,16 +84,18 @@ def _run_fault_period(cluster: SimulatedCluster, injector: FaultInjector) -> Non
 
 
 def _check_progress_without_destroyed_hosts(cluster: SimulatedCluster) -> None:
-    """A new image must commit. The hosts are replaced only if one of them blocks a sibling's recovery."""
+    """A new image must be saved and commit. The hosts are replaced only if one blocks a ledger's recovery."""
     destroyed = [process for process in cluster.processes.values() if process.is_destroyed]
     if not destroyed:
         return
     cluster.scheduler.advance_clock(_SETTLING_TIME_S)
-    image_id = cluster.submit_object().key.object_id
+    submission = cluster.submit_object()
+    image_id = submission.key.object_id
     cluster.wait_until(
         lambda: all(holder.batches.find_header(image_id) for holder in cluster.list_batch_holders()),
         "the batch of a new image while hosts are dead",
     )
+    cluster.wait_until(lambda: submission.is_finished, "the saved state of a new image while hosts are dead")
     dead_sites = {process.site for process in destroyed}
     siblings = [ledger for ledger in cluster.ledgers.values() if ledger.site in dead_sites]
     if not all(ledger.is_destroyed or ledger.machine.publisher.is_recovered for ledger in siblings):
