@@ -42,7 +42,7 @@ def _print_verification(verification: ClusterVerification) -> None:
     print_table(["SITE", "SUBJECT", "PROBLEM", "FILES"], problem_rows)
     for cause in dict.fromkeys(problem.cause for report in reports for problem in report.problems):
         if cause is not None:
-            typer.echo(f"\nStorage error at {cause}")
+            typer.echo(f"\nProblem at {cause}")
     typer.echo(
         "\nReachable sites are fetching their missing and corrupt copies. Run verify again to confirm."
     )

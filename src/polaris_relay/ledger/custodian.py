@@ -79,6 +79,9 @@ class Custodian:
         if state.replicas.is_active:
             self._rebalancer.handle_tick(now)
             self._scrubber.handle_tick(now)
+        else:
+            self._scrubber.scrub_batch(now)
+        self.verifier.handle_tick(now)
 
     def finish_step(self, now: float) -> None:
         state = self._state

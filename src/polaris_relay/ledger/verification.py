@@ -3,6 +3,7 @@
 A damaged file is quarantined by its relay, which withdraws the site's receipt, which starts the repair.
 """
 
+import itertools
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
@@ -18,12 +19,15 @@ from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 
 CONCURRENT_OBJECTS = 4
 MAX_REPORTED_PROBLEMS = 10_000
+BATCHES_PER_TICK = 4
+BATCH_SCRUB_INTERVAL_S = 1.0
 SCRUB_PASS_INTERVAL_S = 10.0
 MIN_SCRUB_INTERVAL_S = 0.1
 MAX_SCRUBBED_FILES_PER_S = 100
 """A small or absent file costs CPU time that its verified bytes do not reflect."""
 
 _UNSCRUBBED = "unscrubbed"
+_UNSCRUBBED_BATCHES = "unscrubbed-batches"
 
 BatchCheck = Callable[[Manifest, VerifyReport], None]
 """Verifies the batch of an image, and adds the outcome to the report."""
@@ -67,11 +71,29 @@ class Verifier:
         self._holdings = holdings
         self._share_queries = share_queries
         self._check_batch = check_batch
+        self._batch_verifications: list[Verification] = []
 
     def start_verification(
         self, sequences: Iterable[SequenceNumber], callback: Callable[[Verification, float], None], now: float
     ) -> None:
         self._start_queries(Verification(iter(sequences), callback, VerifyReport(self._site)), now)
+
+    def start_batch_verification(
+        self, sequences: Iterable[SequenceNumber], callback: Callable[[Verification, float], None]
+    ) -> None:
+        """Read only this replica's batches. The site's files are the same for every replica."""
+        self._batch_verifications.append(Verification(iter(sequences), callback, VerifyReport(self._site)))
+
+    def handle_tick(self, now: float) -> None:
+        for verification in list(self._batch_verifications):
+            sequences = list(itertools.islice(verification.remaining, BATCHES_PER_TICK))
+            for manifest in map(self._manifests.get_manifest, sequences):
+                if manifest and manifest.needs_batch:
+                    self._check_batch(manifest, verification.report)
+            del verification.report.problems[MAX_REPORTED_PROBLEMS:]
+            if len(sequences) < BATCHES_PER_TICK:
+                self._batch_verifications.remove(verification)
+                verification.callback(verification, now)
 
     def _start_queries(self, verification: Verification, now: float) -> None:
         while verification.running_count < CONCURRENT_OBJECTS:
@@ -132,7 +154,7 @@ class Scrubber:
         self._verifier = verifier
         relay_count = len(context.placement.list_relays(context.site))
         self._rate_bytes_per_s = context.config.cluster.scrub_mb_per_s * 1e6 * relay_count
-        self._next_scrub_time = context.start_time + SCRUB_PASS_INTERVAL_S
+        self._next_scrub_time = self._next_batch_time = context.start_time + SCRUB_PASS_INTERVAL_S
 
     def handle_tick(self, now: float) -> None:
         if now < self._next_scrub_time or not self._holdings.is_settled:
@@ -144,6 +166,18 @@ class Scrubber:
         else:
             self._next_scrub_time = float("inf")
             self._verifier.start_verification([sequence], partial(self._schedule_next, sequence), now)
+
+    def scrub_batch(self, now: float) -> None:
+        """Verify the next batch if one is due. A replica that is not active calls this on each tick."""
+        if now < self._next_batch_time:
+            return
+        if (sequence := next(iter(self._sets[_UNSCRUBBED_BATCHES]), None)) is None:
+            self._sets[_UNSCRUBBED_BATCHES] = self._manifests.images
+            self._next_batch_time = now + SCRUB_PASS_INTERVAL_S
+        else:
+            self._sets.set_membership(_UNSCRUBBED_BATCHES, sequence, False)
+            self._next_batch_time = now + BATCH_SCRUB_INTERVAL_S
+            self._verifier.start_batch_verification([sequence], lambda verification, now: None)
 
     def _schedule_next(self, sequence: SequenceNumber, verification: Verification, now: float) -> None:
         if self._holdings.is_settled:

@@ -250,6 +250,8 @@ class SiteStatus(msgspec.Struct):
 class VerifyRequest(msgspec.Struct):
     since: float | None = None
     image_id: str | None = None
+    batches_only: bool = False
+    """Read only the batches of the ledger that is asked, because another replica reads the files."""
 
 
 class VerifyProblem(msgspec.Struct, frozen=True):
@@ -259,7 +261,7 @@ class VerifyProblem(msgspec.Struct, frozen=True):
     """partial, missing, corrupt, storage_error or unreachable."""
     file_names: list[str] = []
     cause: str | None = None
-    """For the problem storage_error, the relay and the error's text, which names the path."""
+    """The node that has the problem and, for a storage_error, the error's text, which names the path."""
 
 
 class VerifyReport(msgspec.Struct):

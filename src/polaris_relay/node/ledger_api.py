@@ -134,7 +134,10 @@ class LedgerApi:
                 loop.call_soon_threadsafe(reports.put_nowait, verification.report)
 
             sequences = ledger_status.select_for_verification(core, verify_request)
-            core.verifier.start_verification(sequences, send_report, now)
+            if verify_request.batches_only:
+                core.verifier.start_batch_verification(sequences, send_report)
+            else:
+                core.verifier.start_verification(sequences, send_report, now)
 
         await self._driver.call_core(start_verification)
         return create_json_response(await reports.get())
