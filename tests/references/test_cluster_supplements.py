@@ -1,0 +1,131 @@
+"""Supplementary images on a running cluster."""
+
+import asyncio
+import math
+import shutil
+
+import pytest
+from astropy.io import fits
+from msgspec.structs import replace
+
+from polaris_relay.client.declaration import create_declaration
+from polaris_relay.client.reprocessing import reprocess_image
+from polaris_relay.model.api import DeclaredFile, Milestone
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from tests.references.survey import OCEAN_LINKS, TIMEOUT_S, list_sources, poll_until
+
+pytestmark = pytest.mark.slow
+
+
+def write_mosaic(path, detector_paths, dead_indexes=()):
+    hdus = [fits.PrimaryHDU()]
+    for index, detector_path in enumerate(detector_paths):
+        pixels = fits.getdata(detector_path) * (math.nan if index in dead_indexes else 1)
+        hdus.append(fits.ImageHDU(pixels, name=f"CCD{index}"))
+    fits.HDUList(hdus).writeto(path)
+    return [path]
+
+
+@pytest.mark.parametrize(("ledgers_per_site", "ocean_state"), [(1, "up"), (3, "blackhole")])
+async def test_files_that_arrive_after_the_batch_yield_their_alerts_once(
+    start_survey, ledgers_per_site, ocean_state
+):
+    survey = await start_survey(ledgers_per_site, seal_timeout_s=3.0)
+    expected_sources = list_sources(await survey.publish_image("control"))
+    await survey.set_links(OCEAN_LINKS, ocean_state)
+    declaration = create_declaration(ObjectKey(ObjectKind.IMAGE, "late"), survey.paths)
+    declaration = await survey.camera.declare_object(declaration)
+    batches = []
+    for image_id, start in (("late", 0), ("late+supp1", 2), ("late+supp2", 4)):
+        await survey.camera.upload_files(declaration, survey.paths[start : start + 2], timeout_s=TIMEOUT_S)
+        batches.append(await survey.wait_for_batch(image_id))
+    assert list_sources(*batches) == expected_sources
+    assert [batch.parent_image_id for batch in batches] == [None, "late", "late"]
+    assert (await survey.read_json("reprocess", "late"))["image_id"] is None
+    assert (await survey.get_status("base", "late")).supplement_ids == ["late+supp1", "late+supp2"]
+
+    cutout = await survey.subscriber.fetch_cutout(batches[1].alerts[0].alert_id)
+    assert cutout.startswith(b"SIMPLE")
+    await survey.set_links(OCEAN_LINKS, "up")
+    await survey.run_command("fetch", "late+supp1", "--output", survey.directory / "fetched")
+    fetched = {path.name: path.read_bytes() for path in (survey.directory / "fetched").iterdir()}
+    assert fetched == {path.name: path.read_bytes() for path in survey.paths[2:4]}
+
+    async def is_verified_everywhere():
+        reports = [
+            await survey.operator.verify_site(site, image_id="late+supp2")
+            for site in survey.cluster.config.sites
+        ]
+        return all(report.verified_bytes and not report.problems for report in reports)
+
+    await poll_until(is_verified_everywhere)
+    assert "late+supp2" in (await survey.run_command("images")).stdout
+    assert "late+supp2" in (await survey.run_command("status", "late")).stdout
+    assert not list(survey.cluster.directory.glob("data/*/images/**/late+supp*/*.fz"))
+    with pytest.raises(InvalidInputError, match="reserved for supplementary images"):
+        await survey.ingest_image("other+supp1")
+
+
+async def test_reprocessing_publishes_each_skipped_detector_once_during_an_ocean_outage(start_survey):
+    survey = await start_survey()
+    expected_sources = list_sources(await survey.publish_image("control"))
+    await survey.set_links(OCEAN_LINKS, "blackhole")
+    assert (await survey.publish_image("image", field="new")).empty_reason == "no matching reference"
+    result = await survey.run_command("reprocess", "image", expected_status=1)
+    assert "no reference matches field='new'" in result.stderr
+
+    await survey.add_reference("half", survey.reference_paths[:3], field="new")
+    result = await survey.run_command("reprocess", "image", expected_status=1)
+    assert "3 skipped" in result.stderr
+    outcomes = await asyncio.gather(
+        *(reprocess_image(survey.operator, "image", reference_id="first") for _ in range(3))
+    )
+    assert {outcome.image_id for outcome in outcomes} == {"image+supp2", None}
+    batches = [await survey.wait_for_batch(f"image+supp{number}") for number in (1, 2)]
+    assert all(batch.alert_count for batch in batches)
+    assert list_sources(*batches) == expected_sources
+    assert "already has its alerts" in (await survey.run_command("reprocess", "image+supp1")).stdout
+
+
+async def test_reprocessing_a_mosaic_publishes_only_its_failed_extension(start_survey):
+    survey = await start_survey()
+    directory, reference_paths = survey.directory, survey.reference_paths[:3]
+    paths = write_mosaic(directory / "science.fits", survey.paths[:3])
+    await survey.add_reference("whole", write_mosaic(directory / "whole.fits", reference_paths))
+    await survey.add_reference("dead", write_mosaic(directory / "dead.fits", reference_paths, [1]))
+    control = await survey.publish_image("control", paths, reference_id="whole")
+    parent = await survey.publish_image("mosaic", paths, reference_id="dead")
+    assert {alert.extension for alert in parent.alerts} == {"CCD0", "CCD2"}
+
+    await survey.run_command("reprocess", "mosaic", expected_status=1)
+    assert (await survey.wait_for_batch("mosaic+supp1")).alert_count == 0
+    await survey.run_command("reprocess", "mosaic", "--reference-id", "whole")
+    supplement = await survey.wait_for_batch("mosaic+supp2")
+    assert {alert.extension for alert in supplement.alerts} == {"CCD1"}
+    assert list_sources(parent, supplement) == list_sources(control)
+    control_alert = next(alert for alert in control.alerts if alert.extension == "CCD1")
+    assert supplement.alerts[0].reliability == control_alert.reliability
+    cutouts = [
+        await survey.subscriber.fetch_cutout(a.alert_id) for a in (supplement.alerts[0], control_alert)
+    ]
+    assert cutouts[0] == cutouts[1]
+    assert (await survey.read_json("reprocess", "mosaic"))["image_id"] is None
+
+
+async def test_late_files_without_detector_names_are_reached_as_after_release_0_3(start_survey):
+    """Release 0.3.0 sealed late files without a detector name, as it did files that are not images."""
+    survey = await start_survey(seal_timeout_s=3.0)
+    expected_sources = list_sources(await survey.publish_image("control"))
+    renamed_paths = [shutil.copy(path, survey.directory / f"raw-{path.name}") for path in survey.paths]
+    for image_id, paths in (("same-names", survey.paths), ("other-names", renamed_paths)):
+        declaration = create_declaration(ObjectKey(ObjectKind.IMAGE, image_id), paths)
+        files = [*declaration.files[:2], *(DeclaredFile(path.name, is_image=False) for path in paths[2:])]
+        declaration = await survey.camera.declare_object(replace(declaration, files=files))
+        await survey.camera.upload_files(declaration, paths[:2], timeout_s=TIMEOUT_S)
+        parent = await survey.wait_for_batch(image_id)
+        await survey.camera.upload_files(declaration, paths[2:], timeout_s=TIMEOUT_S)
+        await survey.camera.wait_for_milestone(declaration.object_key, Milestone.DISTRIBUTED)
+        if paths is renamed_paths:
+            assert len((await survey.read_json("reprocess", image_id))["detectors"]) == 4
+        assert list_sources(parent, await survey.wait_for_batch(f"{image_id}+supp1")) == expected_sources

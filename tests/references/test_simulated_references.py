@@ -1,0 +1,161 @@
+"""Scripted faults in the simulator, after which every batch must use the right reference."""
+
+import pytest
+
+from polaris_relay.ledger.references.retirement import retire_reference
+from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
+from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN, SUMMIT, Scope
+from tests.publication.recording import OCEAN_LINKS, RecordingCluster
+
+FIRST_ID = "reference-0"
+OFFLINE_LINKS = (*OCEAN_LINKS, "public-internet")
+
+
+def add_reference(cluster):
+    reference = cluster.submit_object(ObjectKind.REFERENCE)
+    cluster.wait_until(lambda: reference.is_finished, "the distribution")
+    return reference.key.object_id
+
+
+def copy_site_disks(cluster, site):
+    return {process.name: process.copy_disk() for process in cluster.list_site_processes(site)}
+
+
+def replace_disks(cluster, snapshots):
+    """A snapshot of None is an empty disk."""
+    for name, snapshot in snapshots.items():
+        cluster.processes[name].replace_disk(snapshot)
+    for name in snapshots:
+        cluster.processes[name].start_process()
+
+
+def seal_image(cluster):
+    """Return the manifest of a new image, with the summit's prediction."""
+    key, manifests = cluster.submit_object().key, cluster.ledgers[SUMMIT].machine.state.manifests
+    cluster.wait_until(lambda: manifests.list_manifests(key), "the manifest")
+    return manifests.list_manifests(key)[0]
+
+
+def wait_for_reference_ids(cluster, manifest):
+    """Return the references that the committed batch of `manifest` has subtracted."""
+    batches = cluster.ledgers[BASE].batches
+    cluster.wait_until(lambda: batches.find_sequence(manifest.object_id), "the batch")
+    committed = batches.get_batch(batches.find_sequence(manifest.object_id)).manifest
+    return {task.reference.object_key.object_id for task in committed.list_tasks()}
+
+
+@pytest.mark.parametrize("is_added_during_outage", [False, True])
+@pytest.mark.parametrize("remaining_cuts", [(), OFFLINE_LINKS])
+def test_proposer_replaces_the_prediction_of_a_rolled_back_summit(is_added_during_outage, remaining_cuts):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    snapshots = copy_site_disks(cluster, "summit")
+    cluster.cut_links(*OFFLINE_LINKS if is_added_during_outage else ())
+    expected_id = add_reference(cluster)
+    cluster.cut_links("summit-base", *OFFLINE_LINKS)
+    replace_disks(cluster, snapshots)
+    manifest = seal_image(cluster)
+    assert manifest.reference_id == FIRST_ID
+    cluster.cut_links(*remaining_cuts)
+    assert wait_for_reference_ids(cluster, manifest) == {expected_id}
+    cluster.cut_links()
+    cluster.wait_for_convergence()
+    for ledger in cluster.ledgers.values():
+        assert ledger.disk.manifests[manifest.sequence].reference_id == expected_id
+
+
+def test_isolated_summit_with_empty_disks_takes_an_image():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.cut_links("summit-base", "public-internet")
+    replace_disks(cluster, dict.fromkeys(copy_site_disks(cluster, "summit")))
+    manifest = seal_image(cluster)
+    assert (manifest.reference_id, manifest.pipeline_id) == (None, None)
+    cluster.cut_links()
+    assert wait_for_reference_ids(cluster, manifest) == {FIRST_ID}
+
+
+def test_base_without_its_catalog_takes_the_references_from_its_relays():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    snapshots = copy_site_disks(cluster, "summit")
+    expected_id = add_reference(cluster)
+    cluster.cut_links(*OFFLINE_LINKS)
+    withheld = cluster.network.add_filter(ManifestDelivery, source="base-relay-0")
+    replace_disks(cluster, snapshots | {BASE: None})
+    cluster.scheduler.advance_clock(3.0)
+    manifest = seal_image(cluster)
+    assert manifest.reference_id == FIRST_ID
+    cluster.scheduler.advance_clock(20.0)
+    assert not cluster.checker.published
+    cluster.network.filters.remove(withheld)
+    assert wait_for_reference_ids(cluster, manifest) == {expected_id}
+
+
+def test_batch_waits_while_no_reachable_site_can_know_the_references():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    snapshots = copy_site_disks(cluster, "summit")
+    expected_id = add_reference(cluster)
+    cluster.cut_links(*OFFLINE_LINKS)
+    replace_disks(cluster, snapshots | dict.fromkeys(copy_site_disks(cluster, "base")))
+    cluster.scheduler.advance_clock(3.0)
+    manifest = seal_image(cluster)
+    cluster.scheduler.advance_clock(20.0)
+    assert "empty disks" in cluster.ledgers[BASE].machine.pins.explain_wait(manifest.sequence)
+    cluster.restart_ledger(BASE)
+    cluster.scheduler.advance_clock(20.0)
+    assert not cluster.checker.published
+    cluster.cut_links()
+    assert wait_for_reference_ids(cluster, manifest) == {expected_id}
+
+
+@pytest.mark.parametrize("fault", ["power cut", "empty base"])
+def test_base_publishes_during_an_ocean_outage_after_a_fault_that_forgets_no_reference(fault):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.cut_links(*OFFLINE_LINKS)
+    if fault == "power cut":
+        replace_disks(cluster, copy_site_disks(cluster, "summit") | copy_site_disks(cluster, "base"))
+    else:
+        replace_disks(cluster, dict.fromkeys(copy_site_disks(cluster, "base")))
+    cluster.scheduler.advance_clock(3.0)
+    assert wait_for_reference_ids(cluster, seal_image(cluster)) == {FIRST_ID}
+
+
+def test_backlog_keeps_the_reference_of_its_time():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    withheld = cluster.network.add_filter(ProcessResults)
+    earlier = seal_image(cluster)
+    second_id = add_reference(cluster)
+    later = seal_image(cluster)
+    cluster.network.filters.remove(withheld)
+    assert wait_for_reference_ids(cluster, earlier) == {FIRST_ID}
+    assert wait_for_reference_ids(cluster, later) == {second_id}
+
+
+def test_retirement_at_one_site_reaches_all_and_changes_an_image_without_a_batch():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    mistaken_id = add_reference(cluster)
+    withheld = cluster.network.add_filter(ProcessResults)
+    manifest = seal_image(cluster)
+    assert manifest.reference_id == mistaken_id
+    cluster.scheduler.advance_clock(2.0)
+    archive = cluster.ledgers[ARCHIVE]
+    archive.run_event(retire_reference, archive.machine.state, archive.machine.sequences, mistaken_id)
+    cluster.scheduler.advance_clock(3.0)
+    cluster.network.filters.remove(withheld)
+    assert wait_for_reference_ids(cluster, manifest) == {FIRST_ID}
+    cluster.wait_for_convergence()
+    for name in (SUMMIT, BASE, MAIN):
+        cluster.lose_disk(name)
+        cluster.wait_for_convergence()
+    assert seal_image(cluster).reference_id == FIRST_ID
+
+
+def test_main_fetches_a_reference_from_an_outage_before_the_backlog():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.cut_links(*OFFLINE_LINKS)
+    backlog = [seal_image(cluster) for _ in range(6)]
+    add_reference(cluster)
+    reference, disk = cluster.camera.submissions[-1], cluster.relays["main-relay-0"].disk
+    cluster.scheduler.advance_clock(cluster.config.cluster.deadline_s)
+    cluster.cut_links("base-main-primary", "base-archive")
+    cluster.wait_until(lambda: all(map(disk.holds_file, reference.files.values())), "the reference")
+    assert sum(all(disk.holds_file(entry.file) for entry in image.entries) for image in backlog) <= 1
