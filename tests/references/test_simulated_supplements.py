@@ -126,7 +126,7 @@ def test_repeated_requests_with_rollbacks_publish_each_detector_once(monkeypatch
 
     monkeypatch.setattr(relay_process, "create_result", fail_randomly)
     for _ in range(25):
-        if rng.random() < 0.3 and not cluster.checker.unrecovered_ledgers:
+        if rng.random() < 0.3 and not cluster.checker.losses.unrecovered_ledgers:
             name = rng.choice((BASE, MAIN))
             cluster.lose_disk(name, copy.deepcopy(snapshots[name]))
         cluster.scheduler.advance_clock(rng.uniform(0, 2))

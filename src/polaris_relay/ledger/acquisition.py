@@ -188,8 +188,8 @@ class Acquirer:
         needed -= self._deferred - join_sequences(obtainable)
         members = {
             Urgency.FRESH: SequenceSet.from_numbers(images.fresh_manifests),
-            Urgency.UNPROCESSED: images.without_known_batch | images.required,
-            Urgency.REFERENCE: self._manifests.references,
+            Urgency.UNPROCESSED: images.without_known_batch | (images.required & self._manifests.references),
+            Urgency.REFERENCE: self._manifests.references | images.required,
             Urgency.BACKLOG: needed - held_elsewhere,
             Urgency.REFILL: needed,
         }

@@ -68,12 +68,12 @@ class BackupScheduler:
                 self._check_image(manifests[sequence], progress, now)
 
     def _check_image(self, manifest: Manifest, progress: _ImageProgress, now: float) -> None:
-        progress.check_time = now + scale_retry_interval(_CHECK_INTERVAL_S, len(manifest.entries))
+        progress.check_time = now + scale_retry_interval(_CHECK_INTERVAL_S, len(manifest.batch_entries))
         results = self._publisher.get_results(manifest.object_id)
         if results is None or not results.missing_tasks:
             return
         unfinished_files = {task.science for task in results.missing_tasks}
-        unfinished = [entry for entry in manifest.entries if entry.file in unfinished_files]
+        unfinished = [entry for entry in manifest.batch_entries if entry.file in unfinished_files]
         busy_relays = self._find_owners(unfinished)
         idle_relays = (
             self._holdings.reports.keys() & self._context.placement.list_relays(self._context.site)
@@ -82,11 +82,11 @@ class BackupScheduler:
             return
         grace_s = self._context.config.cluster.deadline_s * _MAX_GRACE_DEADLINE_SHARE
         # A relay without a share of the image says nothing about the time that a share takes.
-        if idle_relays & self._find_owners([entry for entry in manifest.entries if entry.reference]):
+        if idle_relays & self._find_owners([entry for entry in manifest.batch_entries if entry.reference]):
             grace_s = min(grace_s, now - results.start_time)
         progress.backup_time = min(progress.backup_time, now + max(grace_s, _MIN_GRACE_S))
         if now >= progress.backup_time:
-            progress.check_time = now + scale_retry_interval(_REQUEST_INTERVAL_S, len(manifest.entries))
+            progress.check_time = now + scale_retry_interval(_REQUEST_INTERVAL_S, len(manifest.batch_entries))
             self._request_files(manifest, unfinished, idle_relays, now)
             if not progress.has_backups:
                 progress.has_backups = True

@@ -25,6 +25,7 @@ class Urgency(enum.IntEnum):
     UNPROCESSED = 1
     """An image past its deadline that is unsaved or has no batch."""
     REFERENCE = 2
+    """A reference, or an image whose files a supplementary image needs."""
     BACKLOG = 3
     REFILL = 4
 

@@ -20,7 +20,7 @@ from polaris_relay.model.custody_messages import (
     Forwarding,
     Urgency,
 )
-from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey
+from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.network import Priority
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 
@@ -66,6 +66,12 @@ class Transfer:
         if self.acknowledged is None or (self.is_probing and self.in_flight):
             return EMPTY_RANGES
         return self.available - self.acknowledged - self.in_flight
+
+    @property
+    def accepts_transit(self) -> bool:
+        """Whether a batch waits for this science file, so that a copy in the peer's memory suffices."""
+        is_image = self.file.object_key.kind is ObjectKind.IMAGE
+        return self.urgency <= (Urgency.REFERENCE if is_image else Urgency.UNPROCESSED)
 
     @property
     def has_started(self) -> bool:
@@ -188,14 +194,18 @@ class TransferQueue:
             query = CustodyQuery(
                 self._create_query_id(),
                 [],
-                first.urgency <= Urgency.UNPROCESSED,
+                first.accepts_transit,
                 first.urgency.request_priority if self._has_queried else Priority.CONTROL,
             )
             is_promoted = query.priority is not first.urgency.request_priority
             max_file_count = FIRST_QUERY_FILES if is_promoted else MAX_FILES_PER_QUERY
             self._has_queried = True
             transfer: Transfer | None = first
-            while transfer and transfer.urgency is first.urgency and len(query.files) < max_file_count:
+            while (
+                transfer
+                and (transfer.urgency, transfer.accepts_transit) == (first.urgency, first.accepts_transit)
+                and len(query.files) < max_file_count
+            ):
                 query.files.append(transfer.file)
                 transfer.query_ids = (*transfer.query_ids, query.query_id)[-MAX_UNANSWERED_QUERIES:]
                 self._timers[transfer] = now + QUERY_TIMEOUT_S * len(transfer.query_ids)

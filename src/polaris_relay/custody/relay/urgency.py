@@ -22,12 +22,13 @@ class UrgencyTracker:
 
         The first readout time stands, so that the files of one object keep their order of arrival.
         A reference has no deadline of its own: it is as urgent as the image that waits for it.
+        An image with a batch is backlog, unless it is requested as the input of a supplementary image.
         """
         if key.kind is ObjectKind.REFERENCE and claimed is Urgency.FRESH:
             return claimed, readout
         readout = self._readouts.setdefault(key, readout)
         if key in self._resolved:
-            return max(claimed, Urgency.BACKLOG), readout
+            return claimed if claimed is Urgency.REFERENCE else max(claimed, Urgency.BACKLOG), readout
         if now >= readout + self._deadline_s:
             return max(claimed, Urgency.UNPROCESSED), readout
         self._fresh_deadlines[key] = readout + self._deadline_s

@@ -14,6 +14,7 @@ from operator import and_, or_
 from polaris_relay.ledger.references.selection import RECOVERED_SET
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.config import SiteRole
+from polaris_relay.model.custody_messages import Inventory
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 
 _HISTORY_KEY = "has-reference-history"
@@ -31,10 +32,14 @@ def has_reached_all_voters(state: SiteState) -> bool:
     return set(list_voting_sites(state)) <= set(state.inventories.reachable_sites)
 
 
+def _list_peer_inventories(state: SiteState) -> list[Inventory]:
+    return [*state.list_reachable_inventories(), *state.inventories.sibling_inventories.values()]
+
+
 def find_unmerged_references(state: SiteState) -> SequenceSet:
     """Return the manifests that a peer or a local relay offers, this ledger lacks, and may be references."""
     known = state.manifests.sequences
-    peers = state.list_reachable_inventories()
+    peers = _list_peer_inventories(state)
     offered = (((peer.references | peer.distributed) - known) & peer.manifests for peer in peers)
     # A relay does not report the kind of a manifest, but a peer that lists the manifest does.
     stored = (report.manifests - known for report in state.holdings.reports.values())
@@ -92,7 +97,13 @@ class ReferenceKnowledge:
     def _has_merged_history(self) -> bool:
         """The voting sites together know every reference, even if each one has started with empty disks."""
         state = self._state
-        has_source = self._has_informed_peer(list_voting_sites(state)) or has_reached_all_voters(state)
+        has_source = (
+            self._has_informed_peer(list_voting_sites(state))
+            or any(
+                sibling.has_reference_history for sibling in state.inventories.sibling_inventories.values()
+            )
+            or has_reached_all_voters(state)
+        )
         return has_source and not find_unmerged_references(state)
 
     def _merge_first_reports(self) -> bool:
@@ -115,7 +126,7 @@ class ReferenceKnowledge:
 
     def _update_distributed(self, now: float) -> None:
         state = self._state
-        for inventory in state.list_reachable_inventories():
+        for inventory in _list_peer_inventories(state):
             state.sets["distributed"] |= inventory.distributed
         if self._primary_site in state.inventories.reachable_sites:
             self._primary_contact_time = now
