@@ -209,7 +209,8 @@ class AsyncIngestClient(AsyncClient):
         async def attempt_upload() -> None:
             await uploader.upload_files((await self._request_plan(declaration)).uploads)
             # Another camera's submission may have won meanwhile, or the declaring ledger may have died.
-            await uploader.check_plan((await self._request_plan(declaration)).uploads)
+            with contextlib.suppress(RetryableError):
+                await uploader.check_plan((await self._request_plan(declaration)).uploads)
 
         with contextlib.closing(self._create_uploader(declaration, files, None)) as uploader:
             await _retry_operation(attempt_upload, declaration.object_key, timeout_s)

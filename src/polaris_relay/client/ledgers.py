@@ -28,15 +28,16 @@ class LedgerSelector:
         send_request: Callable[[str], Awaitable[T]],
         *,
         hedge_delay_s: float | None = HEDGE_DELAY_S,
+        first_ledger: str | None = None,
     ) -> T:
         """Return the first result of `send_request(ledger_name)`, which must be idempotent.
 
-        The replica that gave it is asked first from then on. With `hedge_delay_s=None`, the next replica is
-        asked only after a failure. Raises NotFoundError if a majority of the replicas does, and otherwise
-        RetryableError if every replica fails. Any other error is final.
+        The replica that gave it is asked first from then on, unless a call names a `first_ledger`. With
+        `hedge_delay_s=None`, the next replica is asked only after a failure. Raises NotFoundError if a
+        majority of the replicas does, and otherwise RetryableError if all fail. Any other error is final.
         """
         ledgers = self._ledgers[site]
-        unasked = list(ledgers)
+        unasked = sorted(ledgers, key=lambda ledger: ledger != first_ledger)
         requests: dict[asyncio.Future[T], str] = {}
         not_found_errors: list[NotFoundError] = []
         retryable_errors: list[RetryableError] = []
@@ -59,7 +60,7 @@ class LedgerSelector:
                     else:
                         self._ledgers[site] = sorted(ledgers, key=lambda ledger: ledger != name)
                         return result
-                if 2 * len(not_found_errors) > len(ledgers) and not unasked:
+                if 2 * len(not_found_errors) > len(ledgers):
                     raise not_found_errors[0]
         finally:
             for request in requests:

@@ -6,6 +6,7 @@ from typing import TypeVar
 
 from polaris_relay.client.blocking import AsyncClient
 from polaris_relay.client.connections import ConnectionPool, Request
+from polaris_relay.client.ledgers import LedgerSelector
 from polaris_relay.model.api import (
     Milestone,
     ObjectStatus,
@@ -24,6 +25,8 @@ from polaris_relay.model.toml_tables import suggest_choice
 MAX_LISTED_OBJECTS = 10_000
 _LISTING_TIMEOUT_S = 60.0
 _HEALTH_CHECK_INTERVAL_S = 1.0
+_HEDGE_DELAY_S = 1.0
+"""Longer than a request that opens a connection across the ocean."""
 
 T = TypeVar("T")
 
@@ -54,6 +57,7 @@ class AsyncOperatorClient(AsyncClient):
     def __init__(self, config: ClusterConfig) -> None:
         self.config = config
         self.connections = ConnectionPool(config, "admin")
+        self._ledgers = LedgerSelector(config)
 
     async def close(self) -> None:
         self.connections.close()
@@ -75,11 +79,25 @@ class AsyncOperatorClient(AsyncClient):
         return dict(zip(site_names, await asyncio.gather(*map(query_site, site_names)), strict=True))
 
     async def get_site_status(self, site: str) -> SiteStatus:
-        return await self.get_ledger_status(await self.select_ledger(site))
+        return await self.call_ledger(site, self.get_ledger_status)
 
     async def get_ledger_status(self, ledger: str) -> SiteStatus:
         request = Request("GET", "/v1/status", timeout_s=self.config.cluster.link_timeout_s)
         return await self.connections.request_json(ledger, request, SiteStatus)
+
+    async def call_ledger(
+        self,
+        site: str,
+        send_request: Callable[[str], Awaitable[T]],
+        *,
+        ledger: str | None = None,
+        hedge_delay_s: float | None = _HEDGE_DELAY_S,
+    ) -> T:
+        """Run `send_request` on `ledger`, by default on a ready one, and on other replicas if that fails."""
+        first_ledger = ledger or await self.select_ledger(site)
+        return await self._ledgers.call_ledger(
+            site, send_request, hedge_delay_s=hedge_delay_s, first_ledger=first_ledger
+        )
 
     async def select_ledger(self, site: str) -> str:
         """Return a ledger of `site` that answers: the first to be ready, else one that is only alive."""
@@ -107,8 +125,9 @@ class AsyncOperatorClient(AsyncClient):
         self, site: str, object_key: ObjectKey, wait: Milestone | None = None, wait_s: float = 0.0
     ) -> ObjectStatus:
         """Return the site's view of `object_key` once it reaches `wait`, or after `wait_s` (at most 60)."""
-        ledger = await self.select_ledger(site)
-        return await self.connections.get_object_status(ledger, object_key, wait, wait_s)
+        return await self.call_ledger(
+            site, lambda ledger: self.connections.get_object_status(ledger, object_key, wait, wait_s)
+        )
 
     async def list_objects(
         self,
@@ -123,15 +142,13 @@ class AsyncOperatorClient(AsyncClient):
         """Return the objects read out between the Unix times `since` and `until`, newest first."""
         query = {"since": since, "until": until, "limit": limit}
         request = Request("GET", f"/v1/objects/{kind}", query, timeout_s=_LISTING_TIMEOUT_S)
-        return await self._send_slow_request(
-            ledger or await self.select_ledger(site), request, list[ObjectSummary]
-        )
+        return await self._send_slow_request(site, request, list[ObjectSummary], ledger)
 
     async def list_outages(self, site: str, *, ledger: str | None = None) -> list[LinkOutage]:
         """Return the recorded outages of the links that end at `site`."""
         request = Request("GET", "/v1/outages")
-        return await self.connections.request_json(
-            ledger or await self.select_ledger(site), request, list[LinkOutage]
+        return await self.call_ledger(
+            site, lambda name: self.connections.request_json(name, request, list[LinkOutage]), ledger=ledger
         )
 
     async def verify_site(
@@ -139,17 +156,26 @@ class AsyncOperatorClient(AsyncClient):
     ) -> VerifyReport:
         """Have `site` read its copies again and start repairs. Waits as long as its ledger is healthy."""
         request = Request.with_json("POST", "/v1/verify", VerifyRequest(since, image_id), timeout_s=None)
-        return await self._send_slow_request(await self.select_ledger(site), request, VerifyReport)
+        return await self._send_slow_request(site, request, VerifyReport)
 
     async def activate_pipeline(self, pipeline_id: str) -> None:
         """Pin new images to `pipeline_id`. Raises ConflictError unless both processing sites have it."""
         request = Request.with_json("PUT", "/v1/pipeline", PipelineActivation(pipeline_id))
-        ledger = await self.select_ledger(self.config.get_site(SiteRole.SOURCE))
-        await self.connections.send_request(ledger, request)
+        await self.call_ledger(
+            self.config.get_site(SiteRole.SOURCE),
+            lambda ledger: self.connections.send_request(ledger, request),
+        )
 
-    async def _send_slow_request(self, ledger_name: str, request: Request, reply_type: type[T]) -> T:
-        task = asyncio.create_task(self.connections.request_json(ledger_name, request, reply_type))
-        return await self.connections.wait_while_healthy(ledger_name, task, _HEALTH_CHECK_INTERVAL_S)
+    async def _send_slow_request(
+        self, site: str, request: Request, reply_type: type[T], ledger: str | None = None
+    ) -> T:
+        """The request is costly, so it goes to another replica only when the first fails a health check."""
+
+        async def send_request(name: str) -> T:
+            task = asyncio.create_task(self.connections.request_json(name, request, reply_type))
+            return await self.connections.wait_while_healthy(name, task, _HEALTH_CHECK_INTERVAL_S)
+
+        return await self.call_ledger(site, send_request, ledger=ledger, hedge_delay_s=None)
 
     def _list_ledgers(self, site: str) -> list[str]:
         if site not in self.config.sites:

@@ -47,7 +47,7 @@ async def retire_reference(client: AsyncOperatorClient, reference_id: str) -> li
     request = Request("POST", f"/v1/objects/{key}/retirement")
 
     async def retire_at_site(site: str) -> bytes:
-        return await client.connections.send_request(await client.select_ledger(site), request)
+        return await client.call_ledger(site, lambda ledger: client.connections.send_request(ledger, request))
 
     results = await client.query_sites(retire_at_site)
     sites = list(select_replies(results))
