@@ -31,6 +31,7 @@ from polaris_relay.model.manifest import FileEntry, Manifest
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.runtime.http import create_json_response
 from tests.client.fits_files import write_fits
+from tests.polling import wait_until
 
 KEY = ObjectKey(ObjectKind.IMAGE, "image-1")
 RELAYS = ["summit-relay-0", "summit-relay-1"]
@@ -268,6 +269,47 @@ async def test_overlapping_images_share_upload_slots_and_one_health_check(
     assert request_counts == expected_counts
     is_released.set()
     await uploads
+
+
+async def test_science_image_overtakes_queued_calibration_frames(client, summit, serve_node, tmp_path):
+    names, is_released = [], asyncio.Event()
+
+    async def record_upload(request):
+        await request.read()
+        names.append(request.headers[api.TICKET_HEADER])
+        await is_released.wait()
+        return web.Response(status=204)
+
+    await serve_node(
+        RELAYS[0], [web.put("/v1/files", record_upload), web.get("/healthz", summit.get_incarnation)]
+    )
+    summit.rank_relays = lambda name: RELAYS[:1]
+    uploads = []
+    for index, prefix in enumerate(["bias", "science"], 1):
+        paths = [write_fits(tmp_path / f"{prefix}{n}.fits") for n in range(3 * MAX_UPLOADS_PER_RELAY)]
+        declaration = create_declaration(KEY, paths, is_calibration=prefix == "bias")
+        uploads.append(asyncio.create_task(client.upload_files(declaration, paths)))
+        await wait_until(lambda count=index * MAX_UPLOADS_PER_RELAY: len(names) == count)
+    is_released.set()
+    await asyncio.gather(*uploads)
+    is_science = [name.startswith("science") for name in names[MAX_UPLOADS_PER_RELAY:]]
+    assert is_science == sorted(is_science, reverse=True)
+
+
+async def test_files_of_a_relay_that_falls_silent_are_uploaded_again(client, summit, serve_node, paths):
+    accepted_names = []
+
+    async def answer_two_uploads(request):
+        await request.read()
+        if request.method == "GET" or len(accepted_names) == 2:
+            await asyncio.Event().wait()
+        accepted_names.append(request.headers[api.TICKET_HEADER])
+        return web.Response(status=204)
+
+    await serve_node(RELAYS[0], [web.route("*", "/{path:.*}", answer_two_uploads)])
+    await client.upload_files(create_declaration(KEY, paths), paths)
+    assert len(accepted_names) == 2
+    assert summit.contents == read_contents(paths)
 
 
 async def test_poll_interval_grows_with_the_files_of_all_waiting_images(client, summit, paths, monkeypatch):

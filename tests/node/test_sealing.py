@@ -48,9 +48,7 @@ async def wait_for_batch(cluster, image_id):
         asyncio.timeout(TIMEOUT_S),
         AsyncSubscriber(*get_gateway_access(cluster.config), start="earliest") as subscriber,
     ):
-        async for batch in subscriber:
-            if batch.image_id == image_id:
-                return batch
+        return await anext(batch async for batch in subscriber if batch.image_id == image_id)
 
 
 @contextlib.asynccontextmanager

@@ -4,12 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.ledger import status
-from polaris_relay.model.api import Abandonment, Milestone, VerifyRequest
+from polaris_relay.ledger.ingest.tickets import decode_ticket
+from polaris_relay.model.api import Abandonment, Declaration, DeclaredFile, Milestone, VerifyRequest
 from polaris_relay.model.config import Settings
-from polaris_relay.model.custody_messages import ManifestDelivery
+from polaris_relay.model.custody_messages import ManifestDelivery, Urgency
 from polaris_relay.model.errors import ConflictError, InvalidInputError
-from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.ingest_messages import SubmissionUpdate, UploadReport
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES, Submission
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
@@ -161,6 +163,19 @@ def test_image_is_saved_without_abandoned_files(delay_s):
     upload_once(cluster, submission)
     wait_until_saved(cluster, submission)
     assert list_files(*list_manifests(cluster, submission)) == sorted(submission.files.values())
+
+
+def test_calibration_frame_is_pushed_behind_science_images():
+    cluster = create_cluster()
+    ingest, urgencies = cluster.ledgers[SUMMIT].machine.ingest, []
+    for is_calibration in (False, True):
+        exposure = Exposure(cluster.ledgers[SUMMIT].get_wall_time(), is_calibration=is_calibration)
+        key = ObjectKey(ObjectKind.IMAGE, f"frame-{is_calibration}")
+        plan = ingest.declare_object(
+            Declaration(key, exposure, [DeclaredFile("D0.fits")]), cluster.scheduler.now
+        )
+        urgencies.append(decode_ticket(plan.uploads[0].ticket).urgency)
+    assert urgencies == [Urgency.FRESH, Urgency.BACKLOG]
 
 
 def test_restarted_client_uploads_only_the_rest():

@@ -95,13 +95,18 @@ class OpenObjects:
             if file := find_conflict(open_object.contents.entries, submission.files.values()):
                 self.conflicts[open_object.key, submission.declaration_digest] = file
 
-    def refresh_contents(self, key: ObjectKey) -> None:
-        """Call this when `key` has a new manifest."""
-        if open_object := self.objects.get(key):
-            open_object.contents = self._index.get_contents(key)
-            open_object.check_time, open_object.due_time = -math.inf, None
-            if open_object.contents.is_sealed and not open_object.contents.absent_names:
-                self.close_object(open_object)
+    def refresh_contents(self, key: ObjectKey) -> bool:
+        """Read the manifests of `key` again if it is open. Returns whether they have changed."""
+        open_object = self.objects.get(key)
+        if open_object is None:
+            return False
+        contents = self._index.get_contents(key)
+        if contents.sequences == open_object.contents.sequences:
+            return False
+        open_object.contents, open_object.check_time, open_object.due_time = contents, -math.inf, None
+        if contents.is_sealed and not contents.absent_names:
+            self.close_object(open_object)
+        return True
 
     def handle_report(self, relay: str, report: UploadReport, now: float) -> None:
         if (open_object := self.objects.get(report.object_key)) is None:

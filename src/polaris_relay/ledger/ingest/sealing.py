@@ -25,6 +25,8 @@ DEADLINE_RESERVE_SHARE = 1 / 6
 """The share of `deadline_s` that is left for the batch of an image that is sealed without some files."""
 TAKEOVER_DELAY_S = 0.5
 """Time that a replica leaves to each replica before it in the order of sealing."""
+_CATCH_UP_TURN_COUNT = 4
+"""Further delays for a replica that is still fetching manifests, one of which may be of the same object."""
 _CHECK_INTERVAL_S = 0.25
 
 
@@ -70,6 +72,8 @@ class Sealer:
         if now < (turn_time := self._compute_turn_time(submission, open_object.due_time)):
             open_object.check_time = min(open_object.check_time, turn_time)
             return None
+        if self._open_objects.refresh_contents(open_object.key):
+            return None  # Another replica's manifest has arrived in this step.
         return submission
 
     def _is_manifest_due(
@@ -98,8 +102,11 @@ class Sealer:
         node_name, peers = self._state.node_name, self._state.view.responsive_peers
         ledgers = [name for name in self._ledgers if name == node_name or name in peers]
         ledgers.sort(key=lambda name: name != submission.declaring_ledger)
-        has_just_resumed = len(self._ledgers) > 1 and self._resume_time > due_time - TAKEOVER_DELAY_S
-        return due_time + TAKEOVER_DELAY_S * (ledgers.index(node_name) + has_just_resumed)
+        has_just_resumed = len(self._ledgers) > 1 and self._resume_time > due_time - STALL_TIMEOUT_S
+        turn_count = ledgers.index(node_name) + has_just_resumed
+        if turn_count and self._state.find_unknown_manifests():
+            turn_count += _CATCH_UP_TURN_COUNT
+        return due_time + TAKEOVER_DELAY_S * turn_count
 
     def _is_upload_blocked(self, submission: Submission) -> bool:
         """Whether no relay answers, or none has space for another file until a stored image is evicted."""
