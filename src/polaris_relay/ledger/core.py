@@ -101,6 +101,7 @@ class LedgerCore:
         self.supplements: SupplementSealer | None = None
         if self._is_processing_site:
             self.supplements = SupplementSealer(self.state, batches, self._references, self.sequences)
+        self._has_caught_up = False
         self.commit_latencies: list[float] = []
         """Seconds from readout to commit. The driver drains this list into its metrics."""
 
@@ -148,7 +149,12 @@ class LedgerCore:
         self.state.sets.write_changes()
 
     def is_ready(self, now: float) -> bool:
-        return bool(self.state.holdings.reports) and (self.ingest is None or self.ingest.is_ready(now))
+        """Operators ask a ready replica first, so one with siblings is not ready until it has caught up."""
+        state = self.state
+        has_heard_peers = bool(state.holdings.reports) and (self.ingest is None or self.ingest.is_ready(now))
+        if has_heard_peers and not self._has_caught_up:
+            self._has_caught_up = not state.replicas.siblings or not state.find_unknown_manifests()
+        return has_heard_peers and self._has_caught_up
 
     def _handle_publication_message(self, envelope: Envelope, now: float) -> None:
         was_clock_known = self.publisher.camera_clock.is_known

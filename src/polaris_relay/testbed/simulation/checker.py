@@ -81,6 +81,11 @@ class SafetyChecker:
         if not any(disk.holds_file(file) for name, disk in self.relay_disks.items() if name != relay):
             self._lost_files.add(file)
 
+    def is_awaiting_alerts(self, file: FileKey) -> bool:
+        """Whether no published batch has the alerts of a declared science file that could yield them."""
+        is_excused = file in self._lost_files or file in self.failing_files
+        return not is_excused and (file.object_key.object_id, file.name) not in self.alert_images
+
     def find_file_sites(self, file: FileKey) -> set[str]:
         return {self._sites[relay] for relay, disk in self.relay_disks.items() if disk.holds_file(file)}
 

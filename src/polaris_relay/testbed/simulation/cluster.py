@@ -167,6 +167,10 @@ class SimulatedCluster:
             if missing_sites := self.config.sites.keys() - self.checker.find_file_sites(file):
                 yield f"P2: {file} is missing or corrupt at sites={sorted(missing_sites)}"
         if submission.key.kind is ObjectKind.IMAGE:
+            for file in filter(
+                self.checker.is_awaiting_alerts, submission.files.values() if self.relays else ()
+            ):
+                yield f"P4: no batch has the alerts of {file}"
             header = self.checker.published.get(submission.key.object_id)
             for holder in self.list_batch_holders():
                 if header is None or not holder.disk.batches.get(header.sequence):

@@ -53,6 +53,8 @@ class FaultInjector:
             "batch_bit_rot": self._inject_batch_bit_rot,
             "clock_step": self._inject_clock_step,
             "resubmission": self._inject_resubmission,
+            "camera_stall": self._inject_camera_stall,
+            "client_death": self._inject_client_death,
         }
         # Each schedule favors a few kinds of fault, which makes their rare combinations common.
         self._weights = [self._rng.choice((0.1, 1, 5)) for _ in self._faults]
@@ -241,6 +243,21 @@ class FaultInjector:
         for process in self._choose_processes():
             process.clock_error_s = self._rng.choice((-86_400, -90, 90, 86_400))
             self._cluster.scheduler.trace_event(process.name, f"has clock_error_s={process.clock_error_s}")
+        return []
+
+    def _inject_camera_stall(self) -> list[Repair] | None:
+        """One readout host uploads its file of no object until the fault ends."""
+        camera = self._cluster.camera
+        if not self._cluster.relays:
+            return None
+        name = self._rng.choice(sorted(camera.submissions[0].files))
+        camera.stalled_names.add(name)
+        return [partial(camera.stalled_names.discard, name)]
+
+    def _inject_client_death(self) -> list[Repair] | None:
+        if not self._cluster.relays:
+            return None
+        self._cluster.camera.restart_client()
         return []
 
     def _inject_resubmission(self) -> list[Repair] | None:
