@@ -89,14 +89,19 @@ class Acquirer:
 
     def list_missing_files(self, sequence: SequenceNumber) -> list[FileKey]:
         """Return the files that the site is known to lack and is trying to obtain."""
-        if (acquisition := self.acquisitions.get(sequence)) is None:
-            return []
-        if self._is_active:
+        acquisition = self.acquisitions.get(sequence)
+        if acquisition and self._is_active:
             return list(acquisition.missing)
-        return [entry.file for entry in self._holdings.list_missing_entries(acquisition.manifest)]
+        if (acquisition or sequence in self._deferred) and (
+            manifest := self._manifests.get_manifest(sequence)
+        ):
+            return [entry.file for entry in self._holdings.list_missing_entries(manifest)]
+        return []
 
     def handle_files_stored(self, files: list[FileKey], now: float) -> None:
         object_keys = {file.object_key for file in files}
+        for key in object_keys if self._deferred else ():
+            self._deferred -= SequenceSet.from_numbers(self._manifests.list_sequences(key))
         for acquisition in self.acquisitions.values() if self._is_active else ():
             if acquisition.manifest.object_key in object_keys:
                 self._record_arrivals(acquisition, files, now)
