@@ -105,7 +105,8 @@ def test_positions_come_from_a_registered_reference(science, reference, is_regis
     )
     assert calibration.ra == pytest.approx([150, 150])
     assert calibration.dec == pytest.approx([expected_dec] * 2)
-    assert calibration.problems == ()
+    is_pointing_error = bool(science) and expected_dec == -30
+    assert ["3600.0 arcseconds" in problem for problem in calibration.problems] == [True] * is_pointing_error
 
 
 def test_null_positions_name_the_card_of_each_image():

@@ -47,3 +47,15 @@ def test_png_has_y_pointing_up(fill_value, expected):
     pixels[0, 1], pixels[4, 0] = 100, fill_value
     image = cv2.imdecode(np.frombuffer(render_png(encode_cutout(pixels, {})), np.uint8), cv2.IMREAD_UNCHANGED)
     assert (image.shape, image[4, 1], image[0, 0]) == ((5, 6), 255, expected)
+
+
+@pytest.mark.parametrize("science_cards", [{}, TANGENT_WCS | {"CRVAL2": -30.01}])
+def test_cutout_has_the_references_wcs_if_the_science_wcs_is_absent_or_wrong(tmp_path, science_cards):
+    paths = write_pair(tmp_path, SCIENCE, REFERENCE, TANGENT_WCS)
+    fits.writeto(paths[0], SCIENCE, fits.Header(science_cards), overwrite=True)
+    (cutouts,) = process_files(*paths, cutout_positions=[CutoutPosition(0, 45, 50)]).cutouts
+    expected = WCS(fits.Header(TANGENT_WCS)).pixel_to_world(45 - 0.7, 50 + 0.4)
+    assert (
+        WCS(fits.getheader(io.BytesIO(cutouts.science))).pixel_to_world(37, 37).separation(expected).arcsec
+        < 0.05
+    )

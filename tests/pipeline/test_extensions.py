@@ -2,15 +2,21 @@
 
 import io
 
+import msgspec
 import numpy as np
 import pytest
 from astropy.io import fits
 
+from polaris_relay.client.declaration import create_declaration
 from polaris_relay.model.batch import DetectorStatus
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.pipeline.cutout_format import CutoutPosition
 from polaris_relay.pipeline.detection import run_pipeline
 from polaris_relay.pipeline.inputs import open_file_pair
+from polaris_relay.pipeline.jobs import Job
 from polaris_relay.pipeline.plugin import Detections
+from polaris_relay.pipeline.worker import run_job
 from tests.pipeline.frames import (
     SIDE,
     TANGENT_WCS,
@@ -140,3 +146,34 @@ def test_cutouts_come_from_the_alerts_own_ccd(tmp_path):
     (cutouts,) = process_files(*paths, cutout_positions=[CutoutPosition(1, 100, 140)]).cutouts
     assert np.array_equal(fits.getdata(io.BytesIO(cutouts.science)), SCIENCE[3][103:178, 63:138])
     assert np.array_equal(fits.getdata(io.BytesIO(cutouts.reference)), REFERENCE[3][103:178, 63:138])
+
+
+def test_ccd_whose_wcs_disagrees_with_the_reference_is_named(tmp_path):
+    science = create_ccds(SCIENCE)
+    science[1].header["CRVAL2"] += 20 / 3600
+    science[2].header["CRVAL2"] += 2 / 3600
+    (problem,) = process_files(*write_files(tmp_path, science, create_ccds(REFERENCE))).result.problems
+    assert (problem.extension, problem.status) == ("S2", DetectorStatus.OK)
+    assert "disagree by 20.0 arcseconds; ra and dec use the reference's" in problem.reason
+
+
+@pytest.mark.parametrize(("image_band", "expected_count"), [(None, 0), ("g", 0), ("r", 1)])
+def test_file_with_another_band_than_its_image_is_named(tmp_path, image_band, expected_count):
+    paths = write_files(
+        tmp_path, create_ccds(SCIENCE, [0], lambda _: {"FILTER": "g"}), create_ccds(REFERENCE, [0])
+    )
+    task = msgspec.structs.replace(create_task(*paths), exposure=Exposure(0, band=image_band))
+    result = run_job(Job(task, *map(str, paths))).result
+    assert result.band == (image_band or "g")
+    assert ["the header's band is 'g'" in problem.reason for problem in result.problems] == [
+        True
+    ] * expected_count
+
+
+@pytest.mark.parametrize(("ccd_numbers", "expected"), [([7, 8], None), ([7, 7], "7"), ([7], "7")])
+def test_mosaic_file_is_not_named_after_its_first_ccd(tmp_path, ccd_numbers, expected):
+    hdus = create_ccds(SCIENCE, range(len(ccd_numbers)), lambda index: {"CCDNUM": ccd_numbers[index]})
+    declaration = create_declaration(
+        ObjectKey(ObjectKind.IMAGE, "mosaic"), write_files(tmp_path, hdus, hdus)[:1]
+    )
+    assert declaration.files[0].detector == expected

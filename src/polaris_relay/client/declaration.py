@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from polaris_relay.client.fits_files import read_fits_header
+from polaris_relay.client.fits_files import read_fits_header, read_second_extension_header
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.fits_header import Header
@@ -110,8 +110,21 @@ def _find_frame_type(header: Header, _keywords: KeywordMap) -> HeaderLabel:
     return HeaderLabel(next(filter(None, map(header.get_text, _FRAME_TYPE_KEYWORDS)), None))
 
 
+def _drop_first_ccd(path: Path, header: Header, keywords: KeywordMap) -> Header:
+    """Return only the primary header if the extensions of `path` name different detectors."""
+    if header.parent is None or (second := read_second_extension_header(path)) is None:
+        return header
+    names = zip(*(list_detector_names(item, keywords) for item in (header.parent, second)), strict=True)
+    return (
+        Header(header.cards) if any(first and other and first != other for first, other in names) else header
+    )
+
+
 def _find_detectors(headers: dict[Path, Header], keywords: KeywordMap, key: ObjectKey) -> dict[Path, str]:
     """Name each file's detector by the first candidate that distinguishes it from the other files."""
+    if len(headers) == 1:
+        # Among several files, the first CCD's name identifies its file. A whole mosaic must not carry it.
+        headers = {path: _drop_first_ccd(path, header, keywords) for path, header in headers.items()}
     detectors: dict[Path, str] = {}
     for names in zip(*(list_detector_names(header, keywords) for header in headers.values()), strict=True):
         values = {path: name for path, name in zip(headers, names, strict=True) if name}

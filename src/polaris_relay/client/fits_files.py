@@ -50,6 +50,15 @@ def read_fits_header(path: Path) -> Header | None:
     return header
 
 
+def read_second_extension_header(path: Path) -> Header | None:
+    """Return the header of the third HDU, or None if the file has none."""
+    with contextlib.suppress(*_FORMAT_ERRORS), _open_decompressed(path) as file:
+        for _ in range(2):
+            _skip_hdu(file, b"", requires_padding=True)
+        return _read_header(file, b"")
+    return None
+
+
 def is_truncated(path: Path, *, requires_padding: bool = True) -> bool:
     """Return whether `path` is a FITS file that ends inside an HDU, or inside its compressed stream."""
     try:

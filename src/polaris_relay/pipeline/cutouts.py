@@ -7,8 +7,12 @@ from numpy.typing import NDArray
 
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.fits_header import CardValue
-from polaris_relay.pipeline.builtin import cut_stamps
+from polaris_relay.pipeline.builtin import StampCutter
 from polaris_relay.pipeline.cutout_format import CUTOUT_SIDE_PIXELS, CutoutPosition, Cutouts, encode_cutout
+from polaris_relay.pipeline.fits.calibration import (
+    MAX_WCS_DISAGREEMENT_ARCSECONDS,
+    compute_separations_arcseconds,
+)
 from polaris_relay.pipeline.inputs import FilePair
 
 _RADIUS = CUTOUT_SIDE_PIXELS // 2
@@ -36,9 +40,16 @@ def _cut_extension(files: FilePair, extension_index: int, centers: NDArray[np.fl
         position = centers[~is_inside][0].tolist()
         raise InvalidInputError(f"cutout position {position} is outside the image: {width=} {height=}")
     points = (centers[:, None] + np.array([(0, 0), (1, 0), (0, 1)])).reshape(-1, 2)
-    worlds = science.compute_sky_positions(points).reshape(-1, 3, 2)
+    cutter = StampCutter(science, reference)
+    worlds, registered_worlds = (
+        item.compute_sky_positions(points).reshape(-1, 3, 2) for item in (science, cutter)
+    )
+    # The science WCS is kept unless it is absent or contradicts the alerts, which use the reference's.
+    separations = compute_separations_arcseconds(worlds[:, 0], registered_worlds[:, 0])
+    is_replaced = np.isnan(worlds[:, 0, 0]) | (separations > MAX_WCS_DISAGREEMENT_ARCSECONDS)
+    worlds[is_replaced] = registered_worlds[is_replaced]
     cutouts = []
-    all_stamps = cut_stamps(science, reference, centers, CUTOUT_SIDE_PIXELS)
+    all_stamps = cutter.cut_stamps(centers, CUTOUT_SIDE_PIXELS)
     for (x, y), world, stamps in zip(centers.astype(int).tolist(), worlds, all_stamps, strict=True):
         # LTV is IRAF's offset from detector pixels to cutout pixels.
         cards = {"LTV1": _RADIUS - x, "LTV2": _RADIUS - y, **_create_wcs_cards(world)}

@@ -162,19 +162,29 @@ def _read_file_time(files: FilePair) -> tuple[ExposureTime, list[Problem]]:
     return times[0], problems
 
 
+def _read_file_band(files: FilePair) -> tuple[str | None, list[Problem]]:
+    """Return the image's band, else the file's, and name a file whose own header gives another."""
+    file, image_band = files.science, files.task.exposure.band
+    file_band = find_band(file.get_header(file.science_hdus[0]), file.keywords).value
+    if not (image_band and file_band) or image_band == file_band:
+        return image_band or file_band, []
+    reason = f"the header's band is {file_band!r}; the alerts have the image's band, {image_band!r}"
+    return image_band, [Problem(DetectorStatus.OK, reason)]
+
+
 def run_pipeline(files: FilePair, pipeline: Pipeline, parameters: Parameters) -> DetectorResult:
     rows, total_count, problems = _process_extensions(files, pipeline, parameters)
     is_truncated = total_count > len(rows)
     counts = np.bincount(rows["extension_index"], minlength=files.extension_count).tolist()
-    header, exposure = files.science.get_header(files.science.science_hdus[0]), files.task.exposure
+    band, band_problems = _read_file_band(files)
     time, time_problems = _read_file_time(files)
-    problems += time_problems
+    problems += time_problems + band_problems
     return DetectorResult(
         detector=files.task.detector,
         status=DetectorStatus.TRUNCATED if is_truncated else DetectorStatus.OK,
         reason=f"kept the {len(rows)} most significant of {total_count} detections" if is_truncated else None,
         midpoint_mjd_tai=time.midpoint_mjd_tai,
-        band=exposure.band or find_band(header, files.science.keywords).value,
+        band=band,
         detections=rows[[name for name, _ in DETECTION_FIELDS]].astype(DETECTION_FIELDS).tobytes(),
         extension_counts=tuple(counts) if files.is_mosaic else (),
         extension_names=tuple(files.extension_names) if files.is_mosaic else (),

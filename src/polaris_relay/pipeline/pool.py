@@ -36,10 +36,10 @@ _BASE_TIMEOUT_S = 15
 _BYTES_PER_EXTRA_SECOND = 10_000_000
 _MAX_START_BACKOFF_S = 60
 _IMPORT_TIMEOUT_S = 120.0
-_MEMORY_PER_FILE_BYTE = 4.5
-"""Two float32 images and smaller arrays, for a file of 16 bits a pixel."""
+_MEMORY_PER_FILE_BYTE = 8.5
+"""Four float32 images and smaller arrays, for a file of 16 bits a pixel."""
 _MIN_PREFAULT_BYTES = 16 * 1024**2
-_MAX_PREFAULT_BYTES = 256 * 1024**2
+_MAX_PREFAULT_BYTES = 320 * 1024**2
 _USAGE_INTERVAL_S = 5.0
 _MAX_UNUSED_INTERVALS = 3
 """Intervals in which the pool ran no job do not count, so a pause of the camera replaces no worker."""

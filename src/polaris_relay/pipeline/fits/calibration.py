@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass
 
+import erfa
 import numpy as np
 from numpy.typing import NDArray
 
@@ -15,6 +16,12 @@ Column = NDArray[np.float64]
 FileImage = tuple[FitsFile, Hdu]
 
 _MAX_ZERO_POINT_DISAGREEMENT = 0.1
+MAX_WCS_DISAGREEMENT_ARCSECONDS = 5.0
+_LINEAR_KEYWORDS = [
+    f"{name}{axis}"
+    for name in ("CRVAL", "CRPIX", "CDELT", "CROTA", "CD1_", "CD2_", "PC1_", "PC2_")
+    for axis in "12"
+]
 _MAGNITUDE_PER_RELATIVE_FLUX = 2.5 / math.log(10)
 
 
@@ -29,6 +36,32 @@ class Calibration:
     magnitude_error: Column
     problems: tuple[str, ...]
     """Why values are NaN or doubtful. A pair without any zero point is no problem."""
+
+
+def compute_separations_arcseconds(first: Coordinates, second: Coordinates) -> Column:
+    return np.asarray(3600 * np.degrees(erfa.seps(*np.radians(first).T, *np.radians(second).T)))
+
+
+def _describe_pointing_error(
+    science: FileImage, reference: FileImage, position: Coordinates, world: Coordinates
+) -> str | None:
+    """Compare `world`, from the reference's WCS, with the science WCS at `position`. Both have one row."""
+    # Equal cards spare the cost of reading a second WCS.
+    first, second = (
+        [hdu.header.cards.get(key) for key in _LINEAR_KEYWORDS] for _, hdu in (science, reference)
+    )
+    file, hdu = reference if any(first) and first == second else science
+    try:
+        declared = file.read_wcs(hdu).compute_icrs_positions(position)
+    except CardError:
+        return None
+    arcseconds = compute_separations_arcseconds(declared, world)[0]
+    if not arcseconds > MAX_WCS_DISAGREEMENT_ARCSECONDS:
+        return None
+    return (
+        f"the WCS of the science image and of the reference disagree by {arcseconds:.1f} arcseconds; "
+        "ra and dec use the reference's"
+    )
 
 
 def _locate_sources(
@@ -48,7 +81,9 @@ def _locate_sources(
             errors[role] = str(error)
             continue
         if np.isfinite(world).all():
-            return world, None
+            if role == "science":
+                return world, None
+            return world, _describe_pointing_error(science, reference, positions[:1], world[:1])
         return world, f"some alerts have no ra and dec: they are outside the {role} image's CTYPE1 projection"
     reason = errors["science"]
     if errors.get("reference", reason) != reason:
