@@ -1,18 +1,20 @@
 import pytest
-from msgspec.structs import replace
 
 from polaris_relay.deployment.certificates import create_credentials
-from polaris_relay.deployment.layout import create_config
-from polaris_relay.model.config_file import load_config, write_config
-from tests.deployment.loopback import create_loopback_layout
+from polaris_relay.model.config_file import load_config
+from tests.deployment.loopback import write_loopback_config
+from tests.deployment.releases import RELEASE_0_3_COMMIT, extract_release
+
+
+@pytest.fixture(scope="session")
+def old_environment(tmp_path_factory):
+    """The environment variables of a process that runs release 0.3.0."""
+    return extract_release(RELEASE_0_3_COMMIT, tmp_path_factory.mktemp("release-0.3.0"))
 
 
 @pytest.fixture
 def config_path(tmp_path):
-    config = create_config(create_loopback_layout(tmp_path))
-    nodes = {name: replace(node, worker_count=1) for name, node in config.nodes.items()}
-    write_config(replace(config, nodes=nodes), tmp_path / "polaris.toml")
-    return tmp_path / "polaris.toml"
+    return write_loopback_config(tmp_path)
 
 
 @pytest.fixture

@@ -4,20 +4,17 @@ import asyncio
 import contextlib
 import json
 import shutil
-import time
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from polaris_relay.client.ingest import AsyncIngestClient
-from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.deployment.certificates import read_certificates
 from polaris_relay.model.api import Milestone
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
-from tests.deployment.loopback import run_deployment
+from tests.deployment.loopback import TIMEOUT_S, run_deployment
 
-TIMEOUT_S = 90
 CADENCE_S = 1.0
 
 
@@ -30,7 +27,7 @@ class Observatory:
         """While a test holds it, every submitted image is saved and no other is submitted."""
         self._sky = SyntheticSky(PROFILES["tiny"], seed=1)
         self._directory = deployment.directory / "camera"
-        self._paths_by_image = {}
+        self.paths_by_image = {}
         self._delivered_ids = []
         self._cursor = None
 
@@ -43,11 +40,11 @@ class Observatory:
             self.camera_lock,
             AsyncIngestClient(self.deployment.config, self._directory / "journal") as client,
         ):
-            index = len(self._paths_by_image)
+            index = len(self.paths_by_image)
             image_id = f"image-{index:03}"
             paths = self._sky.write_exposure(self._directory / image_id, index).paths
             await client.ingest_image(paths, image_id, wait=Milestone.SAVED, timeout_s=TIMEOUT_S)
-            self._paths_by_image[image_id] = paths
+            self.paths_by_image[image_id] = paths
             await self._receive_batches(follow=True)
 
     async def run_camera(self):
@@ -66,47 +63,14 @@ class Observatory:
                 if follow:
                     return
 
-    async def wait_for_site(self, site, is_expected):
-        async with AsyncOperatorClient(self.deployment.config) as client:
-            deadline = time.monotonic() + TIMEOUT_S
-            while not is_expected(status := await client.get_site_status(site)):
-                assert time.monotonic() < deadline, status
-                await asyncio.sleep(0.1)
-
-    def list_differing_images(self, site):
-        """Return the images of which the site's disks lack a byte-identical file."""
-        roots = [
-            Path(self.deployment.config.nodes[name].data_directory)
-            for name in self.deployment.list_nodes(site)
-        ]
-        return [
-            image_id
-            for image_id, paths in self._paths_by_image.items()
-            if read_files(paths)
-            != read_files(path for root in roots for path in root.glob(f"images/*/{image_id}/*.fz"))
-        ]
-
     async def assert_promises(self):
         """Ingest one more image, then check one batch for each image and a copy of each at every site."""
         await self.ingest_image()
         async with self.camera_lock:
-            for site in self.deployment.config.sites:
-                await self.wait_for_site(
-                    site,
-                    lambda status: (
-                        status.held_count == status.batch_count == len(self._paths_by_image)
-                        and not status.backlog_count
-                        and not status.misplaced_count
-                    ),
-                )
-                assert self.list_differing_images(site) == []
+            await self.deployment.wait_for_copies(self.paths_by_image)
             await self._receive_batches(follow=False)
-            assert self._delivered_ids == list(self._paths_by_image)
+            assert self._delivered_ids == list(self.paths_by_image)
             await self.deployment.run_command("verify")
-
-
-def read_files(paths):
-    return {path.name: path.read_bytes() for path in paths}
 
 
 @contextlib.asynccontextmanager
@@ -154,13 +118,13 @@ async def test_nodes_are_added_and_a_relay_is_drained(config_path):
         nodes["main-relay-0"] = replace(old_relay, draining=True)
         await deployment.apply_config()
         await deployment.restart_each_site()
-        await observatory.wait_for_site(
+        await deployment.wait_for_site(
             "main",
             lambda status: {node.name: node.object_count for node in status.nodes}["main-relay-0"] == 0,
         )
         await deployment.stop_nodes("main-relay-0")
         del nodes["main-relay-0"]
-        assert "image-000" not in observatory.list_differing_images("main")
+        assert "main" in deployment.list_holding_sites("image-000", observatory.paths_by_image["image-000"])
         await deployment.apply_config()
         await deployment.restart_each_site()
 

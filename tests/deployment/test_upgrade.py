@@ -1,0 +1,183 @@
+"""A cluster of release 0.3.0 is upgraded one node at a time, while the clients of that release use it."""
+
+import asyncio
+import contextlib
+import json
+import os
+import ssl
+from collections import Counter
+
+import aiohttp
+import pytest
+
+from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
+from polaris_relay.model.config import NodeRole
+from polaris_relay.model.credentials import get_ca_path, get_credential_path
+from polaris_relay.testbed.sky import PROFILES, SyntheticSky
+from tests.deployment.loopback import TIMEOUT_S, assert_no_crash, run_deployment, write_loopback_config
+from tests.polling import wait_until
+
+pytestmark = [pytest.mark.slow, pytest.mark.timeout(900)]
+
+ROLE_ORDER = (NodeRole.LEDGER, NodeRole.GATEWAY, NodeRole.RELAY)
+SAVE_WAIT_S = 2.0
+"""The camera starts its next image after this time, even if the previous one is not saved yet."""
+
+
+class OldSubscriber:
+    """`polaris subscribe` of release 0.3.0, with a cursor file."""
+
+    def __init__(self, deployment, environment):
+        options = ["--format=jsonl", "--start=earliest", f"--cursor-file={deployment.directory}/old.cursor"]
+        self.process = deployment.create_process(
+            "subscriber", "subscribe", *options, "--config", deployment.config_path, environment=environment
+        )
+
+    def read_batches(self):
+        lines = self.process.log_path.read_text().split("\n")[:-1]
+        return [json.loads(line) for line in lines if line.startswith("{")]
+
+
+class EventSource:
+    """An SSE client that reconnects to the next gateway with its Last-Event-ID."""
+
+    def __init__(self, config):
+        self.batches = []
+        self.cursor = None
+        self._urls = [node.url for node in config.nodes.values() if node.role is NodeRole.GATEWAY]
+        self._context = ssl.create_default_context(cafile=get_ca_path(config))
+        self._token = get_credential_path(config, "subscriber.token").read_text()
+
+    async def receive_batches(self):
+        async with aiohttp.ClientSession(read_bufsize=2**22) as session:
+            while True:
+                with contextlib.suppress(aiohttp.ClientConnectionError, aiohttp.ClientPayloadError):
+                    await self._read_stream(session)
+                self._urls.append(self._urls.pop(0))
+                await asyncio.sleep(0.1)
+
+    async def _read_stream(self, session):
+        headers = {"Authorization": f"Bearer {self._token}"}
+        headers |= {"Last-Event-ID": self.cursor} if self.cursor else {}
+        url = f"{self._urls[0]}/v1/batches/stream?start=earliest"
+        async with session.get(url, headers=headers, ssl=self._context) as response:
+            if response.status == 503:
+                return
+            assert response.status == 200, await response.text()
+            event = {}
+            async for line in response.content:
+                field, _, value = line.decode().rstrip("\n").partition(": ")
+                event[field] = value
+                if line == b"\n":
+                    self.cursor = event.get("id", self.cursor)
+                    self.batches += [json.loads(event["data"])] if "data" in event else []
+                    event = {}
+
+
+class OldCamera:
+    """`polaris ingest --wait saved` of release 0.3.0. Each "saved" is checked against the sites' disks."""
+
+    def __init__(self, deployment, environment, event_source):
+        self.paths_by_image = {}
+        self.is_stopping = False
+        self._deployment = deployment
+        self._environment = environment
+        self._event_source = event_source
+        self._sky = SyntheticSky(PROFILES["tiny"], seed=1)
+        self._directory = deployment.directory / "camera"
+
+    async def add_reference(self):
+        paths = self._sky.write_reference(self._directory / "reference")
+        await self._run_command("reference", "add", *paths, "--reference-id=reference")
+
+    async def ingest_images(self):
+        async with asyncio.TaskGroup() as tasks:
+            while not self.is_stopping:
+                index = len(self.paths_by_image)
+                image_id = f"image-{index:03}"
+                self.paths_by_image[image_id] = self._sky.write_exposure(
+                    self._directory / image_id, index
+                ).paths
+                await asyncio.wait([tasks.create_task(self._save_image(image_id))], timeout=SAVE_WAIT_S)
+                await self.wait_for_batch(index)
+
+    async def wait_for_batch(self, index):
+        await wait_until(lambda: len(self._event_source.batches) > index, TIMEOUT_S)
+
+    async def _save_image(self, image_id):
+        paths = self.paths_by_image[image_id]
+        await self._run_command("ingest", *paths, f"--image-id={image_id}", "--wait=saved", "--timeout=600")
+        assert len(self._deployment.list_holding_sites(image_id, paths)) >= 2, image_id
+
+    async def _run_command(self, *arguments):
+        journal_option = f"--journal-directory={self._directory}/journal"
+        await self._deployment.run_command(*arguments, journal_option, environment=self._environment)
+
+
+def list_documented_order(config):
+    """Site by site from the archive to the summit: the ledger, the gateways, then the relays."""
+    return [
+        name
+        for site in reversed(config.sites)
+        for role in ROLE_ORDER
+        for name in config.list_nodes(site, role)
+    ]
+
+
+def list_reverse_order(config):
+    return list_documented_order(config)[::-1]
+
+
+def list_role_order(config):
+    return sorted(list_documented_order(config), key=lambda name: ROLE_ORDER.index(config.nodes[name].role))
+
+
+async def read_with_new_client(config, cursor):
+    subscriber = AsyncSubscriber(*get_gateway_access(config), start="earliest", cursor=cursor, follow=False)
+    async with subscriber, asyncio.timeout(TIMEOUT_S):
+        return [batch async for batch in subscriber]
+
+
+def count_deliveries(batches):
+    return Counter((batch["image_id"], batch["batch_digest"], len(batch["alerts"])) for batch in batches)
+
+
+@pytest.mark.parametrize("list_order", [list_documented_order, list_reverse_order, list_role_order])
+async def test_rolling_upgrade_from_release_0_3_loses_nothing(tmp_path, old_environment, list_order):
+    config_path = write_loopback_config(tmp_path, relays_per_site=2)
+    async with run_deployment(config_path, old_environment) as deployment, asyncio.TaskGroup() as tasks:
+        config = deployment.config
+        subscriber, event_source = OldSubscriber(deployment, old_environment), EventSource(config)
+        camera = OldCamera(deployment, old_environment, event_source)
+        await subscriber.process.start()
+        event_task = tasks.create_task(event_source.receive_batches())
+        await camera.add_reference()
+        camera_task = tasks.create_task(camera.ingest_images())
+        await camera.wait_for_batch(2)
+        old_cursor, old_batch_count = event_source.cursor, len(event_source.batches)
+
+        deployment.environment = os.environ
+        for name in list_order(config):
+            await deployment.restart_nodes(name)
+            # An image starts and is published in every mixed state.
+            await camera.wait_for_batch(len(camera.paths_by_image))
+        camera.is_stopping = True
+        await asyncio.wait_for(camera_task, TIMEOUT_S)
+
+        await deployment.wait_for_copies(camera.paths_by_image)
+        await deployment.run_command("verify")
+        await deployment.run_command("verify", environment=old_environment)
+        batches = await read_with_new_client(config, None)
+        assert sorted(batch.image_id for batch in batches) == list(camera.paths_by_image)
+        assert [batch.image_id for batch in batches if batch.detector_problems or not batch.alert_count] == []
+        expected_deliveries = Counter(
+            (batch.image_id, batch.batch_digest, batch.alert_count) for batch in batches
+        )
+        await wait_until(lambda: len(subscriber.read_batches()) >= len(batches), TIMEOUT_S)
+        await subscriber.process.stop()
+        assert_no_crash(subscriber.process)
+        assert count_deliveries(subscriber.read_batches()) == expected_deliveries
+        assert count_deliveries(event_source.batches) == expected_deliveries
+        resumed_ids = sorted(batch.image_id for batch in await read_with_new_client(config, old_cursor))
+        assert resumed_ids == list(camera.paths_by_image)[old_batch_count:]
+        event_task.cancel()
