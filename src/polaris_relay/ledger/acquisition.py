@@ -33,6 +33,8 @@ MAX_UNSAVED_OBJECTS = 64
 """A client may be waiting for this many of the newest objects to be saved."""
 PUSH_GRACE_S = 1.0
 """A fresh image's files are pushed. Requests for them start this long after its manifest arrives."""
+DISRUPTION_WINDOW_S = 3.0
+"""No grace applies for this long after a relay or link has changed, because pushed files may be gone."""
 FRESH_RETRY_S = 1.0
 MIN_RETRY_S = 2.0
 MAX_RETRY_S = 16.0
@@ -85,6 +87,7 @@ class Acquirer:
         self._deferred = EMPTY_SEQUENCES
         self._deferral_expiry_time = 0.0
         self._topology: object = None
+        self._disruption_time = context.start_time
         self._window_inputs: object = None
 
     def list_missing_files(self, sequence: SequenceNumber) -> list[FileKey]:
@@ -136,7 +139,7 @@ class Acquirer:
         reports = self._holdings.reports
         topology = (set(view.live_links), {report.incarnation for report in reports.values()})
         if topology != self._topology:
-            self._topology = topology
+            self._topology, self._disruption_time = topology, now
             self._sources.update_routes(view)
             self._deferred = EMPTY_SEQUENCES
             for acquisition in self.acquisitions.values():
@@ -219,7 +222,8 @@ class Acquirer:
             if acquisition is None:
                 if (manifest := self._manifests.get_manifest(sequence)) is None:
                     continue
-                acquisition = Acquisition(manifest, urgency, now + PUSH_GRACE_S * (urgency is Urgency.FRESH))
+                is_pushed = urgency is Urgency.FRESH and now > self._disruption_time + DISRUPTION_WINDOW_S
+                acquisition = Acquisition(manifest, urgency, now + PUSH_GRACE_S * is_pushed)
             holders = self._sources.list_holders(sequence)
             if holders != acquisition.holders:
                 self._reset_backoff(acquisition, now)

@@ -81,8 +81,9 @@ class UploadService:
 
     def handle_message(self, envelope: Envelope) -> None:
         ledger, query = envelope.source, envelope.message
-        is_query = ledger in self._ledgers and (ledger, query) not in self._running_queries
-        if isinstance(query, UploadQuery) and is_query:
+        if not isinstance(query, UploadQuery) or ledger not in self._ledgers:
+            return
+        if (ledger, query) not in self._running_queries:
             self._running_queries.add((ledger, query))
             self._tasks.start_task(self._answer_query(ledger, query))
 
