@@ -27,6 +27,9 @@ On the healthy path the resolved manifest equals the sealed one, and the early r
 prediction the files keep their placement, and a relay that lacks the reference file asks its siblings for it. Each ledger
 replaces its catalog row by the committed manifest, so that `status` and the restoration of a batch see the real pin.
 
+The check costs a median of 0.6 ms of CPU for an image of 189 files, and 3.0 ms with 5,000 references in the SQLite catalog
+(200 images each, thread time on a loaded machine).
+
 ## Which reference is right
 
 "The newest one that the proposer knows" was the first idea. It changes the reference of a whole backlog when one is added
@@ -47,7 +50,7 @@ just starting. The reverse is not allowed, because `base` could then not publish
 | State of the proposer | Decision |
 | --- | --- |
 | A peer or a local relay offers a manifest that may be a reference | Wait until it is merged. Inventories list `references`, so a catalog of millions of images does not delay this. |
-| `base` has lost its catalog | Its relays have the manifests. A reference found only there counts as delivered at once: its receipt comes later, and an image resolved in between would get the old reference. |
+| `base` has lost its catalog | Its relays have the manifests. A reference found only there counts as delivered even without a receipt. Otherwise one corrupt file of it makes `base` publish with the old reference, which a simulator script shows. |
 | `base` has lost every disk, and the summit has heard an informed site since it started | Take the references from the summit. |
 | `base` has lost every disk, and the summit has restarted in the same outage | Wait. The summit may have been rolled back. |
 | Summit and `base` restart with their disks | Publish. This cannot be told from a rollback of both, which is outside the fault model. |

@@ -27,7 +27,11 @@ in the cursors.
 **It stores no files.** Listing the parent's files in `entries` looked natural, but a relay's index, its receipts and
 eviction all assume that a manifest's files belong to its own object, and evicting the supplementary image would have
 deleted the parent's files. They are in `parent_entries`, so custody sees an empty object. While the batch is open, the
-parent is *required*: it is fetched like an unprocessed image, and not evicted.
+parent is *required*: it is fetched even if it was evicted, and is not evicted again. The first version requested it as an
+unprocessed image, and a nearly full `base` never got it: relays demote every file of an image that has a batch to backlog,
+which may not use the reserved space. Honoring every request would let a `main` that has not yet heard of the batches promote
+a whole backlog after an outage. A required parent is requested with the urgency of a reference instead, which no other
+image uses and which relays do not demote.
 
 **Its tasks differ from the parent's.** A relay caches results by task, failures included, so an equal task would have
 returned the old failure. Dropping failures from the cache would rerun a crashing task whenever a request crossed its

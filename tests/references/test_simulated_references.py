@@ -2,9 +2,12 @@
 
 import pytest
 
+from polaris_relay.ledger.references import resolution
 from polaris_relay.ledger.references.retirement import retire_reference
+from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
 from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN, SUMMIT, Scope
 from tests.publication.recording import OCEAN_LINKS, RecordingCluster
 
@@ -159,3 +162,53 @@ def test_main_fetches_a_reference_from_an_outage_before_the_backlog():
     cluster.cut_links("base-main-primary", "base-archive")
     cluster.wait_until(lambda: all(map(disk.holds_file, reference.files.values())), "the reference")
     assert sum(all(disk.holds_file(entry.file) for entry in image.entries) for image in backlog) <= 1
+
+
+def seal_named_image(cluster, reference_id):
+    """Seal an image at a summit that is cut off, and so cannot tell whether `reference_id` exists."""
+    cluster.cut_links("summit-base", "public-internet")
+    cluster.scheduler.advance_clock(3.0)
+    submission, summit = cluster.camera.create_submission(), cluster.ledgers[SUMMIT].machine
+    files = [DeclaredFile(name) for name in submission.files]
+    exposure, token = Exposure(summit.state.get_wall_time()), summit.publisher.create_incarnation_token()
+    submission.declaration = Declaration(submission.key, exposure, files, reference_id, token)
+    cluster.camera.submit_until_finished(submission)
+    cluster.wait_until(lambda: summit.state.manifests.list_manifests(submission.key), "the manifest")
+    cluster.cut_links()
+    return summit.state.manifests.list_manifests(submission.key)[0]
+
+
+def test_batch_waits_for_a_named_reference_that_is_added_later():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    manifest = seal_named_image(cluster, "reference-2")
+    cluster.scheduler.advance_clock(30.0)
+    assert "not registered" in cluster.ledgers[MAIN].machine.pins.explain_wait(manifest.sequence)
+    assert add_reference(cluster) == "reference-2"
+    assert wait_for_reference_ids(cluster, manifest) == {"reference-2"}
+
+
+def test_batch_names_a_reference_that_is_never_added(monkeypatch):
+    monkeypatch.setattr(resolution, "UNKNOWN_REFERENCE_TIMEOUT_S", 20.0)
+    cluster = RecordingCluster(Scope.SYSTEM)
+    manifest = seal_named_image(cluster, "typo")
+    assert wait_for_reference_ids(cluster, manifest) == set()
+    batch = cluster.ledgers[BASE].batches.get_batch(manifest.sequence).decode_batch()
+    assert {result.reason for result in batch.results} == {"reference typo was never registered"}
+
+
+def test_base_without_its_catalog_waits_for_a_reference_of_which_it_has_lost_a_file():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    snapshots = copy_site_disks(cluster, "summit")
+    expected_id = add_reference(cluster)
+    cluster.cut_links(*OFFLINE_LINKS)
+    relay = cluster.relays["base-relay-0"]
+    relay.corrupt_file(cluster.camera.submissions[-1].files["D0.fits"])
+    cluster.wait_until(
+        lambda: len(cluster.ledgers[BASE].machine.state.holdings.receipts) == 1, "the scrubber", 180
+    )
+    replace_disks(cluster, snapshots | {BASE: None})
+    cluster.scheduler.advance_clock(3.0)
+    manifest = seal_image(cluster)
+    cluster.scheduler.advance_clock(20.0)
+    cluster.cut_links()
+    assert wait_for_reference_ids(cluster, manifest) == {expected_id}

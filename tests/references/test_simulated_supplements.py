@@ -149,3 +149,16 @@ def test_base_takes_back_evicted_files_to_reprocess_them_during_an_ocean_outage(
     cluster.cut_links("public-internet", *OCEAN_LINKS)
     assert request_reprocessing(cluster, BASE, image_id).state is ReprocessState.CREATED
     assert wait_for_alerts(cluster, image_id) == [f"{image_id}+supp1"] * 2
+
+
+def test_no_supplement_is_sealed_until_the_primary_site_is_upgraded(monkeypatch):
+    cluster = RecordingCluster(Scope.SYSTEM, seal_timeout_s=5.0)
+    main = cluster.ledgers[MAIN].machine
+    publish_inventory = main.state.publish_inventory
+    monkeypatch.setattr(main.state, "publish_inventory", lambda _, now: publish_inventory(None, now))
+    monkeypatch.setattr(main, "supplements", None)
+    image_id = publish_partial_image(cluster).key.object_id
+    cluster.scheduler.advance_clock(30.0)
+    assert list(cluster.checker.published) == [image_id]
+    monkeypatch.undo()
+    assert wait_for_alerts(cluster, image_id) == [image_id, f"{image_id}+supp1"]
