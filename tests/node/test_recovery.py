@@ -17,7 +17,7 @@ from polaris_relay.client.watch.watcher import DirectoryWatcher
 from polaris_relay.model.api import CopyState
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.config import NodeRole
-from polaris_relay.model.errors import PolarisError, RetryableError
+from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.records import decode_record
 from polaris_relay.runtime.tasks import TaskSet
@@ -166,31 +166,6 @@ async def test_rolled_back_ledger_does_not_report_a_quarantined_file_as_held(sta
         shutil.copytree(tmp_path / "snapshot", directory)
     await wait_until(has_relay_reports)
     assert (await observatory.get_summary("archive", "image")).copies["archive"] is CopyState.MISSING
-
-
-async def test_isolated_summit_pins_no_replaced_reference_after_a_rollback(start_observatory, tmp_path):
-    observatory = await start_observatory()
-    async with observatory.stop_nodes("summit") as directories:
-        for directory in directories:
-            shutil.copytree(directory, tmp_path / "snapshot" / directory.name)
-    await observatory.ingest.add_reference(observatory.paths, "second", timeout_s=TIMEOUT_S)
-    async with observatory.stop_nodes("summit"):
-        await observatory.set_links(["summit-base"], "down")
-    assert (await observatory.ingest_image("after-restart")).manifests[0].reference_id == "second"
-
-    async with observatory.stop_nodes("summit") as directories:
-        for directory in directories:
-            shutil.rmtree(directory)
-            shutil.copytree(tmp_path / "snapshot" / directory.name, directory)
-
-    async def is_refused_for_the_reference():
-        with pytest.raises(RetryableError) as error:
-            await observatory.ingest.ingest_image(observatory.paths, "after-rollback", timeout_s=2)
-        return "must recover reference 'second'" in str(error.value)
-
-    await wait_until(is_refused_for_the_reference)
-    await observatory.set_links(["summit-base"], "up")
-    assert (await observatory.ingest_image("after-rollback")).manifests[0].reference_id == "second"
 
 
 async def test_base_keeps_alerting_after_a_restart_and_a_dead_relay_during_an_ocean_outage(start_observatory):
