@@ -2,7 +2,10 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from polaris_relay.client.blocking import AsyncClient
 from polaris_relay.client.connections import ConnectionPool, Request
@@ -13,6 +16,7 @@ from polaris_relay.model.api import (
     ObjectSummary,
     PipelineActivation,
     SiteStatus,
+    VerifyProblem,
     VerifyReport,
     VerifyRequest,
 )
@@ -155,8 +159,18 @@ class AsyncOperatorClient(AsyncClient):
         self, site: str, since: float | None = None, image_id: str | None = None
     ) -> VerifyReport:
         """Have `site` read its copies again and start repairs. Waits as long as its ledger is healthy."""
-        request = Request.with_json("POST", "/v1/verify", VerifyRequest(since, image_id), timeout_s=None)
-        return await self._send_slow_request(site, request, VerifyReport)
+        selected, body = await self.select_ledger(site), VerifyRequest(since, image_id)
+        siblings = [ledger for ledger in self._list_ledgers(site) if ledger != selected]
+        sibling_problems = asyncio.gather(*(self._list_batch_problems(name, body) for name in siblings))
+        try:
+            request = Request.with_json("POST", "/v1/verify", body, timeout_s=None)
+            report = await self._send_slow_request(site, request, VerifyReport, selected)
+            known = {(problem.subject, problem.problem) for problem in report.problems}
+            for problems in await sibling_problems:
+                report.problems += [item for item in problems if (item.subject, item.problem) not in known]
+        finally:
+            sibling_problems.cancel()
+        return report
 
     async def activate_pipeline(self, pipeline_id: str) -> None:
         """Pin new images to `pipeline_id`. Raises ConflictError unless both processing sites have it."""
@@ -170,12 +184,21 @@ class AsyncOperatorClient(AsyncClient):
         self, site: str, request: Request, reply_type: type[T], ledger: str | None = None
     ) -> T:
         """The request is costly, so it goes to another replica only when the first fails a health check."""
-
-        async def send_request(name: str) -> T:
-            task = asyncio.create_task(self.connections.request_json(name, request, reply_type))
-            return await self.connections.wait_while_healthy(name, task, _HEALTH_CHECK_INTERVAL_S)
-
+        send_request = partial(self._request_while_healthy, request, reply_type)
         return await self.call_ledger(site, send_request, ledger=ledger, hedge_delay_s=None)
+
+    async def _request_while_healthy(self, request: Request, reply_type: type[T], ledger: str) -> T:
+        task = asyncio.create_task(self.connections.request_json(ledger, request, reply_type))
+        return await self.connections.wait_while_healthy(ledger, task, _HEALTH_CHECK_INTERVAL_S)
+
+    async def _list_batch_problems(self, ledger: str, body: VerifyRequest) -> list[VerifyProblem]:
+        """Have a replica read its own batches. One that does not answer is a matter for the site's status."""
+        request = Request.with_json("POST", "/v1/verify", replace(body, batches_only=True), timeout_s=None)
+        try:
+            report = await self._request_while_healthy(request, VerifyReport, ledger)
+        except (NotFoundError, RetryableError):
+            return []
+        return [replace(item, cause=ledger) for item in report.problems if item.subject.startswith("batch/")]
 
     def _list_ledgers(self, site: str) -> list[str]:
         if site not in self.config.sites:
