@@ -85,7 +85,8 @@ class Site:
 
         def run_step() -> object:
             for relay, data in encoded.items():
-                assert isinstance(report := decode_message(data), RelayReport)
+                report = decode_message(data)
+                assert isinstance(report, RelayReport)
                 self.holdings.handle_report(relay, report, 0.0)
             self.holdings.finish_step()
             return self.holdings.receipts, self.holdings.evicted, self.holdings.unavailable

@@ -136,3 +136,30 @@ async def test_status_names_a_file_that_no_site_has(site):
     await site.ingest.ingest_image(site.directory / "damaged", "damaged")
     await site.wait_for_copy("main", "damaged")
     assert not (await site.operator.get_site_status("main")).lost_files
+
+
+async def test_verify_reads_the_batches_of_every_replica(start_cluster, tmp_path):
+    (tmp_path / "topology.toml").write_text("[sites.archive]\nledger_count = 3\n")
+    cluster = await start_cluster(relays_per_site=1, worker_count=1, topology=tmp_path / "topology.toml")
+    async with (
+        AsyncIngestClient(cluster.config, tmp_path / "journal") as ingest,
+        AsyncOperatorClient(cluster.config) as operator,
+    ):
+        await Site(cluster, ingest, operator, tmp_path).ingest_image("image")
+        ledgers = cluster.config.list_ledgers("archive")
+
+        async def list_batch_paths():
+            directories = (cluster.list_data_directories(ledger)[0] for ledger in ledgers)
+            paths = [path for directory in directories for path in directory.glob("batches/*/*.batch")]
+            return (
+                len(paths) == len(ledgers) and not (await operator.verify_site("archive")).problems and paths
+            )
+
+        paths = await wait_until(list_batch_paths)
+        expected = paths[0].read_bytes()
+        for path in paths[1:]:
+            flip_bit(path, 30)
+        await operator.verify_site("archive")
+        # The scrubber or the verification has quarantined both, whichever replica was asked first.
+        assert all(not path.exists() or path.read_bytes() == expected for path in paths)
+        assert [path.read_bytes() for path in await wait_until(list_batch_paths)] == [expected] * 3
