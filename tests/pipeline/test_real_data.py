@@ -10,6 +10,7 @@ from astropy.io import fits
 from astropy.wcs import WCS
 from scipy import ndimage
 
+from polaris_relay.model.alerts import get_column
 from tests.pipeline.frames import assert_detections_match, get_detections, process_files, render_gaussians
 from tests.pipeline.injections import assert_reliability_separates
 
@@ -97,3 +98,10 @@ def test_rotated_copy_of_a_frame_with_undersampled_sources_gives_no_alerts(tmp_p
 def test_reliability_separates_injections_in_real_pairs(tmp_path, names, fwhms, round_count):
     frames = (fits.getdata(SAMPLES / name).astype(np.float32) for name in names)
     assert_reliability_separates(tmp_path, *frames, fwhms, round_count)
+
+
+@pytest.mark.parametrize(("names", "sign"), [(DECAM, 1), (DECAM[::-1], -1)])
+def test_decam_pair_gives_one_reliable_alert_at_its_center(names, sign):
+    reply = process_files(*(SAMPLES / name for name in names))
+    assert_detections_match(get_detections(reply), [(128.4, 127.5, sign)])
+    assert get_column(reply.result, "reliability")[0] > 0.5

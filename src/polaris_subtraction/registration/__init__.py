@@ -12,7 +12,7 @@ from polaris_subtraction.registration.binning import bin_image, unbin_match
 from polaris_subtraction.registration.resampling import resample_image
 from polaris_subtraction.registration.search import Registration, find_registration
 from polaris_subtraction.registration.transforms import get_translation, measure_scale
-from polaris_subtraction.stars import get_positions
+from polaris_subtraction.stars import find_star_candidates, get_positions
 
 __all__ = ["register_and_match", "register_reference"]
 
@@ -21,6 +21,8 @@ _MAX_SUBPIXEL_SHIFT = 0.5
 _BINNING_FACTORS = (2, 4, 8, 16)
 _MIN_BINNED_SIDE = 32
 _MIN_STAR_COUNT = 4
+_MIN_RING_BLOCK_COUNT = 16
+_MIN_DEFOCUS_RATIO = 2.0
 _MIN_MEASURED_SHARE = 0.4
 """If a smaller share of the sources can be measured as stars, they may be parts of defocused stars."""
 
@@ -68,6 +70,21 @@ def _match_binned_images(science: Image, reference: Image, match: Match) -> Matc
     return best
 
 
+def _may_be_defocused(reference: Image, registration: Registration, match: Match) -> bool:
+    source_count = min(registration.science_count, registration.reference_count)
+    if source_count >= _MIN_STAR_COUNT:
+        return match.star_count < _MIN_MEASURED_SHARE * min(source_count, STAR_COUNT)
+    # The widest rings are not listed as sources, but each of them fills several blocks.
+    candidates = find_star_candidates(reference.pixels, match.reference_sky.noise)
+    return not match.is_measured and len(candidates) >= _MIN_RING_BLOCK_COUNT
+
+
+def _shows_defocus(binned: Match, unbinned: Match) -> bool:
+    """Binning biases the width of an ordinary star, so it must reveal stars that were not measured before."""
+    is_wider = binned.source_variance.mean() > _MIN_DEFOCUS_RATIO * unbinned.source_variance.mean()
+    return binned.star_count > unbinned.star_count and (is_wider or unbinned.star_count < _MIN_STAR_COUNT)
+
+
 def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
     """Return a reference that differs from the grid of `science` by the returned match's `offset` only.
 
@@ -83,13 +100,10 @@ def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
             raise
     else:
         registered, refined = _match_by_search(science, reference, match, registration)
-        source_count = min(registration.science_count, registration.reference_count)
-        if source_count < _MIN_STAR_COUNT or refined.star_count >= _MIN_MEASURED_SHARE * min(
-            source_count, STAR_COUNT
-        ):
+        if not _may_be_defocused(reference, registration, refined):
             return registered, refined
         binned = _match_binned_images(science, reference, match)
-        if binned is None or binned.star_count <= refined.star_count:
+        if binned is None or not _shows_defocus(binned, refined):
             return registered, refined
     if binned.resampling_transform:
         reference = resample_image(
