@@ -25,6 +25,10 @@ Wrong guess: that the binned match is better whenever it has more stars. On the 
 scale 4% higher and a variance 20% higher, and the pair's one real source was lost. No test asserted that source; one does
 now. The binned match must now be twice as wide, or the unbinned one must have fewer than four stars.
 
+Frames of two different clusters were accepted in 6 of 40 trials, because up to four hot pixels on the rings passed for
+paired sources. Five pairs or fewer now confirm nothing in such a field unless they can be measured as stars in both images.
+None of the 40 is accepted.
+
 ## The shape of a point source
 
 On real NGTS frames the 40 brightest stars bleed without a flat top, and gave a variance of 7.7 square pixels along the

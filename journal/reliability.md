@@ -30,20 +30,23 @@ of 9. The filter took the same time. Keeping a list of pixels above 3 sigma woul
 ## Results
 
 Share of alerts with `reliability > 0.5`, from `tests/pipeline/injections.py`. A quarter of the injections go into the
-reference. Each cell has 54 to 455 alerts, except trails, which have 3 to 41. I chose the constants on these same frames.
+reference. Each cell has 54 to 440 alerts, except trails, which have 3 to 41. I chose the constants on these same frames.
 
 | Frames, and width in pixels (science / reference) | Point sources | Cosmic rays | Hot pixels | Trails |
 | --- | --- | --- | --- | --- |
-| Synthetic, 1.6 / 1.6 | 98.0% | 1.5% | 0% | 0% |
-| Synthetic, 2.5 / 5 | 99.1% | 2.7% | 0% | 0% |
-| Synthetic, 3.5 / 3.5 | 100% | 0.6% | 0% | 0% |
+| Synthetic, 1.6 / 1.6 | 98.0% | 1.5% | 1.2% | 0% |
+| Synthetic, 2.5 / 5 | 99.1% | 3.4% | 0% | 0% |
+| Synthetic, 3.5 / 3.5 | 100% | 0% | 0% | 0% |
 | Synthetic, 8 / 6 | 100% | 0% | 0% | 0% |
-| DECam, 5.2 / 3.9 | 100% | 0% | 1.7% | 3.2% |
-| JWST, 2.4 | 98.9% | 0% | 0% | 0% |
-| M13, 3.3 | 100% | 7.4% | 0% | 0% |
-| SAAO, 3.5 | 99.6% | 2.6% | 0% | 0% |
-| NGTS, 2 | 98.6% | 0.9% | 0.3% | 0% |
+| DECam, 5.2 / 3.9 | 100% | 0% | 0% | 0% |
+| JWST, 2.4 | 99.5% | 0% | 0% | 0% |
+| M13, 3.3 | 97.2% | 9.3% | 0% | 0% |
+| SAAO, 3.5 | 100% | 5.8% | 0% | 0% |
+| NGTS, 2 | 99.2% | 0.9% | 0.3% | 0% |
 | NITES, 8.5 | 99.3% | 0% | 0% | 0% |
 
-Without injections, four real NITES pairs gave 45 alerts, none above 0.5, and two NGTS pairs gave 142, three above 0.5. I did
-not inspect those alerts. ZTF's confirmed detection gets 0.83, and the source of the DECam pair 1.00.
+M13 is the closest to the limit. With one sharpness limit of 0.95 it kept 11% of the cosmic rays, and with 0.9 only 87% of
+the sources 1.6 pixels wide were kept, so the limit depends on the width.
+
+Without injections, four real NITES pairs gave 45 alerts, none above 0.5, and two NGTS pairs gave 142, two above 0.5. I did
+not inspect those alerts. ZTF's confirmed detection gets 0.78, and the source of the DECam pair 1.00.

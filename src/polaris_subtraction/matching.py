@@ -156,7 +156,9 @@ def _select_point_sources(after: Stars, before: Stars) -> NDArray[np.bool_]:
 
 
 def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars) -> Match:
-    star_count = int(np.count_nonzero(before[:, VARIANCE].min(axis=1) > MIN_RESOLVED_VARIANCE))
+    star_count = int(
+        np.count_nonzero(np.minimum(after, before)[:, VARIANCE].min(axis=1) > MIN_RESOLVED_VARIANCE)
+    )
     point_sources = after[_select_point_sources(after, before)]
     # The brighter half has the smaller measurement errors.
     count = max(len(after) // 2, 9)

@@ -27,7 +27,9 @@ _PIXEL_SIGNIFICANCE_SQUARED = 4.0
 _STATIC_PEAK_RATIO = 2.0
 """A star's peak in an unfiltered image over its peak in the filtered one."""
 _MAX_RADIUS_PIXELS = 12
-_SHARPNESS_LIMIT = 0.95
+_SHARPNESS_LIMITS = (0.95, 0.9)
+_SHARPNESS_LIMIT_VARIANCES = (0.7, 1.0)
+"""The limit is interpolated between these point-source variances: an undersampled star is sharp itself."""
 _RAY_COUNT = 64
 _RAY_POINTS = np.exp(2j * np.pi * np.arange(_RAY_COUNT) / _RAY_COUNT)[:, None] * np.linspace(2.5, 9.7, 7)
 _RAY_SAMPLES = np.dstack([_RAY_POINTS.real, _RAY_POINTS.imag])
@@ -168,5 +170,8 @@ def rate_peaks(difference: Difference, match: Match, x: Column, y: Column, score
         match.flux_scale,
         difference.point_sigma,
     )
-    excess = np.fmax(measures[0] / _SHARPNESS_LIMIT, measures[1] / _ELONGATION_LIMIT)
+    limits = np.interp([science_variance, reference_variance], _SHARPNESS_LIMIT_VARIANCES, _SHARPNESS_LIMITS)
+    excess = np.fmax(
+        measures[0] / np.where(scores > 0, limits[0], limits[1]), measures[1] / _ELONGATION_LIMIT
+    )
     return np.asarray(1 / (1 + excess**_STEEPNESS))

@@ -117,6 +117,7 @@ def test_defocused_frames_12_pixels_apart_leave_only_the_transient(tmp_path, rad
     assert_detections_match(get_detections(reply)[is_reliable], [source], radius / 3)
 
 
-def test_defocused_frames_of_two_clusters_fail(tmp_path):
-    frames = observe_defocused_cluster(12, 1, 1), observe_defocused_cluster(12, 2, 2)
+@pytest.mark.parametrize(("radius", "seed"), [(12, 1), (12, 7), (18, 0), (18, 5)])
+def test_defocused_frames_of_two_clusters_fail_despite_common_hot_pixels(tmp_path, radius, seed):
+    frames = observe_defocused_cluster(radius, seed, 1), observe_defocused_cluster(radius, seed + 50, 2)
     assert "cannot register" in process_files(*write_pair(tmp_path, *frames)).reason

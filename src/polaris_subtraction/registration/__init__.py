@@ -103,6 +103,9 @@ def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
         if not _may_be_defocused(reference, registration, refined):
             return registered, refined
         binned = _match_binned_images(science, reference, match)
+        if binned is None and registration.has_few_pairs and not refined.is_measured:
+            # A few pairs that are not stars are hot pixels, which match whatever the field.
+            registration.refuse_another_field(science.pixels.shape)
         if binned is None or not _shows_defocus(binned, refined):
             return registered, refined
     if binned.resampling_transform:

@@ -66,13 +66,26 @@ class Registration:
     def significant_count(self) -> int:
         return len(self.paired_sources) - self.chance_count
 
+    @property
+    def has_few_pairs(self) -> bool:
+        return len(self.paired_sources) <= _MIN_COMPLETE_PAIRS and not self.is_confirmed(_CONCLUSIVE_SHARE)
+
     def is_confirmed(self, share: float) -> bool:
         counts, pair_count = (self.science_count, self.reference_count), len(self.paired_sources)
         if pair_count >= max(_MIN_COMPLETE_PAIRS, _CONCLUSIVE_SHARE * max(counts)):
             return True
         return pair_count >= _TRIANGLE_STAR_COUNT and self.significant_count > share * min(counts)
 
-    def needs_confirmation(self, shape: Shape) -> bool:
+    def refuse_another_field(self, shape: Shape) -> None:
+        """Raise InvalidInputError if this unconfirmed transform leaves too many sources unpaired."""
+        if self._needs_confirmation(shape):
+            raise InvalidInputError(
+                "cannot register the reference: no offset, rotation or scale matches its "
+                f"{self.reference_count} sources to the science image's {self.science_count}: "
+                "it shows another field, or this is an exposure without stars"
+            )
+
+    def _needs_confirmation(self, shape: Shape) -> bool:
         counts = self.science_count, self.reference_count
         is_doubtful = sum(counts) >= _MIN_UNPAIRED_SOURCES or get_translation(self.transform, shape) is None
         if is_doubtful and min(counts) - len(self.paired_sources) >= _TRIANGLE_STAR_COUNT:
@@ -205,10 +218,5 @@ def find_registration(science: Image, reference: Image, match: Match) -> Registr
             f"{_measure_separation_degrees(science, reference):.3g} degrees apart"
         )
     best = max(solutions[: len(priors)], key=lambda solution: len(solution.paired_sources))
-    if best.needs_confirmation(shape):
-        raise InvalidInputError(
-            f"cannot register the reference: no offset, rotation or scale matches its {best.reference_count} "
-            f"sources to the science image's {best.science_count}: "
-            "it shows another field, or this is an exposure without stars"
-        )
+    best.refuse_another_field(shape)
     return best
