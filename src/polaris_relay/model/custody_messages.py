@@ -79,6 +79,7 @@ class ChunkData(msgspec.Struct, frozen=True):
     block_digests: bytes
     """Concatenated digests of the blocks, computed once at ingest and carried end to end."""
     payload: bytes | bytearray | memoryview
+    """Never modified once it is here. A holder may keep it, or a slice, for any time and in any thread."""
 
 
 class Refusal(enum.StrEnum):

@@ -1,0 +1,22 @@
+import pytest
+
+from polaris_relay.runtime.buffers import PAGE_BYTES, allocate_buffer, is_page_aligned
+
+
+@pytest.mark.parametrize("size", [1, PAGE_BYTES, 2 * PAGE_BYTES + 1, 320_000, 4 * 1024**2 + 16])
+def test_buffer_is_aligned_and_has_the_requested_size(size):
+    buffer = allocate_buffer(size)
+    assert len(buffer) == size
+    assert is_page_aligned(buffer)
+    assert not is_page_aligned(buffer[1:])
+
+
+def test_buffer_is_reused_only_after_its_last_slice_is_dropped():
+    buffer = allocate_buffer(100_000)
+    buffer[:5] = b"first"
+    tail = buffer[90_000:]
+    del buffer
+    other = allocate_buffer(100_000)
+    other[:5] = b"other"
+    del tail
+    assert allocate_buffer(100_000)[:5] == b"first"
