@@ -1,4 +1,4 @@
-"""The promise audit: 500 images and 220 random, overlapping faults on 14 real nodes. About 12 minutes.
+"""The promise audit: 500 images and 220 random, overlapping faults on 14 or 30 real nodes. About 12 minutes.
 
 Needs root on Linux, loop devices, mkfs.ext4 and a C compiler. docs/guarantees.md describes the checks.
 """
@@ -13,12 +13,13 @@ from pathlib import Path
 import msgspec
 
 from polaris_relay.cli.signals import run_until_signal
-from polaris_relay.testbed.audit.checks import CHECKS
+from polaris_relay.testbed.audit.checks import CHECKS, compute_delays_s
 from polaris_relay.testbed.audit.record import AuditRecord
-from polaris_relay.testbed.audit.run import AuditOptions, run_audit
+from polaris_relay.testbed.audit.run import DRAIN_TIMEOUT_S, AuditOptions, run_audit
 from polaris_relay.testbed.audit.workload import STANDIN_INTERVAL
 
 MAX_PRINTED_VIOLATIONS = 12
+MAX_PRINTED_DELAYS = 6
 
 
 def print_progress(message: str) -> None:
@@ -29,6 +30,12 @@ def print_coverage(record: AuditRecord) -> None:
     deliveries = [delivery for subscriber in record.run.subscribers for delivery in subscriber.deliveries]
     counts = {
         "faults": Counter(injected.fault.kind for injected in record.faults),
+        "methods": Counter(item.plan.method for item in record.submissions.values()),
+        "disturbances": Counter(item.plan.disturbance for item in record.submissions.values()),
+        "costly_requests": Counter(record.costly_request_counts),
+        "named_reasons": Counter(
+            status for batch in record.batches.values() for status in batch.problems.values()
+        ),
         "copy_reports": Counter(report.claim for report in record.copy_reports),
         "deliveries": Counter("late" if delivery.is_late else "on_time" for delivery in deliveries),
         "batches": Counter({delivery.image_id: delivery.processing_site for delivery in deliveries}.values()),
@@ -38,7 +45,10 @@ def print_coverage(record: AuditRecord) -> None:
         print(f"{name}={counter.total()}:", *(f"{key}={count}" for key, count in sorted(counter.items())))
     evicted_count = sum(report.is_evicted_after_request for report in record.copy_reports)
     print(f"evicted_after_request_count={evicted_count}")
-    print(f"incomplete_batch_count={sum(bool(batch.wrong_detectors) for batch in record.batches.values())}")
+    print(f"supplement_count={sum(bool(batch.parent_image_id) for batch in record.batches.values())}")
+    print(f"compared_detector_count={sum(len(batch.correct_detectors) for batch in record.batches.values())}")
+    delays_s = Counter(compute_delays_s(record)).most_common(MAX_PRINTED_DELAYS)
+    print("longest_delays_with_a_path:", *(f"{image_id}={delay_s:.1f}" for image_id, delay_s in delays_s))
     print(f"node_exit_count={sum(node.restart_count for node in record.nodes.values())}\n")
 
 
@@ -54,6 +64,25 @@ def main() -> None:
         type=int,
         default=STANDIN_INTERVAL,
         help="one image in this many is a 60 MB frame (default: %(default)s)",
+    )
+    parser.add_argument(
+        "--ledgers-per-site",
+        type=int,
+        choices=(1, 3),
+        default=1,
+        help="with 3, each site has three hosts, and one of them dies for good",
+    )
+    parser.add_argument(
+        "--drain-timeout-s",
+        type=float,
+        default=DRAIN_TIMEOUT_S,
+        help="time after the last readout in which the cluster must repair everything (default: %(default)s)",
+    )
+    parser.add_argument(
+        "--python",
+        dest="python_path",
+        default=sys.executable,
+        help="interpreter with the release to audit, for the nodes and all clients (default: this one)",
     )
     arguments = vars(parser.parse_args())
     if arguments["standin_interval"] < 1:

@@ -69,7 +69,11 @@ class LocalCluster:
     """Why the `proxy` emulator is in use and what it cannot do. None with `netns`."""
     subscriber_token: str
 
-    def __init__(self, directory: Path, options: ClusterOptions | None = None) -> None:
+    def __init__(
+        self, directory: Path, options: ClusterOptions | None = None, python_path: str = sys.executable
+    ) -> None:
+        """The nodes run in the interpreter `python_path`, which may have another release installed."""
+        self._python_path = python_path
         self.directory = directory.resolve()
         self.options = options or ClusterOptions()
         self.config_path = self.directory / "polaris.toml"
@@ -243,7 +247,15 @@ class LocalCluster:
 
     def _create_processes(self, reaper: asyncio.StreamWriter) -> None:
         for name, node in self.config.nodes.items():
-            command = [sys.executable, "-m", "polaris_relay", "node", name, "--config", str(self.config_path)]
+            command = [
+                self._python_path,
+                "-m",
+                "polaris_relay",
+                "node",
+                name,
+                "--config",
+                str(self.config_path),
+            ]
             environment = {**os.environ, **install_site_pipeline(self.directory, node.site)}
             for scope in ("*", node.site, name):
                 environment.update(self.options.environments.get(scope, {}))

@@ -1,22 +1,47 @@
 """Judges an AuditRecord. Each check yields one message per violation."""
 
 import math
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.config import Settings
-from polaris_relay.testbed.audit.record import AuditRecord
+from polaris_relay.testbed.audit.paths import compute_uptime_s
+from polaris_relay.testbed.audit.record import AuditRecord, BatchRecord
 from polaris_relay.testbed.audit.schedule import FaultKind
+from polaris_relay.testbed.audit.workload import Disturbance
 from polaris_relay.testbed.scenario import checker
-from polaris_relay.testbed.scenario.record import ImageRecord
+from polaris_relay.testbed.scenario.record import ImageRecord, RunRecord
 
 _DATABASE_FAULTS = (FaultKind.CORRUPT_CATALOG, FaultKind.DELETED_CATALOG, FaultKind.CORRUPT_VOTES)
+_DISK_LOSSES = (FaultKind.EMPTY_DISK, FaultKind.ROLLED_BACK_DISK, FaultKind.HOST_DEATH)
+_MINORITY_DISTURBANCES = (Disturbance.STRAGGLER, Disturbance.DEAD_READOUT_HOST)
+"""Most files are on time, so the image's own batch must be too."""
+
+
+def _include_supplements(record: AuditRecord) -> RunRecord:
+    """Return the run with an entry for each supplementary image, which has its parent's readout time."""
+    images = record.run.images
+    supplements = {
+        image_id: images[batch.parent_image_id]
+        for image_id, batch in record.batches.items()
+        if batch.parent_image_id in images
+    }
+    return replace(record.run, images=images | supplements)
+
+
+def _group_batches(record: AuditRecord) -> dict[str, dict[str, BatchRecord]]:
+    """Return, by the camera's image ID, its batch and those of its supplementary images."""
+    groups: dict[str, dict[str, BatchRecord]] = defaultdict(dict)
+    for image_id, batch in record.batches.items():
+        groups[batch.parent_image_id or image_id][image_id] = batch
+    return groups
 
 
 def check_copy_reports(record: AuditRecord) -> Iterator[str]:
-    """P1: every reply that claims a copy is true, and every image is saved in the end."""
+    """P1: every reply that claims a copy is true of every declared file, and every image is saved."""
     for report in record.copy_reports:
         is_held, is_saved = report.site in report.holders, len(report.holders) >= 2
         if not {"held": is_held, "saved": is_saved, "ingested": is_held or is_saved}[report.claim]:
@@ -26,13 +51,23 @@ def check_copy_reports(record: AuditRecord) -> Iterator[str]:
             yield f"{image.image_id} was never reported as saved"
 
 
+def check_ingests(record: AuditRecord) -> Iterator[str]:
+    """No ingest fails, exactly one of two cameras wins, and `fetch` returns the declared files."""
+    yield from record.ingest_errors
+    for image_id, submission in record.submissions.items():
+        if submission.conflict_count != (submission.plan.disturbance is Disturbance.SECOND_CAMERA):
+            yield f"{image_id} has conflict_count={submission.conflict_count}"
+        if names := submission.wrong_fetched_files:
+            yield f"fetch of {image_id} differs from the camera in {len(names)} files, first {names[0]}"
+
+
 def check_archives(record: AuditRecord) -> Iterator[str]:
     """P2: in the end, every site has the same bytes of every image, reference and batch."""
     yield from checker.check_archives(record.run)
     for reference_id, reference in record.references.items():
         if reference.verified_sites != record.run.sites:
             yield f"{reference_id} is intact only at {reference.verified_sites}"
-    for image_id in record.run.images:
+    for image_id in sorted({*record.run.images, *record.batches}):
         sites = record.batches[image_id].sites if image_id in record.batches else []
         if sites != record.run.sites:
             yield f"the batch of {image_id} is identical only at {sites}"
@@ -40,7 +75,7 @@ def check_archives(record: AuditRecord) -> Iterator[str]:
 
 def check_deliveries(record: AuditRecord) -> Iterator[str]:
     """P3: each subscriber receives each image's batch once, and it is the batch that the ledgers store."""
-    yield from checker.check_batches(record.run)
+    yield from checker.check_batches(_include_supplements(record))
     for subscriber in record.run.subscribers:
         for delivery in subscriber.deliveries:
             batch = record.batches.get(delivery.image_id)
@@ -48,42 +83,97 @@ def check_deliveries(record: AuditRecord) -> Iterator[str]:
                 yield f"{subscriber.name} received a batch of {delivery.image_id} that is not the stored one"
 
 
+def compute_delays_s(record: AuditRecord) -> dict[str, float]:
+    """Return, by image, the longest time for which a subscriber had a path and lacked one of its batches.
+
+    The time starts when the camera offers the files of the batch. An outage suspends it and does not end
+    it, so an image that stays unpublished after a fault has ended is late.
+    """
+    subscribers = [item for item in record.run.subscribers if item.name not in record.slow_subscribers]
+    groups, delays_s = _group_batches(record), dict.fromkeys(record.run.images, 0.0)
+    for subscriber in subscribers:
+        received_times = {delivery.image_id: delivery.received_s for delivery in subscriber.deliveries}
+        for image_id, image in record.run.images.items():
+            submission = record.submissions[image_id]
+            start_times = dict.fromkeys(groups[image_id], submission.reprocess_s or submission.ready_s)
+            is_punctual = submission.plan.disturbance in _MINORITY_DISTURBANCES
+            start_times[image_id] = image.readout_s if is_punctual else submission.ready_s
+            for batch_id, start_s in start_times.items():
+                period = max(start_s, subscriber.start_s), received_times.get(batch_id, math.inf)
+                delay_s = compute_uptime_s(record.run.path_changes, subscriber.fixed_site, *period)
+                delays_s[image_id] = max(delays_s[image_id], delay_s)
+    return delays_s
+
+
 def check_deadline(record: AuditRecord) -> Iterator[str]:
     """P4, with the default deadline. The run's shorter `deadline_s` only exercises the late flag."""
-    return checker.check_deadline(replace(record.run, deadline_s=Settings().deadline_s))
+    delays_s = compute_delays_s(record)
+    late_ids = [image_id for image_id, delay_s in delays_s.items() if delay_s > Settings().deadline_s]
+    if len(delays_s) - len(late_ids) < checker.MIN_ON_TIME_SHARE * len(delays_s):
+        yield from (f"{image_id} waited {delays_s[image_id]:.0f} s with a path up" for image_id in late_ids)
 
 
-def check_results(record: AuditRecord) -> Iterator[str]:
-    """Each detector has the right alerts, unless the summit lost a disk before the image was saved."""
-    for image_id, batch in record.batches.items():
-        image = record.run.images[image_id]
-        is_overdue = (image.saved_s or math.inf) - image.readout_s > Settings().deadline_s / 2
-        may_be_lost = is_overdue and _has_summit_lost_disk(record, image)
-        allowed_statuses = {DetectorStatus.FAILED} if may_be_lost else set()
-        if set(batch.wrong_detectors.values()) - allowed_statuses:
-            yield f"{image_id} has wrong results: {batch.wrong_detectors}"
+def check_detectors(record: AuditRecord) -> Iterator[str]:
+    """Each declared detector has the right alerts exactly once, and every named reason is true."""
+    groups = _group_batches(record)
+    for image_id, submission in record.submissions.items():
+        batches = groups[image_id].values()
+        counts = Counter(
+            name for batch in batches for name in batch.correct_detectors + batch.wrong_detectors
+        )
+        expected_names = set(submission.detectors) - set(submission.abandoned_detectors)
+        findings = {
+            "wrong alerts": {name for batch in batches for name in batch.wrong_detectors},
+            "alerts in several batches": {name for name, count in counts.items() if count > 1},
+            "no alerts": expected_names - counts.keys(),
+        }
+        if batch := record.batches.get(image_id):
+            accounted_names = {*batch.correct_detectors, *batch.wrong_detectors, *batch.problems}
+            findings["neither alerts nor a reason in the image's batch"] = {
+                *submission.detectors
+            } - accounted_names
+        true_reasons = _list_true_reasons(record, record.run.images[image_id])
+        for batch in batches:
+            for name, status in batch.problems.items():
+                if status not in true_reasons:
+                    findings.setdefault(f"the false reason {status}", set()).add(name)
+        for finding, names in findings.items():
+            if names:
+                plan = submission.plan
+                yield (
+                    f"{image_id} ({plan.method}, {plan.disturbance}) has {finding}: "
+                    f"detector_count={len(names)} first={min(names)}"
+                )
 
 
-def _has_summit_lost_disk(record: AuditRecord, image: ImageRecord) -> bool:
-    return any(
-        injected.fault.kind in (FaultKind.EMPTY_DISK, FaultKind.ROLLED_BACK_DISK)
+def _list_true_reasons(record: AuditRecord, image: ImageRecord) -> list[DetectorStatus]:
+    """The camera never reads out a field without a confirmed reference, and every file can be subtracted."""
+    overdue_s = image.readout_s + record.run.deadline_s / 2
+    is_lost = (image.saved_s or math.inf) > overdue_s and any(
+        injected.fault.kind in _DISK_LOSSES
         and any(name.startswith("summit-relay") for name in injected.fault.nodes)
-        and image.readout_s < injected.start_s < (image.saved_s or math.inf)
+        and image.readout_s < injected.stop_s
+        and injected.start_s < (image.saved_s or math.inf)
         for injected in record.faults
     )
+    if is_lost:
+        return [DetectorStatus.MISSING, DetectorStatus.FAILED]
+    return [DetectorStatus.MISSING] if (image.held_s or math.inf) > overdue_s else []
 
 
 def check_references(record: AuditRecord) -> Iterator[str]:
     """No image is subtracted from a reference whose replacement was confirmed before its readout."""
-    for image_id, batch in record.batches.items():
+    for batch_id, batch in record.batches.items():
+        if (submission := record.submissions.get(image_id := batch.parent_image_id or batch_id)) is None:
+            continue  # check_deliveries reports it.
         pinned = record.references.get(batch.reference_id or "")
-        if pinned is None or pinned.field != batch.field:
-            yield f"{image_id} of {batch.field} has reference_id={batch.reference_id}"
+        if pinned is None or pinned.field != submission.plan.field:
+            yield f"{batch_id} of {submission.plan.field} has reference_id={batch.reference_id}"
             continue
         for reference_id, other in record.references.items():
-            is_newer = other.field == pinned.field and other.submitted_s > (pinned.distributed_s or math.inf)
-            if is_newer and (other.distributed_s or math.inf) < record.run.images[image_id].readout_s:
-                yield f"{image_id} uses {batch.reference_id}, which {reference_id} had replaced"
+            is_newer = other.field == pinned.field and other.submitted_s > (pinned.confirmed_s or math.inf)
+            if is_newer and (other.confirmed_s or math.inf) < record.run.images[image_id].readout_s:
+                yield f"{batch_id} uses {batch.reference_id}, which {reference_id} had replaced"
 
 
 def check_processes(record: AuditRecord) -> Iterator[str]:
@@ -102,11 +192,12 @@ def check_processes(record: AuditRecord) -> Iterator[str]:
 
 CHECKS: dict[str, Callable[[AuditRecord], Iterator[str]]] = {
     "P1 no false saved or held report": check_copy_reports,
+    "Ingest stores one whole submission": check_ingests,
     "P2 identical at every site": check_archives,
     "P3 exactly one batch": check_deliveries,
     "P4 on time while a path is up": check_deadline,
-    "P4 correct late flags": lambda record: checker.check_late_flags(record.run),
-    "Alerts match a separate pipeline run": check_results,
+    "P4 correct late flags": lambda record: checker.check_late_flags(_include_supplements(record)),
+    "Alerts of each detector exactly once": check_detectors,
     "Newest reference is used": check_references,
     "No crash or hang": check_processes,
     "Recovery without an operator": lambda record: iter(record.run.problems),

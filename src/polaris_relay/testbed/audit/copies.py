@@ -3,13 +3,16 @@
 import itertools
 import math
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import Path
+
+from blake3 import blake3
 
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.errors import CorruptDataError
-from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.records import decode_record
 from polaris_relay.storage.files.layout import StoreLayout
 
@@ -38,6 +41,10 @@ class CopyInspector:
 
     def __init__(self, config: ClusterConfig, originals: dict[ObjectKey, list[Path]]) -> None:
         self.originals = originals
+        self.dead_nodes: set[str] = set()
+        """The nodes of the hosts that never return."""
+        self.contested_keys: set[ObjectKey] = set()
+        """Images for which a site may also store the files of a losing camera."""
         self._config = config
         self._loss_times: dict[tuple[str, Path], float] = {}
         """By site and original, when a disk loss last destroyed a copy."""
@@ -100,6 +107,12 @@ class CopyInspector:
 
     def list_identical_sites(self, key: ObjectKey) -> list[str]:
         """Return the sites that have every file of the object, and no copy that differs."""
+        if key in self.contested_keys:
+            return [
+                site
+                for site in self._config.sites
+                if all(self.has_copy(site, key, original) for original in self.originals[key])
+            ]
         return [
             site
             for site in self._config.sites
@@ -109,15 +122,31 @@ class CopyInspector:
             )
         ]
 
-    def read_batches(self, site: str) -> list[CommittedBatch]:
-        """Return the intact batches of the site's ledger."""
-        directory = Path(self._config.nodes[self._config.get_ledger(site)].data_directory)
-        return list(filter(None, map(read_batch, directory.glob(BATCH_PATTERN))))
+    def read_batches(self, site: str) -> dict[str, CommittedBatch]:
+        """Return by image ID the batches that each living ledger of `site` has once, intact and identical."""
+        stores = []
+        for ledger in set(self._config.list_ledgers(site)) - self.dead_nodes:
+            paths = Path(self._config.nodes[ledger].data_directory).glob(BATCH_PATTERN)
+            stores.append(store := defaultdict[str, list[CommittedBatch]](list))
+            for batch in filter(None, map(read_batch, paths)):
+                store[batch.manifest.object_id].append(batch)
+        return {
+            image_id: batches[0]
+            for image_id, batches in list(stores[0].items())
+            if all(store[image_id] == batches[:1] for store in stores)
+        }
 
     def _get_directory(self, relay: str, key: ObjectKey) -> Path:
-        return StoreLayout(Path(self._config.nodes[relay].data_directory)).get_object_directory(key)
+        return self._get_layout(relay).get_object_directory(key)
+
+    def _get_layout(self, relay: str) -> StoreLayout:
+        return StoreLayout(Path(self._config.nodes[relay].data_directory))
 
     def _read_copies(
         self, site: str, key: ObjectKey, original: Path, read_copy: FileReader = read_file
     ) -> Iterator[bytes | None]:
-        return (read_copy(directory / original.name) for directory in self.list_directories(site, key))
+        yield from (read_copy(directory / original.name) for directory in self.list_directories(site, key))
+        for relay in self._config.list_nodes(site, NodeRole.RELAY) if key in self.contested_keys else ():
+            data = original.read_bytes()
+            file = FileKey(key, original.name, len(data), blake3(data).digest())
+            yield read_file(self._get_layout(relay).get_file_path(file, is_alternate=True))

@@ -62,9 +62,10 @@ def corrupt_object_file(
 def corrupt_batch_file(
     config: ClusterConfig, node_name: str, other_sites: list[str], rng: random.Random
 ) -> Path | None:
-    """Damage a batch of `node_name` that the ledger of one of `other_sites` has intact."""
+    """Damage a batch of `node_name` that a ledger of one of `other_sites` has intact."""
     directory = Path(config.nodes[node_name].data_directory)
-    other_directories = [Path(config.nodes[config.get_ledger(site)].data_directory) for site in other_sites]
+    other_ledgers = [ledger for site in other_sites for ledger in config.list_ledgers(site)]
+    other_directories = [Path(config.nodes[ledger].data_directory) for ledger in other_ledgers]
     paths = sorted(directory.glob(BATCH_PATTERN))
     rng.shuffle(paths)
     for path in paths:

@@ -90,7 +90,7 @@ async def _copy_paths(paths: list[str], directory: Path) -> None:
 
 @contextlib.asynccontextmanager
 async def run_cluster_on_hosts(
-    directory: Path, options: ClusterOptions
+    directory: Path, options: ClusterOptions, python_path: str
 ) -> AsyncIterator[tuple[LocalCluster, dict[str, NodeHost]]]:
     """Yield a ready cluster, and the host of each node by name."""
     shim_path = directory / "hosts" / "fault_shim.so"
@@ -107,5 +107,7 @@ async def run_cluster_on_hosts(
         for host in hosts.values():
             host.set_process_faults()
             await stack.enter_async_context(host.mount_disk())
-        cluster = LocalCluster(directory, dataclasses.replace(options, environments=environments))
+        cluster = LocalCluster(
+            directory, dataclasses.replace(options, environments=environments), python_path
+        )
         yield await stack.enter_async_context(cluster), hosts

@@ -3,6 +3,7 @@
 Invariants:
 - The state of a node or link follows from the set of active faults, so the end of one never undoes another.
 - A disk loss starts only when the site of the previous one has recovered, as the fault model requires.
+- A host's death is a disk loss from which its ledger never recovers, so no other ledger loses its disk later.
 """
 
 import asyncio
@@ -67,6 +68,10 @@ class FaultInjector:
         match fault.kind:
             case FaultKind.EMPTY_DISK | FaultKind.ROLLED_BACK_DISK | FaultKind.CORRUPT_VOTES:
                 async with self._disk_loss_lock:
+                    if nodes := tuple(filter(self._may_lose_disk, fault.nodes)):
+                        await self._inject_disk_loss(replace(fault, nodes=nodes), rng)
+            case FaultKind.HOST_DEATH:
+                async with self._disk_loss_lock:
                     await self._inject_disk_loss(fault, rng)
             case FaultKind.CORRUPT_CATALOG | FaultKind.DELETED_CATALOG:
                 async with self._record_fault(fault):
@@ -77,6 +82,11 @@ class FaultInjector:
             case _:
                 async with self._record_fault(fault), self._activate_fault(fault):
                     await asyncio.sleep(fault.duration_s)
+
+    def _may_lose_disk(self, node_name: str) -> bool:
+        dead_nodes = self._inspector.dead_nodes
+        is_ledger = self._config.nodes[node_name].role is NodeRole.LEDGER
+        return node_name not in dead_nodes and not (is_ledger and dead_nodes)
 
     def has_fault(self, node_name: str, *kinds: FaultKind) -> bool:
         return any(fault.kind in kinds and node_name in fault.nodes for fault in self._active_faults)
@@ -116,7 +126,8 @@ class FaultInjector:
                 sum(fault.sync_failure_percent for fault in faults),
             )
             self._set_disk_full(name, self.has_fault(name, FaultKind.FULL_DISK))
-            if self.has_fault(name, FaultKind.KILL, FaultKind.CLUSTER_RESTART):
+            is_dead = name in self._inspector.dead_nodes
+            if is_dead or self.has_fault(name, FaultKind.KILL, FaultKind.CLUSTER_RESTART):
                 await self._cluster.kill_nodes(name)
             elif self.has_fault(name, FaultKind.PAUSE, FaultKind.LONG_PAUSE):
                 await self._cluster.pause_nodes(name)
@@ -172,7 +183,7 @@ class FaultInjector:
             lost_keys = await asyncio.gather(
                 *(self._damage_disk(name, fault.kind, rng) for name in fault.nodes)
             )
-        await self._wait_for_recovery(site, set().union(*lost_keys))
+        await self._wait_for_recovery(fault.nodes, set().union(*lost_keys))
         self._disk_loss_site = None
 
     async def _take_snapshots(self, fault: Fault) -> None:
@@ -192,19 +203,22 @@ class FaultInjector:
                 for file_name in ("registers.sqlite", "batches.sqlite"):
                     corruption.corrupt_database(host.data_directory / file_name, rng)
             else:
-                await (host.erase_disk() if kind is FaultKind.EMPTY_DISK else host.restore_snapshot())
+                await (host.restore_snapshot() if kind is FaultKind.ROLLED_BACK_DISK else host.erase_disk())
+            if kind is FaultKind.HOST_DEATH:
+                self._inspector.dead_nodes.add(name)
         return keys
 
-    async def _wait_for_recovery(self, site: str, lost_keys: set[ObjectKey]) -> None:
-        """Wait until the site's voter has recovered, and each of `lost_keys` is at two sites again."""
-        while not await self._is_voter_recovered(site):
-            await asyncio.sleep(_POLL_INTERVAL_S)
+    async def _wait_for_recovery(self, nodes: tuple[str, ...], lost_keys: set[ObjectKey]) -> None:
+        """Wait until the living ledgers in `nodes` have recovered, and `lost_keys` are at two sites."""
+        for name in set(nodes) - self._inspector.dead_nodes:
+            while self._config.nodes[name].role is NodeRole.LEDGER and not await self._is_recovered(name):
+                await asyncio.sleep(_POLL_INTERVAL_S)
         for key in lost_keys:
             while not await asyncio.to_thread(self._inspector.is_at_two_sites, key):
                 await asyncio.sleep(_POLL_INTERVAL_S)
 
-    async def _is_voter_recovered(self, site: str) -> bool:
+    async def _is_recovered(self, ledger: str) -> bool:
         try:
-            return (await self._operator.get_site_status(site)).is_recovered
+            return (await self._operator.get_ledger_status(ledger)).is_recovered
         except RetryableError:
             return False

@@ -6,6 +6,7 @@ import msgspec
 
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.testbed.audit.schedule import Fault
+from polaris_relay.testbed.audit.workload import ImagePlan
 from polaris_relay.testbed.scenario.record import RunRecord
 
 
@@ -32,20 +33,40 @@ class CopyReport(msgspec.Struct, frozen=True):
 class ReferenceRecord(msgspec.Struct):
     field: str
     submitted_s: float
-    distributed_s: float | None = None
+    confirmed_s: float | None = None
     verified_sites: list[str] = []
 
 
+class SubmissionRecord(msgspec.Struct):
+    """What the camera declared and did for one image."""
+
+    plan: ImagePlan
+    detectors: list[str]
+    ready_s: float
+    """From this time on, the camera offered every file that it did not abandon."""
+    abandoned_detectors: list[str] = []
+    conflict_count: int = 0
+    """Cameras that were told that the image ID has other bytes."""
+    reprocess_s: float | None = None
+    """When the operator asked for the alerts that a batch named as failed."""
+    wrong_fetched_files: list[str] = []
+    """Names that `polaris fetch` omitted, added, or wrote with other bytes than the camera's."""
+
+
 class BatchRecord(msgspec.Struct):
-    """A committed batch as the ledgers store it at the end of the run."""
+    """A batch as a subscriber received it, and as the ledgers store it at the end of the run."""
 
     digest: str
-    field: str | None
+    parent_image_id: str | None
     reference_id: str | None
     sites: list[str]
-    """The sites whose ledger has exactly this batch for the image."""
-    wrong_detectors: dict[str, DetectorStatus]
-    """The detectors whose result differs from a pipeline run on the camera's own files."""
+    """The sites at which every living ledger has exactly this batch."""
+    correct_detectors: list[str]
+    """Subtracted detectors whose alerts equal a separate pipeline run on the camera's own files."""
+    wrong_detectors: list[str] = []
+    """Subtracted detectors whose alerts differ from that run."""
+    problems: dict[str, DetectorStatus] = {}
+    """The detectors for which the envelope names a reason instead of alerts."""
 
 
 class NodeRecord(msgspec.Struct):
@@ -58,6 +79,12 @@ class NodeRecord(msgspec.Struct):
 class AuditRecord(msgspec.Struct):
     run: RunRecord
     faults: list[InjectedFault] = []
+    submissions: dict[str, SubmissionRecord] = {}
+    ingest_errors: list[str] = []
+    slow_subscribers: list[str] = []
+    """Names of the subscribers that do not keep up on purpose."""
+    costly_request_counts: dict[str, int] = {}
+    """By HTTP status or error."""
     copy_reports: list[CopyReport] = []
     references: dict[str, ReferenceRecord] = {}
     batches: dict[str, BatchRecord] = {}

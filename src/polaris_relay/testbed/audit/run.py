@@ -2,49 +2,50 @@
 
 import asyncio
 import contextlib
-from collections import defaultdict
+import shutil
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
-from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.batch import CommittedBatch, DetectorStatus
+from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.pipeline.pool import WorkerPool
 from polaris_relay.runtime.host import raise_open_file_limit
-from polaris_relay.testbed.audit.clients import RecordingClients
-from polaris_relay.testbed.audit.copies import CopyInspector
+from polaris_relay.testbed.audit.alerts import create_batch_records, list_problems, list_subtracted_detectors
+from polaris_relay.testbed.audit.cameras import Cameras
+from polaris_relay.testbed.audit.claims import ClaimRecorder
+from polaris_relay.testbed.audit.copies import CopyInspector, read_file
 from polaris_relay.testbed.audit.evictions import EvictionLog
 from polaris_relay.testbed.audit.hosts import NodeHost, run_cluster_on_hosts
 from polaris_relay.testbed.audit.injector import FaultInjector
-from polaris_relay.testbed.audit.record import AuditRecord, BatchRecord, NodeRecord
+from polaris_relay.testbed.audit.paths import list_sites_with_path
+from polaris_relay.testbed.audit.product import ClientError, Product
+from polaris_relay.testbed.audit.record import AuditRecord, NodeRecord
 from polaris_relay.testbed.audit.schedule import FaultKind, draw_faults
-from polaris_relay.testbed.audit.workload import STANDIN_INTERVAL, Workload
+from polaris_relay.testbed.audit.subscribers import Subscribers
+from polaris_relay.testbed.audit.workload import STANDIN_INTERVAL, Disturbance, Workload
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
-from polaris_relay.testbed.scenario.definition import SubscriberTable
-from polaris_relay.testbed.scenario.faults import list_reachable_sites
+from polaris_relay.testbed.network.conditions import DIRECTIONS
 from polaris_relay.testbed.scenario.record import PathChange, RunClock, RunRecord
-from polaris_relay.testbed.scenario.subscribers import RecordingSubscriber
 from polaris_relay.testbed.site_pipeline import SITE_PIPELINE_ID
 
 LATE_FLAG_DEADLINE_S = 20.0
 """Shorter than the default, so that many deliveries fall on each side of it."""
 DRAIN_TIMEOUT_S = 300.0
 """Time after the last readout for the remaining faults, the backlog and one pass of the scrubber."""
+_RELAY_REPLACEMENT_TIMEOUT_S = 30.0
+"""For runs with host deaths. With the default, a site would restore a dead relay's files after the run."""
+_COSTLY_START_SHARE = 0.65
+_COSTLY_DURATION_SHARE = 0.35
 _POLL_INTERVAL_S = 0.1
 _DISK_POLL_INTERVAL_S = 2.0
-_SUBSCRIBERS = [
-    SubscriberTable(kind, site, filter=alert_filter)
-    for kind in ("library", "sse")
-    for site in ("base", "main")
-    for alert_filter in (None, "snr > 20")
-]
+_COMMAND_TIMEOUT_S = 60.0
 
 
 class AuditOptions(NamedTuple):
@@ -53,11 +54,28 @@ class AuditOptions(NamedTuple):
     fault_count: int
     cadence_s: float
     standin_interval: int = STANDIN_INTERVAL
+    ledgers_per_site: int = 1
+    drain_timeout_s: float = DRAIN_TIMEOUT_S
+    python_path: str = sys.executable
+    """The interpreter of the nodes, the client libraries and the commands."""
 
 
-def _edit_config(config: ClusterConfig) -> ClusterConfig:
-    settings = replace(config.cluster, pipeline_id=SITE_PIPELINE_ID, deadline_s=LATE_FLAG_DEADLINE_S)
-    return replace(config, cluster=settings)
+def _create_cluster_options(ledger_count: int) -> ClusterOptions:
+    def edit_config(config: ClusterConfig) -> ClusterConfig:
+        settings = replace(config.cluster, pipeline_id=SITE_PIPELINE_ID, deadline_s=LATE_FLAG_DEADLINE_S)
+        if ledger_count > 1:
+            settings = replace(settings, relay_replacement_timeout_s=_RELAY_REPLACEMENT_TIMEOUT_S)
+        return replace(config, cluster=settings)
+
+    return ClusterOptions(
+        profile="tiny",
+        network="netns",
+        rate_scale=4,
+        edit_config=edit_config,
+        ledgers_per_site=ledger_count,
+        relays_per_site=max(2, ledger_count),
+        gateways_per_site=ledger_count,
+    )
 
 
 async def run_audit(
@@ -65,16 +83,15 @@ async def run_audit(
 ) -> AuditRecord:
     """Run an audit in the empty `directory`, which keeps the logs and disk images."""
     raise_open_file_limit()
-    workload = await asyncio.to_thread(
-        Workload, directory / "camera", options.seed, options.image_count, options.standin_interval
-    )
-    cluster_options = ClusterOptions(profile="tiny", network="netns", rate_scale=4, edit_config=_edit_config)
+    sizes = options.image_count, options.cadence_s, options.standin_interval
+    workload = await asyncio.to_thread(Workload, directory / "camera", options.seed, *sizes)
+    cluster_options = _create_cluster_options(options.ledgers_per_site)
     async with (
-        run_cluster_on_hosts(directory, cluster_options) as (cluster, hosts),
-        AsyncIngestClient(cluster.config, directory / "camera") as ingest,
+        run_cluster_on_hosts(directory, cluster_options, options.python_path) as (cluster, hosts),
         AsyncOperatorClient(cluster.config) as operator,
     ):
-        return await _AuditRun(cluster, hosts, ingest, operator, workload, on_progress).record_run(options)
+        product = Product(options.python_path, cluster.config_path, directory / "clients")
+        return await _AuditRun(cluster, hosts, product, operator, workload, on_progress).record_run(options)
 
 
 class _AuditRun:
@@ -82,13 +99,14 @@ class _AuditRun:
         self,
         cluster: LocalCluster,
         hosts: dict[str, NodeHost],
-        ingest: AsyncIngestClient,
+        product: Product,
         operator: AsyncOperatorClient,
         workload: Workload,
         on_progress: Callable[[str], None],
     ) -> None:
         config = cluster.config
         self._cluster = cluster
+        self._product = product
         self._operator = operator
         self._workload = workload
         self._on_progress = on_progress
@@ -96,39 +114,43 @@ class _AuditRun:
         self._run = RunRecord(list(config.sites), config.cluster.deadline_s)
         self._record = AuditRecord(self._run)
         self._inspector = CopyInspector(config, workload.originals)
+        self._inspector.contested_keys.update(workload.second_camera_files)
         observers = self._inspector, self._record, self._clock
-        ledgers = {site: config.get_ledger(site) for site in config.sites}
         eviction_logs = {
-            site: EvictionLog(cluster.get_log_path(name), hosts[name].clock_offsets_s)
-            for site, name in ledgers.items()
+            site: [
+                EvictionLog(cluster.get_log_path(name), hosts[name].clock_offsets_s)
+                for name in config.list_ledgers(site)
+            ]
+            for site in config.sites
         }
-        self._clients = RecordingClients(ingest, operator, eviction_logs, *observers)
+        self._claims = ClaimRecorder(operator, eviction_logs, *observers)
+        self._cameras = Cameras(product, workload, self._claims, *observers)
+        self._subscribers = Subscribers(cluster, product, self._record, self._clock)
         self._injector = FaultInjector(cluster, hosts, operator, *observers, self._report_progress)
 
     async def record_run(self, options: AuditOptions) -> AuditRecord:
-        for reference in self._workload.references:
-            if not reference.image_index:
-                await self._clients.submit_reference(reference, 0)
-        async with asyncio.TaskGroup() as tasks:
+        async with self._cameras.start_clients(), asyncio.TaskGroup() as tasks:
             observers = [
                 tasks.create_task(self._monitor_paths()),
-                *(tasks.create_task(self._clients.poll_statuses(site)) for site in self._run.sites),
-                *(self._start_subscriber(tasks, "live", table) for table in _SUBSCRIBERS),
+                tasks.create_task(self._subscribers.receive_live_batches()),
+                *(tasks.create_task(self._claims.poll_statuses(site)) for site in self._run.sites),
             ]
+            for reference in self._workload.references:
+                if not reference.start_s:
+                    await self._cameras.submit_reference(reference, 0)
             try:
-                async with asyncio.timeout(options.image_count * options.cadence_s + DRAIN_TIMEOUT_S):
+                async with asyncio.timeout(options.image_count * options.cadence_s + options.drain_timeout_s):
                     await self._run_workload(options)
-                    self._report_progress("Every fault has ended and every image is saved")
+                    self._report_progress("Every fault and every ingest has ended")
                     for site in self._cluster.config.processing_sites:
-                        observers.append(
-                            self._start_subscriber(tasks, "replay", SubscriberTable("sse", site))
-                        )
+                        observers.append(tasks.create_task(self._subscribers.replay_batches(site)))
                     await self._wait_until_drained()
             except TimeoutError:
-                self._run.problems.append(f"not drained {DRAIN_TIMEOUT_S:g} s after the last readout")
+                self._run.problems.append(f"not drained {options.drain_timeout_s:g} s after the last readout")
             self._report_progress("Comparing every copy and every batch with the camera's files")
             await asyncio.to_thread(self._record_copies)
             await self._record_batches()
+            await self._record_fetches()
             await self._record_nodes()
             for task in observers:
                 task.cancel()
@@ -137,61 +159,84 @@ class _AuditRun:
     def _report_progress(self, message: str) -> None:
         self._on_progress(f"{self._clock.elapsed_s:6.1f} s  {message}")
 
-    def _start_subscriber(
-        self, tasks: asyncio.TaskGroup, prefix: str, table: SubscriberTable
-    ) -> asyncio.Task[None]:
-        name = f"{prefix}-{table.kind}-{table.site}-{len(self._run.subscribers)}"
-        subscriber = RecordingSubscriber(name, table, self._clock, lambda delivery: None)
-        if prefix == "replay":
-            subscriber.record.start_s = self._clock.elapsed_s
-        self._run.subscribers.append(subscriber.record)
-        return tasks.create_task(subscriber.receive_batches(self._cluster))
-
     async def _run_workload(self, options: AuditOptions) -> None:
         start_s, duration_s = self._clock.elapsed_s, options.image_count * options.cadence_s
+        costly_period = start_s + _COSTLY_START_SHARE * duration_s, _COSTLY_DURATION_SHARE * duration_s
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._subscribers.send_costly_requests(*costly_period))
             for fault in draw_faults(self._cluster.config, options.seed, options.fault_count, duration_s):
                 tasks.create_task(
                     self._injector.inject_fault(replace(fault, start_s=start_s + fault.start_s))
                 )
-            for index, key in enumerate(self._workload.image_keys):
-                tasks.create_task(self._clients.submit_image(key, start_s + index * options.cadence_s))
+            for index, plan in enumerate(self._workload.plans):
+                tasks.create_task(self._cameras.submit_image(plan, start_s + index * options.cadence_s))
             for reference in self._workload.references:
-                if reference.image_index:
-                    time_s = start_s + reference.image_index * options.cadence_s
-                    tasks.create_task(self._clients.submit_reference(reference, time_s))
+                if reference.start_s:
+                    tasks.create_task(self._cameras.submit_reference(reference, start_s + reference.start_s))
 
     async def _monitor_paths(self) -> None:
-        changes = self._run.path_changes
+        cluster, changes = self._cluster, self._run.path_changes
+        disk_faults = FaultKind.FULL_DISK, FaultKind.FAILED_FSYNC
         while True:
-            sites = list(filter(self._can_publish, list_reachable_sites(self._cluster)))
+            running_nodes = {
+                name for name in cluster.config.nodes if cluster.get_node_state(name) == "running"
+            }
+            unwritable_nodes = {
+                name for name in running_nodes if self._injector.has_fault(name, *disk_faults)
+            }
+            links = [
+                name
+                for name in cluster.config.links
+                if all(cluster.get_link_conditions(name, direction).state == "up" for direction in DIRECTIONS)
+            ]
+            sites = list_sites_with_path(cluster.config, running_nodes, unwritable_nodes, links)
             if not changes or changes[-1].sites != sites:
                 changes.append(PathChange(self._clock.elapsed_s, sites))
             await asyncio.sleep(_POLL_INTERVAL_S)
 
-    def _can_publish(self, site: str) -> bool:
-        """Whether the summit can store an image, and its ledger and that of `site` can store a vote."""
-        config = self._cluster.config
-        groups = [
-            config.list_nodes("summit", NodeRole.RELAY),
-            *([config.get_ledger(s)] for s in ("summit", site)),
-        ]
-        return not any(
-            all(self._injector.has_fault(name, FaultKind.FULL_DISK, FaultKind.FAILED_FSYNC) for name in names)
-            for names in groups
-        )
-
     async def _wait_until_drained(self) -> None:
-        image_count = len(self._run.images)
-        while any(len(subscriber.deliveries) < image_count for subscriber in self._run.subscribers):
+        batches = self._subscribers.batches
+        while self._run.images.keys() - batches.keys():
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        await self._reprocess_failures()
+        while await asyncio.to_thread(self._lacks_alerts):
+            await asyncio.sleep(_DISK_POLL_INTERVAL_S)
+        while any(len(subscriber.deliveries) < len(batches) for subscriber in self._run.subscribers):
             await asyncio.sleep(_POLL_INTERVAL_S)
         self._report_progress("Every subscriber has every batch")
         for key in self._workload.originals:
             while await asyncio.to_thread(self._inspector.list_identical_sites, key) != self._run.sites:
                 await asyncio.sleep(_DISK_POLL_INTERVAL_S)
         for site in self._run.sites:
-            while len(await asyncio.to_thread(self._inspector.read_batches, site)) < image_count:
+            while batches.keys() - await asyncio.to_thread(self._inspector.read_batches, site):
                 await asyncio.sleep(_DISK_POLL_INTERVAL_S)
+
+    async def _reprocess_failures(self) -> None:
+        """Act on each named failure as an operator would. A missing file needs no operator."""
+        for batch in list(self._subscribers.batches.values()):
+            image_id = batch.envelope.parent_image_id or batch.envelope.image_id
+            if (submission := self._record.submissions.get(image_id)) is None:
+                continue
+            if set(list_problems(batch.envelope, submission.detectors).values()) - {DetectorStatus.MISSING}:
+                submission.reprocess_s = self._clock.elapsed_s
+                try:
+                    await self._product.run_command("operator", "reprocess", image_id)
+                except ClientError as error:
+                    self._run.problems.append(f"polaris reprocess {image_id} failed: {error}")
+
+    def _lacks_alerts(self) -> bool:
+        """Whether the delivered batches omit a detector that the camera has not abandoned."""
+        delivered = {
+            (batch.manifest.parent_image_id or image_id, detector)
+            for image_id, batch in self._inspector.read_batches("main").items()
+            if image_id in self._subscribers.batches
+            for detector in list_subtracted_detectors(batch)
+        }
+        return any(
+            (image_id, detector) not in delivered and detector not in submission.abandoned_detectors
+            for image_id, submission in self._record.submissions.items()
+            for detector in submission.detectors
+        )
 
     def _record_copies(self) -> None:
         for image_id, image in self._run.images.items():
@@ -201,31 +246,48 @@ class _AuditRun:
             reference.verified_sites = self._inspector.list_identical_sites(key)
 
     async def _record_batches(self) -> None:
-        versions: dict[str, dict[str, list[CommittedBatch]]] = defaultdict(lambda: defaultdict(list))
-        for site in self._run.sites:
-            for batch in await asyncio.to_thread(self._inspector.read_batches, site):
-                versions[batch.manifest.object_id][site].append(batch)
-        async with contextlib.AsyncExitStack() as stack:
-            pool = WorkerPool(4, {})
-            await pool.start()
-            stack.push_async_callback(pool.close)
-            for image_id, batches_by_site in versions.items():
-                batch = next(iter(batches_by_site.values()))[0]
-                self._record.batches[image_id] = BatchRecord(
-                    batch.digest,
-                    batch.manifest.exposure.field,
-                    batch.manifest.reference_id,
-                    [site for site, batches in batches_by_site.items() if batches == [batch]],
-                    await self._workload.find_wrong_detectors(batch, pool),
-                )
+        batches_by_site: dict[str, dict[str, CommittedBatch]] = {
+            site: await asyncio.to_thread(self._inspector.read_batches, site) for site in self._run.sites
+        }
+        async with self._product.start_program("pipeline") as program:
+            self._record.batches = await create_batch_records(
+                self._subscribers.batches, batches_by_site, self._workload.originals, program
+            )
+
+    async def _record_fetches(self) -> None:
+        for image_id, submission in self._record.submissions.items():
+            if submission.plan.disturbance is Disturbance.NONE:
+                continue
+            directory = self._product.directory / "fetched"
+            # A partial image has a non-zero exit status. A failure shows in the files.
+            with contextlib.suppress(ClientError, TimeoutError):
+                async with asyncio.timeout(_COMMAND_TIMEOUT_S):
+                    await self._product.run_command("operator", "fetch", image_id, "--output", directory)
+            expected = {
+                path.name: path.read_bytes() for path in self._workload.originals[submission.plan.key]
+            }
+            names = expected.keys() | {path.name for path in directory.glob("*")}
+            submission.wrong_fetched_files = sorted(
+                name for name in names if read_file(directory / name) != expected.get(name)
+            )
+            shutil.rmtree(directory, ignore_errors=True)
 
     async def _record_nodes(self) -> None:
         """Run last, because a verification starts repairs."""
+        partial_subjects = {
+            f"image/{image_id}"
+            for image_id, item in self._record.submissions.items()
+            if item.abandoned_detectors
+        }
         try:
             await self._cluster.wait_until_ready()
             for site in self._run.sites:
                 report = await asyncio.wait_for(self._operator.verify_site(site), DRAIN_TIMEOUT_S)
-                self._run.problems += [f"verify at {site} reports {problem}" for problem in report.problems]
+                self._run.problems += [
+                    f"verify at {site} reports {problem}"
+                    for problem in report.problems
+                    if not (problem.problem == "partial" and problem.subject in partial_subjects)
+                ]
         except (PolarisError, TimeoutError) as error:
             self._run.problems.append(f"the final verification failed: {error!r}")
         for name in self._cluster.list_nodes():

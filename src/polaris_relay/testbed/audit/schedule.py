@@ -15,8 +15,12 @@ _LONG_DURATION_RANGE_S = (35.0, 70.0)
 """Longer than the watchdog and seal timeouts."""
 _LONG_FAULT_SHARE = 0.04
 _WHOLE_SITE_SHARE = 0.35
+_WHOLE_HOST_SHARE = 0.5
 _CLOCK_OFFSETS_S = (-86_400, -3600, -90, 90, 3600, 86_400)
 _SYNC_FAILURE_PERCENTS = (10, 50, 100)
+_MAX_OUTAGE_S = 100.0
+_HOST_DEATH_PERIOD = (0.3, 0.9)
+"""As shares of the run."""
 
 
 class FaultKind(enum.StrEnum):
@@ -38,6 +42,10 @@ class FaultKind(enum.StrEnum):
     FULL_DISK = enum.auto()
     FAILED_FSYNC = enum.auto()
     CLOCK_STEP = enum.auto()
+    OCEAN_OUTAGE = enum.auto()
+    """Once in each run, and longer than the deadline. A reference is added meanwhile."""
+    HOST_DEATH = enum.auto()
+    """Once at each site with three ledgers. A ledger, a relay and a gateway never return."""
 
 
 _KIND_WEIGHTS = {
@@ -88,7 +96,27 @@ def draw_faults(config: ClusterConfig, seed: int, fault_count: int, duration_s: 
         _draw_fault(config, rng, kind, rng.uniform(0, duration_s))
         for kind in itertools.islice(itertools.cycle(kinds), fault_count)
     ]
+    ocean_links = tuple(_list_cut_links(config, ["summit", "base"], is_one_way=False))
+    faults.append(Fault(FaultKind.OCEAN_OUTAGE, *get_outage_period(duration_s), seed, links=ocean_links))
+    for site in config.sites:
+        if len(hosts := _list_hosts(config, site)) > 1:
+            start_s = duration_s * rng.uniform(*_HOST_DEATH_PERIOD)
+            faults.append(Fault(FaultKind.HOST_DEATH, start_s, 0, seed, nodes=rng.choice(hosts)))
     return sorted(faults, key=lambda fault: fault.start_s)
+
+
+def get_outage_period(run_duration_s: float) -> tuple[float, float]:
+    """Return the start and the duration of the ocean outage."""
+    return 0.15 * run_duration_s, min(_MAX_OUTAGE_S, 0.45 * run_duration_s)
+
+
+def _list_hosts(config: ClusterConfig, site: str) -> list[tuple[str, ...]]:
+    """Return the nodes of each ledger's host, which also runs the relay and the gateway of the same index."""
+    nodes_by_role = [config.list_nodes(site, role) for role in NodeRole]
+    return [
+        tuple(nodes[index] for nodes in nodes_by_role if index < len(nodes))
+        for index in range(len(config.list_ledgers(site)))
+    ]
 
 
 def _draw_fault(config: ClusterConfig, rng: random.Random, kind: FaultKind, start_s: float) -> Fault:
@@ -108,20 +136,26 @@ def _draw_fault(config: ClusterConfig, rng: random.Random, kind: FaultKind, star
 
 
 def _draw_links(config: ClusterConfig, rng: random.Random, kind: FaultKind) -> list[tuple[str, Direction]]:
-    links = {name: link.sites for name, link in config.links.items() if link.role == "relay"}
     if kind is FaultKind.LINK_DOWN:
-        name = rng.choice(list(links))
+        name = rng.choice([name for name, link in config.links.items() if link.role == "relay"])
         return [(name, "forward"), (name, "reverse")]
     if kind not in (FaultKind.SILENT_PARTITION, FaultKind.ONE_WAY_PARTITION):
         return []
     muted_sites = rng.sample(list(config.sites), rng.randrange(1, len(config.sites)))
+    return _list_cut_links(config, muted_sites, is_one_way=kind is FaultKind.ONE_WAY_PARTITION)
+
+
+def _list_cut_links(
+    config: ClusterConfig, muted_sites: list[str], *, is_one_way: bool
+) -> list[tuple[str, Direction]]:
     cut: list[tuple[str, Direction]] = []
-    for name, (first_site, second_site) in links.items():
-        if (first_site in muted_sites) == (second_site in muted_sites):
+    for name, link in config.links.items():
+        first_site, second_site = link.sites
+        if link.role != "relay" or (first_site in muted_sites) == (second_site in muted_sites):
             continue
-        if kind is FaultKind.SILENT_PARTITION or first_site in muted_sites:
+        if not is_one_way or first_site in muted_sites:
             cut.append((name, "forward"))
-        if kind is FaultKind.SILENT_PARTITION or second_site in muted_sites:
+        if not is_one_way or second_site in muted_sites:
             cut.append((name, "reverse"))
     return cut
 
@@ -140,4 +174,9 @@ def _draw_nodes(config: ClusterConfig, rng: random.Random, kind: FaultKind) -> l
             roles = list(NodeRole)
     site = rng.choice(list(config.sites))
     nodes = [name for role in roles for name in config.list_nodes(site, role)]
-    return nodes if rng.random() < _WHOLE_SITE_SHARE else [rng.choice(nodes)]
+    if rng.random() < _WHOLE_SITE_SHARE:
+        return nodes
+    if len(hosts := _list_hosts(config, site)) > 1 and rng.random() < _WHOLE_HOST_SHARE:
+        host = rng.choice(hosts)
+        return [name for name in nodes if name in host]
+    return [rng.choice(nodes)]

@@ -1,92 +1,164 @@
-"""The images and references of an audit, and the results that they should yield."""
+"""The images and references of an audit, and how the camera submits each."""
 
-import asyncio
+import enum
+import itertools
+import random
 from pathlib import Path
 from typing import NamedTuple
 
-import numpy as np
-from msgspec.structs import replace
+import msgspec
 
-from polaris_relay.model.batch import DETECTION_FIELDS, CommittedBatch, DetectorResult, DetectorStatus
-from polaris_relay.model.config import Settings
-from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import DetectorTask
-from polaris_relay.pipeline.pool import WorkerPool
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.testbed.audit.schedule import get_outage_period
 from polaris_relay.testbed.scenario.camera import get_image_key
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky, get_field_name
+from polaris_relay.testbed.sky.generator import SkyProfile
 
 STANDIN_INTERVAL = 100
-"""By default, one image in this many is a 60 MB frame. The others are tiny frames of another field."""
+"""By default, one image in this many is a 60 MB frame."""
 _REPLACEMENT_COUNT = 3
 _THREAD_COUNT = 4
-_MAX_SITE_FLUX_BIAS = 0.01
+_DISTURBANCE_INTERVAL = 7
+_DELAYS_S = (4.0, 36.0, 36.0)
+"""The audit's shortened deadline and the 30 s seal timeout of release 0.3.0 lie between the two values."""
+_OUTAGE_DETECTION_S = 4.0
+_NEW_FIELD_IMAGE_COUNT = 4
+
+_TINY_FIELD, _STANDIN_FIELD, _MANY_FILES_FIELD, _NEW_FIELD = range(4)
+_FIELD_PROFILES = (
+    PROFILES["tiny"],
+    PROFILES["standin"],
+    # A client uploads a few files at a time, so a signal finds this frame half uploaded.
+    SkyProfile(36, 200, 360, star_count=15, frame_bytes=3_120_000, pixel_noise=5000.0),
+    PROFILES["tiny"],
+)
+
+
+class IngestMethod(enum.StrEnum):
+    PYTHON = enum.auto()
+    COMMAND = enum.auto()
+    WATCHER = enum.auto()
+    SEVERAL_HOSTS = enum.auto()
+
+
+class Disturbance(enum.StrEnum):
+    NONE = enum.auto()
+    STALL = enum.auto()
+    """The client is paused after its first file. With a watcher or several hosts, most files are late."""
+    STRAGGLER = enum.auto()
+    """A third of the files is late."""
+    CLIENT_DEATH = enum.auto()
+    """The client is killed after its first file, and started again."""
+    DEAD_READOUT_HOST = enum.auto()
+    """A third of the files never comes, and the camera abandons it."""
+    SECOND_CAMERA = enum.auto()
+    """Another camera submits other bytes under the same image ID and file names."""
+
+
+_DISTURBED_CASES = [
+    *itertools.product(IngestMethod, (Disturbance.STALL, Disturbance.CLIENT_DEATH)),
+    (IngestMethod.WATCHER, Disturbance.STRAGGLER),
+    (IngestMethod.SEVERAL_HOSTS, Disturbance.STRAGGLER),
+    (IngestMethod.SEVERAL_HOSTS, Disturbance.DEAD_READOUT_HOST),
+    (IngestMethod.PYTHON, Disturbance.SECOND_CAMERA),
+]
+_METHOD_WEIGHTS = (4, 1, 2, 3)
+
+
+class ImagePlan(msgspec.Struct, frozen=True):
+    key: ObjectKey
+    field_index: int
+    method: IngestMethod
+    disturbance: Disturbance = Disturbance.NONE
+    delay_s: float = 0.0
+    """Duration of the disturbance."""
+    reference_id: str | None = None
+    """The reference that the camera names."""
+
+    @property
+    def field(self) -> str:
+        return get_field_name(self.field_index)
 
 
 class Reference(NamedTuple):
     key: ObjectKey
     field: str
-    image_index: int
-    """The reference is added at the readout of this image, or before the run if this is 0."""
+    start_s: float
+    """Time after the first readout at which the reference is added. With 0, it is added before the run."""
+    wait: str = "distributed"
+
+
+def get_detector(path: Path) -> str:
+    return path.name.partition(".")[0]
+
+
+def _create_reference_key(index: int) -> ObjectKey:
+    return ObjectKey(ObjectKind.REFERENCE, f"reference-{index}")
+
+
+def plan_images(seed: int, image_count: int, cadence_s: float, standin_interval: int) -> list[ImagePlan]:
+    rng = random.Random(seed)
+    cases = itertools.cycle(rng.sample(_DISTURBED_CASES, len(_DISTURBED_CASES)))
+    new_field_index = int((get_outage_period(image_count * cadence_s)[0] + _OUTAGE_DETECTION_S) / cadence_s)
+    plans = []
+    for index in range(image_count):
+        key, (method,) = get_image_key(index), rng.choices(list(IngestMethod), _METHOD_WEIGHTS)
+        if 0 < index - new_field_index <= _NEW_FIELD_IMAGE_COUNT:
+            reference_id = _create_reference_key(_NEW_FIELD).object_id if index % 2 else None
+            plans.append(ImagePlan(key, _NEW_FIELD, IngestMethod.PYTHON, reference_id=reference_id))
+        elif index % standin_interval == standin_interval // 2:
+            plans.append(ImagePlan(key, _STANDIN_FIELD, IngestMethod.SEVERAL_HOSTS))
+        elif index % _DISTURBANCE_INTERVAL == 0:
+            plans.append(ImagePlan(key, _MANY_FILES_FIELD, *next(cases), rng.choice(_DELAYS_S)))
+        else:
+            plans.append(ImagePlan(key, _TINY_FIELD, method))
+    return plans
 
 
 class Workload:
     """Every image and reference has different bytes, so a copy or batch under the wrong ID is noticed."""
 
-    def __init__(self, directory: Path, seed: int, image_count: int, standin_interval: int) -> None:
+    def __init__(
+        self, directory: Path, seed: int, image_count: int, cadence_s: float, standin_interval: int
+    ) -> None:
         """Blocks while it writes the files under `directory`."""
-        tiny, standin = (SyntheticSky(PROFILES[name], seed) for name in ("tiny", "standin"))
-        self._directory = directory
-        self.originals: dict[ObjectKey, list[Path]] = {}
+        self.plans = plan_images(seed, image_count, cadence_s, standin_interval)
         self.references: list[Reference] = []
-        self.image_keys = [get_image_key(index) for index in range(image_count)]
-        for field_index, sky in enumerate((tiny, standin)):
-            key = self._add_reference(field_index, 0)
+        self.originals: dict[ObjectKey, list[Path]] = {}
+        """The declared files. The camera removes abandoned ones, and enters those of a winning camera."""
+        self.second_camera_files: dict[ObjectKey, list[Path]] = {}
+        skies = [SyntheticSky(profile, seed) for profile in _FIELD_PROFILES]
+        duration_s = image_count * cadence_s
+        spare_indexes = itertools.count(image_count)
+
+        def write_exposure(name: str, field_index: int, index: int, alert_count: int | None) -> list[Path]:
+            exposure = skies[field_index].write_exposure(
+                directory / name,
+                index,
+                field_index=field_index,
+                alert_count=alert_count,
+                thread_count=_THREAD_COUNT,
+            )
+            return exposure.paths
+
+        for field_index, sky in enumerate(skies):
+            key = _create_reference_key(field_index)
+            reference = Reference(key, get_field_name(field_index), 0)
+            if field_index == _NEW_FIELD:
+                start_s = get_outage_period(duration_s)[0] + _OUTAGE_DETECTION_S
+                reference = reference._replace(start_s=start_s, wait="saved")
+            self.references.append(reference)
             self.originals[key] = sky.write_reference(
                 directory / key.object_id, field_index=field_index, thread_count=_THREAD_COUNT
             )
         for index in range(1, _REPLACEMENT_COUNT + 1):
-            key = self._add_reference(0, index * image_count // (_REPLACEMENT_COUNT + 1))
-            exposure = tiny.write_exposure(directory / key.object_id, image_count + index, alert_count=0)
-            self.originals[key] = exposure.paths
-        for index, key in enumerate(self.image_keys):
-            field_index = int(index % standin_interval == standin_interval // 2)
-            exposure = (tiny, standin)[field_index].write_exposure(
-                directory / key.object_id, index, field_index=field_index, thread_count=_THREAD_COUNT
-            )
-            self.originals[key] = exposure.paths
-
-    async def find_wrong_detectors(
-        self, batch: CommittedBatch, pool: WorkerPool
-    ) -> dict[str, DetectorStatus]:
-        """Compare `batch` with the built-in pipeline's results for the camera's files."""
-        results = await asyncio.gather(*(self._run_task(task, pool) for task in batch.manifest.list_tasks()))
-        expected = {result.detector: result for result in results}
-        actual = batch.decode_batch().results
-        wrong_detectors = {
-            result.detector: result.status
-            for result in actual
-            if result.status is not DetectorStatus.OK
-            or result.detector not in expected
-            or not _has_same_detections(result, expected[result.detector])
-        }
-        if len(actual) != len(self.originals[batch.manifest.object_key]):
-            wrong_detectors[f"result_count={len(actual)}"] = DetectorStatus.OK
-        return wrong_detectors
-
-    def _add_reference(self, field_index: int, image_index: int) -> ObjectKey:
-        key = ObjectKey(ObjectKind.REFERENCE, f"reference-{len(self.references)}")
-        self.references.append(Reference(key, get_field_name(field_index), image_index))
-        return key
-
-    async def _run_task(self, task: DetectorTask, pool: WorkerPool) -> DetectorResult:
-        paths = self._get_path(task.science), self._get_path(task.reference)
-        return await pool.run_task(replace(task, pipeline_id=Settings().pipeline_id), *paths, (0, 0.0))
-
-    def _get_path(self, file: FileKey) -> Path:
-        return self._directory / file.object_key.object_id / file.name
-
-
-def _has_same_detections(result: DetectorResult, expected_result: DetectorResult) -> bool:
-    actual, expected = (np.frombuffer(r.detections, DETECTION_FIELDS) for r in (result, expected_result))
-    is_equal = all(np.array_equal(actual[name], expected[name]) for name in ("x", "y", "psfFluxErr"))
-    return is_equal and np.allclose(actual["psfFlux"], expected["psfFlux"], rtol=_MAX_SITE_FLUX_BIAS)
+            key = _create_reference_key(len(self.references))
+            start_s = index * duration_s / (_REPLACEMENT_COUNT + 1)
+            self.references.append(Reference(key, get_field_name(_TINY_FIELD), start_s))
+            self.originals[key] = write_exposure(key.object_id, _TINY_FIELD, next(spare_indexes), 0)
+        for index, plan in enumerate(self.plans):
+            self.originals[plan.key] = write_exposure(plan.key.object_id, plan.field_index, index, None)
+            if plan.disturbance is Disturbance.SECOND_CAMERA:
+                self.second_camera_files[plan.key] = write_exposure(
+                    f"{plan.key.object_id}-second", plan.field_index, next(spare_indexes), None
+                )

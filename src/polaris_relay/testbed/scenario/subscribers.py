@@ -40,7 +40,7 @@ class RecordingSubscriber:
         """Run until cancelled."""
         await (self._read_sse(cluster) if self._table.kind == "sse" else self._read_with_library(cluster))
 
-    def _record_delivery(self, batch: BatchEnvelope, alerts: bytes) -> None:
+    def record_delivery(self, batch: BatchEnvelope, alerts: bytes) -> None:
         delivery = _create_delivery(batch, self._clock.elapsed_s, blake3(alerts).hexdigest())
         self.record.deliveries.append(delivery)
         self._on_delivery(delivery)
@@ -49,7 +49,7 @@ class RecordingSubscriber:
         access = (cluster.list_gateway_urls(self._table.site), cluster.subscriber_token, cluster.ca_path)
         async with AsyncSubscriber(*access, filter=self._table.filter, start="earliest") as subscriber:
             async for batch in subscriber:
-                self._record_delivery(batch, batch.records)
+                self.record_delivery(batch, batch.records)
 
     async def _read_sse(self, cluster: LocalCluster) -> None:
         """Behave like a browser's EventSource: reconnect with the last event ID, and filter no duplicates."""
@@ -69,7 +69,7 @@ class RecordingSubscriber:
         async for event in _parse_events(response.content.iter_any()):
             if event.get(b"event") == b"batch":
                 batch = msgspec.json.decode(event[b"data"], type=_JsonBatch)
-                self._record_delivery(batch, bytes(batch.alerts))
+                self.record_delivery(batch, bytes(batch.alerts))
             if b"id" in event:
                 headers[CURSOR_HEADER] = event[b"id"].decode()
 
