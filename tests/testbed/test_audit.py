@@ -1,15 +1,24 @@
 """Each check of the promise audit passes a correct record, and fails the same record with one defect."""
 
+import itertools
 import random
 import time
+from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model.batch import DetectorStatus
+from polaris_relay.model.batch import Batch, CommittedBatch, DetectorResult, DetectorStatus
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Exposure, Manifest
+from polaris_relay.model.records import encode_record
+from polaris_relay.model.stream import BatchEnvelope, DetectorProblem
+from polaris_relay.testbed.audit.alerts import create_batch_records
 from polaris_relay.testbed.audit.checks import CHECKS
 from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.audit.corruption import flip_bit
+from polaris_relay.testbed.audit.paths import list_sites_with_path
 from polaris_relay.testbed.audit.record import (
     AuditRecord,
     BatchRecord,
@@ -17,17 +26,30 @@ from polaris_relay.testbed.audit.record import (
     InjectedFault,
     NodeRecord,
     ReferenceRecord,
+    SubmissionRecord,
 )
-from polaris_relay.testbed.audit.schedule import Fault, FaultKind, draw_faults
+from polaris_relay.testbed.audit.schedule import Fault, FaultKind, draw_faults, get_outage_period
+from polaris_relay.testbed.audit.subscribers import ReceivedBatch
+from polaris_relay.testbed.audit.workload import Disturbance, ImagePlan, IngestMethod, plan_images
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.scenario.camera import get_image_key
+from polaris_relay.testbed.scenario.record import PathChange
 from tests.testbed.test_promise_checker import DELIVERY, IMAGE_ID, LATE_DELIVERY, SITES, create_record
 
 CONFIG = plan_cluster(ClusterOptions()).config
-BATCH = BatchRecord(DELIVERY.batch_digest, "field", "old", SITES, {})
-REFERENCE = ReferenceRecord("field", 0, 1, SITES)
-RECORD = AuditRecord(create_record(), references={"old": REFERENCE}, batches={IMAGE_ID: BATCH})
+THREE_HOSTS = plan_cluster(ClusterOptions(ledgers_per_site=3, relays_per_site=3, gateways_per_site=3)).config
+BATCH = BatchRecord(DELIVERY.batch_digest, None, "old", SITES, ["A", "B"])
+PLAN = ImagePlan(get_image_key(0), 0, IngestMethod.PYTHON)
+SUBMISSION = SubmissionRecord(PLAN, ["A", "B"], 10.0)
+REFERENCE = ReferenceRecord(PLAN.field, 0, 1, SITES)
+RECORD = AuditRecord(
+    create_record(),
+    submissions={IMAGE_ID: SUBMISSION},
+    references={"old": REFERENCE},
+    batches={IMAGE_ID: BATCH},
+)
 DATABASE_EXIT = {"nodes": {"main-ledger": NodeRecord(1, ["DatabaseLostError"])}}
+MISSING, FAILED, NO_REFERENCE = DetectorStatus.MISSING, DetectorStatus.FAILED, DetectorStatus.NO_REFERENCE
 
 
 def change_run(**values):
@@ -38,6 +60,11 @@ def change_batch(**values):
     return {"batches": {IMAGE_ID: replace(BATCH, **values)}}
 
 
+def change_submission(disturbance=Disturbance.NONE, **values):
+    plan = replace(PLAN, disturbance=disturbance)
+    return {"submissions": {IMAGE_ID: replace(SUBMISSION, plan=plan, **values)}}
+
+
 def add_report(claim, holders):
     return {"copy_reports": [CopyReport(claim, IMAGE_ID, "summit", 11, holders)]}
 
@@ -46,48 +73,178 @@ def add_fault(kind, node_name):
     return {"faults": [InjectedFault(Fault(kind, 0, 0, 0, (node_name,)), 20, 21)]}
 
 
-FAILED_DETECTOR = change_run(saved_s=50) | change_batch(wrong_detectors={"D": DetectorStatus.FAILED})
+def add_outage(start_s, stop_s):
+    """The subscriber at main has the batch 90 s after its readout at 10 s."""
+    changes = [PathChange(0, ["main", "base"]), PathChange(start_s, []), PathChange(stop_s, ["main", "base"])]
+    return {"run": replace(create_record([LATE_DELIVERY]), path_changes=changes)}
+
+
+def add_supplement(
+    reason=MISSING, held_s=50, received_s=52, is_late=False, subscriber_count=2, **supplement_values
+):
+    """The image's batch names `reason` for detector B, whose alerts a supplementary image has."""
+    run = create_record(held_s=held_s, saved_s=51)
+    delivery = replace(DELIVERY, image_id="supplement", received_s=received_s, is_late=is_late)
+    for subscriber in run.subscribers[:subscriber_count]:
+        subscriber.deliveries.append(delivery)
+    parent = replace(BATCH, correct_detectors=["A"], problems={"B": reason} if reason else {})
+    supplement = replace(
+        BATCH, **{"parent_image_id": IMAGE_ID, "correct_detectors": ["B"]} | supplement_values
+    )
+    return {"run": run, "batches": {IMAGE_ID: parent, "supplement": supplement}}
+
+
+NAMED_AS_MISSING = change_run(held_s=50) | change_batch(correct_detectors=["A"], problems={"B": MISSING})
+LATE_RUN = change_run(deliveries=[LATE_DELIVERY])
 
 
 @pytest.mark.parametrize(
     ("values", "expected"),
     [
-        ({}, None),
-        (add_report("saved", ["summit", "base"]), None),
-        (add_report("saved", ["summit"]), "P1"),
-        (add_report("ingested", ["base"]), "P1"),
-        (add_report("held", []), "P1"),
-        (change_run(saved_s=None), "P1"),
-        (change_run(verified_sites=SITES[:3]), "P2"),
-        (change_batch(sites=SITES[1:]), "P2"),
-        ({"batches": {}}, "P2"),
-        ({"references": {"old": replace(REFERENCE, verified_sites=SITES[1:])}}, "P2"),
-        (change_run(deliveries=[DELIVERY, DELIVERY]), "P3"),
-        (change_batch(digest="other"), "P3"),
-        (change_run(deliveries=[LATE_DELIVERY]), "P4 on time"),
-        (change_run(deliveries=[replace(DELIVERY, is_late=True)]), "P4 correct late"),
-        (change_batch(wrong_detectors={"D": DetectorStatus.OK}), "Alerts"),
-        (change_batch(wrong_detectors={"D": DetectorStatus.MISSING}), "Alerts"),
-        (FAILED_DETECTOR | add_fault(FaultKind.EMPTY_DISK, "base-relay-0"), "Alerts"),
-        (FAILED_DETECTOR | add_fault(FaultKind.EMPTY_DISK, "summit-relay-0"), None),
-        (change_batch(reference_id=None), "Newest"),
-        ({"references": {"old": REFERENCE, "new": ReferenceRecord("field", 2, 3, SITES)}}, "Newest"),
-        ({"nodes": {"main-ledger": NodeRecord(1, [])}}, "No crash"),
-        (DATABASE_EXIT, "No crash"),
-        (DATABASE_EXIT | add_fault(FaultKind.DELETED_CATALOG, "main-ledger"), None),
-        ({"run": replace(create_record(), problems=["not drained"])}, "Recovery"),
+        ({}, []),
+        (add_report("saved", ["summit", "base"]), []),
+        (add_report("saved", ["summit"]), ["P1"]),
+        (add_report("ingested", ["base"]), ["P1"]),
+        (add_report("held", []), ["P1"]),
+        (change_run(saved_s=None), ["P1"]),
+        ({"ingest_errors": ["the summit refused the pixels"]}, ["Ingest"]),
+        (change_submission(Disturbance.SECOND_CAMERA, conflict_count=1), []),
+        (change_submission(Disturbance.SECOND_CAMERA, conflict_count=0), ["Ingest"]),
+        (change_submission(Disturbance.SECOND_CAMERA, conflict_count=2), ["Ingest"]),
+        (change_submission(wrong_fetched_files=["B.fits"]), ["Ingest"]),
+        (change_run(verified_sites=SITES[:3]), ["P2"]),
+        (change_batch(sites=SITES[1:]), ["P2"]),
+        ({"batches": {}}, ["P2", "Alerts"]),
+        (add_supplement(sites=SITES[1:]), ["P2"]),
+        ({"references": {"old": replace(REFERENCE, verified_sites=SITES[1:])}}, ["P2"]),
+        (change_run(deliveries=[DELIVERY, DELIVERY]), ["P3"]),
+        (change_batch(digest="other"), ["P3"]),
+        (add_supplement(subscriber_count=1), ["P3", "P4 on time"]),
+        (add_supplement(parent_image_id=None), ["P3", "Alerts"]),
+        (LATE_RUN, ["P4 on time"]),
+        (LATE_RUN | {"slow_subscribers": ["b"]}, []),
+        (LATE_RUN | change_submission(Disturbance.STALL, ready_s=50), []),
+        (LATE_RUN | change_submission(Disturbance.STRAGGLER, ready_s=50), ["P4 on time"]),
+        (add_outage(20, 60), []),
+        (add_outage(20, 40), ["P4 on time"]),
+        (add_supplement(received_s=100, is_late=True) | change_submission(ready_s=50), []),
+        (add_supplement(received_s=120, is_late=True) | change_submission(ready_s=50), ["P4 on time"]),
+        (change_run(deliveries=[replace(DELIVERY, is_late=True)]), ["P4 correct late"]),
+        (add_supplement(received_s=100) | change_submission(ready_s=50), ["P4 correct late"]),
+        (
+            change_run(deliveries=[replace(LATE_DELIVERY, is_late=False)]) | {"slow_subscribers": ["b"]},
+            ["P4 correct late"],
+        ),
+        (change_batch(correct_detectors=["A"], wrong_detectors=["B"]), ["Alerts"]),
+        (change_batch(correct_detectors=["A"]), ["Alerts"]),
+        (NAMED_AS_MISSING, ["Alerts"]),
+        (NAMED_AS_MISSING | change_submission(abandoned_detectors=["B"]), []),
+        (add_supplement(), []),
+        (add_supplement(correct_detectors=["A", "B"]), ["Alerts"]),
+        (add_supplement(reason=None), ["Alerts"]),
+        (add_supplement(held_s=11), ["Alerts"]),
+        (add_supplement(NO_REFERENCE), ["Alerts"]),
+        (add_supplement(FAILED) | add_fault(FaultKind.EMPTY_DISK, "base-relay-0"), ["Alerts"]),
+        (add_supplement(FAILED) | add_fault(FaultKind.EMPTY_DISK, "summit-relay-0"), []),
+        (change_batch(reference_id=None), ["Newest"]),
+        ({"references": {"old": REFERENCE, "new": ReferenceRecord(PLAN.field, 2, 3, SITES)}}, ["Newest"]),
+        ({"nodes": {"main-ledger": NodeRecord(1, [])}}, ["No crash"]),
+        (DATABASE_EXIT, ["No crash"]),
+        (DATABASE_EXIT | add_fault(FaultKind.DELETED_CATALOG, "main-ledger"), []),
+        ({"run": replace(create_record(), problems=["not drained"])}, ["Recovery"]),
     ],
 )
-def test_each_defect_fails_exactly_its_check(values, expected):
+def test_each_defect_fails_exactly_its_checks(values, expected):
     failed_names = [name for name, check in CHECKS.items() if list(check(replace(RECORD, **values)))]
-    assert [name.startswith(expected or "") for name in failed_names] == [True] * (expected is not None)
+    assert len(failed_names) == len(expected), failed_names
+    assert all(map(str.startswith, failed_names, expected)), failed_names
 
 
 def test_seed_fixes_a_schedule_with_every_kind_of_fault():
     faults = draw_faults(CONFIG, 1, 220, 500)
     assert faults == draw_faults(CONFIG, 1, 220, 500) != draw_faults(CONFIG, 2, 220, 500)
-    assert {fault.kind for fault in faults} == set(FaultKind)
+    assert {fault.kind for fault in faults} == set(FaultKind) - {FaultKind.HOST_DEATH}
     assert all(fault.nodes or fault.links for fault in faults)
+
+
+def test_one_whole_host_dies_at_each_site_with_three():
+    deaths = [fault for fault in draw_faults(THREE_HOSTS, 1, 220, 500) if fault.kind is FaultKind.HOST_DEATH]
+    nodes = [THREE_HOSTS.nodes[name] for fault in deaths for name in fault.nodes]
+    expected = {(node.site, node.role) for node in THREE_HOSTS.nodes.values()}
+    assert sorted((node.site, node.role) for node in nodes) == sorted(expected)
+
+
+def test_workload_disturbs_every_method_and_has_a_new_field_in_the_outage():
+    plans = plan_images(1, 100, 1.0, 100)
+    disturbances = Disturbance.NONE, Disturbance.STALL, Disturbance.CLIENT_DEATH
+    assert {(plan.method, plan.disturbance) for plan in plans} > {
+        *itertools.product(IngestMethod, disturbances)
+    }
+    assert {plan.disturbance for plan in plan_images(1, 200, 1.0, 100)} == set(Disturbance)
+    start_s, duration_s = get_outage_period(100)
+    named_indexes = [index for index, plan in enumerate(plans) if plan.reference_id]
+    assert named_indexes
+    assert all(start_s < index < start_s + duration_s for index in named_indexes)
+
+
+@pytest.mark.parametrize(
+    ("stopped_nodes", "unwritable_nodes", "cut_links", "expected"),
+    [
+        ([], [], [], ["main", "base"]),
+        (["summit-ledger", "summit-relay-0", "base-ledger-1", "main-ledger-2"], [], [], ["main", "base"]),
+        (["summit-ledger", "summit-ledger-1"], [], [], []),
+        (["main-ledger"], ["main-ledger-1"], [], ["base"]),
+        (["base-relay-0", "base-relay-1", "base-relay-2"], [], [], []),
+        ([], [], ["base-main-primary", "base-main-backup"], ["main", "base"]),
+        ([], [], ["base-main-primary", "base-main-backup", "base-archive"], ["base"]),
+    ],
+)
+def test_path_needs_links_and_a_majority(stopped_nodes, unwritable_nodes, cut_links, expected):
+    running_nodes = THREE_HOSTS.nodes.keys() - stopped_nodes
+    links = [name for name in THREE_HOSTS.links if name not in cut_links]
+    assert list_sites_with_path(THREE_HOSTS, running_nodes, unwritable_nodes, links) == expected
+
+
+class FakePipeline:
+    async def call_method(self, method, path_pairs):
+        return [[[1.5, 2.5, 3.0, 100.0]] for _ in path_pairs]
+
+
+ALERT = {"detector": "A", "x": 1.5, "y": 2.5, "psfFluxErr": 3.0, "psfFlux": 100.9}
+
+
+@pytest.mark.parametrize(
+    ("alerts", "expected_correct", "expected_wrong"),
+    [
+        ([ALERT], ["A"], []),
+        ([], [], ["A"]),
+        ([ALERT, ALERT], [], ["A"]),
+        ([ALERT | {"x": 1.6}], [], ["A"]),
+        ([ALERT | {"psfFlux": 102.0}], [], ["A"]),
+        ([ALERT, ALERT | {"detector": "undeclared"}], ["A"], ["undeclared"]),
+    ],
+)
+async def test_delivered_alerts_are_compared_with_the_pipeline(alerts, expected_correct, expected_wrong):
+    manifest = Manifest(
+        sequence=None, object_key=PLAN.key, exposure=Exposure(0), entries=(), reference_id="old"
+    )
+    results = DetectorResult("A", DetectorStatus.OK), DetectorResult("B", MISSING)
+    batch = CommittedBatch(manifest, encode_record(Batch(image_id=IMAGE_ID, results=results)), "main", 0)
+    problems = [DetectorProblem("B.fits", MISSING, "not uploaded")]
+    envelope = BatchEnvelope(IMAGE_ID, batch.digest, "", "", False, "main", 1, 1, "", problems, None)
+    paths = [Path("A.fits"), Path("B.fits")]
+
+    records = await create_batch_records(
+        {IMAGE_ID: ReceivedBatch(envelope, msgspec.json.encode(alerts))},
+        {"main": {IMAGE_ID: batch}, "base": {}},
+        {PLAN.key: paths, ObjectKey(ObjectKind.REFERENCE, "old"): paths},
+        FakePipeline(),
+    )
+
+    expected = BatchRecord(
+        batch.digest, None, "old", ["main"], expected_correct, expected_wrong, {"B": MISSING}
+    )
+    assert records == {IMAGE_ID: expected}
 
 
 def test_inspector_compares_bytes_and_excuses_only_a_copy_that_a_later_fault_destroyed(tmp_path):

@@ -12,7 +12,7 @@ from polaris_relay.model.api import CopyState
 from polaris_relay.node.logs import JsonFormatter
 from polaris_relay.testbed.audit import snapshots
 from polaris_relay.testbed.audit.checks import check_copy_reports
-from polaris_relay.testbed.audit.clients import RecordingClients
+from polaris_relay.testbed.audit.claims import ClaimRecorder
 from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.audit.evictions import EvictionLog
 from polaris_relay.testbed.audit.record import AuditRecord
@@ -83,8 +83,8 @@ class FakeSummit(CopyInspector):
 
 async def record_reply(directory, clock_offset_s, script):
     summit, record = FakeSummit(directory, clock_offset_s, script), AuditRecord(create_record())
-    eviction_logs = {"summit": EvictionLog(summit.log_path, {0, 90, -90, clock_offset_s})}
-    clients = RecordingClients(None, summit, eviction_logs, summit, record, RunClock())
+    eviction_logs = {"summit": [EvictionLog(summit.log_path, {0, 90, -90, clock_offset_s})]}
+    clients = ClaimRecorder(summit, eviction_logs, summit, record, RunClock())
     summit.run_next_phase()
     await clients._query_status("summit", KEY)
     return record
