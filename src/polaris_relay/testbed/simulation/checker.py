@@ -30,7 +30,7 @@ REQUIRED_SITE_COUNT = 2
 
 
 class PromiseViolationError(Exception):
-    """The simulated system has broken a promise. The message starts with P1, P2, P3 or "progress"."""
+    """The simulated system has broken a promise. The message starts with P1 to P4 or "progress"."""
 
 
 def _remove_pin(manifest: Manifest) -> Manifest:

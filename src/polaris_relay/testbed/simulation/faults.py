@@ -80,6 +80,10 @@ class FaultInjector:
         self.counts["small_disk"] += 1
         self._active_faults.append([partial(relay.set_disk_full, False) for relay in relays])
 
+    def isolate_sites(self, sites: list[str]) -> None:
+        """Until `end_faults`, cut every link between `sites` and the other sites."""
+        self._active_faults.append(self._cut_partition(sites, list(self._cluster.config.sites)))
+
     def end_faults(self) -> None:
         for repairs in self._active_faults:
             self._end_fault(repairs)
@@ -162,7 +166,10 @@ class FaultInjector:
     def _inject_partition(self) -> list[Repair]:
         config = self._cluster.config
         side = self._rng.sample(list(config.sites), self._rng.randint(1, len(config.sites) - 1))
-        senders = side if self._rng.random() < 0.3 else list(config.sites)
+        return self._cut_partition(side, side if self._rng.random() < 0.3 else list(config.sites))
+
+    def _cut_partition(self, side: list[str], senders: list[str]) -> list[Repair]:
+        config = self._cluster.config
         crossing = [
             name for name, link in config.links.items() if (link.sites[0] in side) != (link.sites[1] in side)
         ]

@@ -13,6 +13,7 @@ from polaris_relay.model.config import Settings
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
 from polaris_relay.testbed.simulation.cluster import Scope, SimulatedCluster, SimulationOptions
+from polaris_relay.testbed.simulation.deadline import check_deadline, find_missing_alerts
 from polaris_relay.testbed.simulation.faults import FaultInjector
 from polaris_relay.testbed.simulation.network import MessageFaults
 from polaris_relay.testbed.simulation.scheduler import Scheduler
@@ -23,6 +24,7 @@ _MAX_IMAGE_COUNT = 5
 _MAX_FAULT_COUNT = 30
 _REPLACEMENT_TIMEOUT_S = 30.0
 """Longer than any fault that ends, so a site gives up only a relay that is dead."""
+_LASTING_OUTAGE_SHARE = 0.25
 _SETTLING_TIME_S = 10.0
 """Longer than any failure detection, and than a recovery that nothing blocks."""
 
@@ -83,6 +85,23 @@ def _run_fault_period(cluster: SimulatedCluster, injector: FaultInjector) -> Non
     injector.end_faults()
 
 
+def _check_deadline_during_outage(cluster: SimulatedCluster, injector: FaultInjector) -> None:
+    """Cut the ocean as the other faults end. The path to `base` is up, so a new image must be on time.
+
+    An older image that `base` cannot commit without `main` is counted as stranded.
+    """
+    earlier_submissions = list(cluster.camera.submissions)
+    injector.isolate_sites(["summit", "base"])
+    cluster.scheduler.advance_clock(_SETTLING_TIME_S)
+    check_deadline(cluster, [cluster.submit_object()], ["base"])
+    cluster.scheduler.advance_clock(_SETTLING_TIME_S)
+    injector.counts["lasting_outage"] += 1
+    injector.counts["stranded_images"] += sum(
+        any(find_missing_alerts(cluster, submission, "base")) for submission in earlier_submissions
+    )
+    injector.end_faults()
+
+
 def _check_progress_without_destroyed_hosts(cluster: SimulatedCluster) -> None:
     """A new image must be saved and commit. The hosts are replaced only if one blocks a ledger's recovery."""
     destroyed = [process for process in cluster.processes.values() if process.is_destroyed]
@@ -117,7 +136,11 @@ def run_schedule(
         with inject_bug(bug):
             cluster.start_cluster()
             _run_fault_period(cluster, injector)
+            if cluster.relays and scheduler.rng.random() < _LASTING_OUTAGE_SHARE:
+                _check_deadline_during_outage(cluster, injector)
             _check_progress_without_destroyed_hosts(cluster)
+            if cluster.relays:
+                check_deadline(cluster, cluster.camera.submissions, cluster.config.processing_sites)
             cluster.wait_for_convergence()
     except PromiseViolationError as error:
         violation = str(error)
