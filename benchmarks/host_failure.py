@@ -136,14 +136,14 @@ class Benchmark:
                 while not sites.issubset(await asyncio.to_thread(self.inspector.list_identical_sites, key)):
                     await asyncio.sleep(1)
 
-    async def measure_host_faults(self, sites: list[str]) -> list[float]:
+    async def measure_host_faults(self, sites: list[str], *, is_outage: bool) -> list[float]:
         latencies = []
         for action in ("pause", "restart", "empty", "destroy"):
             for site in sites:
                 nodes = await self.find_active_host(site)
-                if action in ("empty", "destroy"):
-                    # Only one site at a time may lose a disk, so the previous loss is repaired first.
-                    await self.wait_for_copies(set(sites) if action == "empty" else set())
+                if action == "empty" or (action == "destroy" and is_outage):
+                    # The other site may have the only other copy, so the previous loss is repaired first.
+                    await self.wait_for_copies(set(sites))
                 latencies.append(await self.measure_image(f"{action} {nodes[1]}", action, nodes))
                 for name in nodes if action != "destroy" else ():
                     await self.cluster.start_nodes(name)
@@ -153,8 +153,10 @@ class Benchmark:
     async def measure_site_restart(self, site: str, *, image_count: int = 3) -> float:
         await asyncio.sleep(PAUSE_BETWEEN_IMAGES_S)
         await self.cluster.kill_nodes(site)
-        submissions = [self.submit_image() for _ in range(image_count)]
-        await asyncio.sleep(8)
+        submissions = []
+        for _ in range(image_count):
+            submissions.append(self.submit_image())
+            await asyncio.sleep(PAUSE_BETWEEN_IMAGES_S)
         start_time = time.time()
         await self.cluster.start_nodes(site)
         urls = self.cluster.list_gateway_urls("base" if site == "summit" else site)
@@ -162,7 +164,7 @@ class Benchmark:
         latency_s = await self.poll_gateway(urls[0], image_ids) - start_time
         times = [await self.wait_for_batch(image_id) for image_id in image_ids]
         await asyncio.gather(*(ingest for _, _, ingest in submissions))
-        backlog_s = max(map(max, times)) - start_time
+        backlog_s = max(latency_s, max(map(max, times)) - start_time)
         print(f"restart {site:7} first_batch_s={latency_s:.2f} all_delivered_s={backlog_s:.2f}", flush=True)
         return latency_s
 
@@ -204,7 +206,7 @@ async def measure_latencies(benchmark: Benchmark, arguments: argparse.Namespace)
         await benchmark.measure_image("healthy") for _ in range(10 if arguments.mode == "healthy" else 2)
     ]
     if arguments.mode == "hosts":
-        latencies = await benchmark.measure_host_faults(sites)
+        latencies = await benchmark.measure_host_faults(sites, is_outage=arguments.outage)
     elif arguments.mode == "sites":
         latencies = [await benchmark.measure_site_restart(site) for site in sites]
     await benchmark.change_ocean("up")
