@@ -15,7 +15,7 @@ from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import DETECTION_BYTES, Batch, CommittedBatch, DetectorResult, DetectorStatus
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, Manifest
-from polaris_relay.model.network import Envelope, Outbox
+from polaris_relay.model.network import Envelope, LinkEstimate, NetworkView, Outbox
 from polaris_relay.model.publication_messages import Ballot, BatchHeader, BatchTransfer, Register
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.records import encode_record
@@ -96,6 +96,9 @@ def measure_recovery(directory: Path, history: SequenceSet, peer_disk: LedgerDis
         name: Publisher(config, name, random.randbytes(16), *stores[name], outbox, random.Random(), time.time)
         for name, outbox in outboxes.items()
     }
+    view = NetworkView(live_links=dict.fromkeys(config.links, LinkEstimate(None, 0.0)))
+    for publisher in publishers.values():
+        publisher.handle_view(view, time.monotonic())
     while not publishers[BASE].is_recovered:
         for name, publisher in publishers.items():
             publisher.handle_tick(time.monotonic())

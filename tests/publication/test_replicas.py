@@ -3,7 +3,7 @@
 import pytest
 
 from polaris_relay.model.custody_messages import ProcessResults
-from polaris_relay.model.publication_messages import BatchAdvertisement, VoterHeartbeat
+from polaris_relay.model.publication_messages import BatchAdvertisement, BatchTransfer, VoterHeartbeat
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
 from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
 
@@ -78,6 +78,21 @@ def test_emptied_replica_recovers_from_its_siblings_in_an_ocean_outage(ledger):
     cluster.lose_disk(ledger)
     cluster.wait_for_recovery(ledger)
     assert cluster.ledgers[ledger].disk.holds_value(cluster.checker.published["image-0"])
+
+
+def test_emptied_replica_sends_its_gateway_no_old_batch():
+    cluster = RecordingCluster(ledger_count=3, deadline_s=2.0)
+    cluster.publish_image()
+    cluster.advance_past_failover()
+    cluster.sent.clear()
+    cluster.ledgers[BASE].replace_disk(None)
+    cluster.advance_past_failover()
+    transfers = cluster.network.add_filter(BatchTransfer, destination=BASE)
+    cluster.ledgers[BASE].start_process()
+    cluster.advance_past_failover()
+    cluster.network.release_filter(transfers)
+    cluster.wait_for_convergence()
+    assert {destination for _, destination in cluster.list_transfers()} == {BASE}
 
 
 def test_unrecovered_sibling_of_a_dead_host_votes_on_new_images():

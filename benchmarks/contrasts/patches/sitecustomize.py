@@ -5,6 +5,7 @@ Python imports this module at start-up. POLARIS_CONTRAST names the variant.
 
 import os
 import sys
+import time
 
 
 def apply_fifo_at_main() -> None:
@@ -26,9 +27,9 @@ def apply_no_commit() -> None:
     """Publish a site's own result at the moment when it would otherwise propose it."""
     from polaris_relay.publication.publisher import Publisher
 
-    def publish_result(self, voter, image, now) -> bool:
-        if image.failover_deadline is None and not image.results.missing_tasks:
-            self._replicator.add_batch(self._create_value(image), image.readout_monotonic, now)
+    def publish_result(self, voter, image, *, is_designated) -> bool:
+        if is_designated and image.failover_deadline is None and not image.results.missing_tasks:
+            self._replicator.add_batch(self._create_value(image), image.readout_monotonic, time.monotonic())
             self._record_stage(image, "proposed")
         return False
 

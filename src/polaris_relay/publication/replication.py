@@ -28,7 +28,7 @@ from cachetools import FIFOCache
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.network import Envelope, NetworkView, Outbox
+from polaris_relay.model.network import Envelope, NetworkView, Outbox, Priority
 from polaris_relay.model.publication_messages import BatchAdvertisement, BatchRequest, BatchTransfer
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.publication.peers import (
@@ -204,9 +204,12 @@ class BatchReplicator:
         self._new_batches.append(NewBatch(batch, readout_monotonic))
         if readout_monotonic is not None:
             self._readout_times[sequence] = readout_monotonic
-        has_age = readout_monotonic is not None
+        age_s = self.get_age_s(sequence, now)
+        # A replica that refills its disk is not active, and must not send its gateways every old batch.
+        if not self._is_active and select_priority(self._config, age_s) is not Priority.ALERT:
+            return
         for name, peer in self._peers.items():
-            if peer.advertisement.is_following and (has_age or (self._is_local(name) and self._is_active)):
+            if peer.advertisement.is_following and (readout_monotonic is not None or self._is_local(name)):
                 self.push_batch(name, batch, now)
 
     def push_batch(self, peer_name: str, batch: CommittedBatch, now: float) -> None:
