@@ -28,6 +28,7 @@ def test_random_fault_schedules_keep_every_promise(scope, schedule_count):
     ("bug", "scope", "expected"),
     [
         (SeededBug.SIGNAL_BEFORE_SYNC, Scope.SYSTEM, "P1: signal before sync"),
+        (SeededBug.STORE_RECEIPTS, Scope.SYSTEM, "keeps a receipt"),
         (SeededBug.PUBLISH_BEFORE_COMMIT, Scope.SYSTEM, "P3"),
         (SeededBug.VOTE_BEFORE_RECOVERY, Scope.COMMIT, "P3"),
     ],

@@ -16,6 +16,7 @@ from polaris_relay.testbed.simulation.cluster import Scope, SimulatedCluster, Si
 from polaris_relay.testbed.simulation.deadline import check_deadline, find_missing_alerts
 from polaris_relay.testbed.simulation.faults import FaultInjector
 from polaris_relay.testbed.simulation.network import MessageFaults
+from polaris_relay.testbed.simulation.receipt_monitor import ReceiptMonitor
 from polaris_relay.testbed.simulation.scheduler import Scheduler
 from polaris_relay.testbed.simulation.seeded_bugs import SeededBug, inject_bug
 
@@ -83,6 +84,8 @@ def _run_fault_period(cluster: SimulatedCluster, injector: FaultInjector) -> Non
     scheduler.trace_event("faults end")
     cluster.network.message_faults = MessageFaults()
     injector.end_faults()
+    if cluster.relays:
+        ReceiptMonitor(cluster).check_periodically()
 
 
 def _check_deadline_during_outage(cluster: SimulatedCluster, injector: FaultInjector) -> None:

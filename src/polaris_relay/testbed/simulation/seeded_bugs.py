@@ -10,6 +10,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from polaris_relay.ledger import eviction
+from polaris_relay.ledger.receipts import ReceiptCalculator
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.custody_messages import Chunk, FileCustody
@@ -44,6 +45,7 @@ class SeededBug(enum.StrEnum):
     SIGNAL_BEFORE_SYNC = "signal-before-sync"
     PUBLISH_BEFORE_COMMIT = "publish-before-commit"
     EVICT_WITH_ONE_COPY = "evict-with-one-copy"
+    STORE_RECEIPTS = "store-receipts"
     VOTE_BEFORE_RECOVERY = "vote-before-recovery"
     STAMP_WITHOUT_TOKEN = "stamp-without-token"
     STAMP_AFTER_RECOVERY = "stamp-after-recovery"
@@ -74,6 +76,12 @@ def _signal_before_sync(
     custody = FileCustody(chunk.file, chunk.blocks)
     relay.machine.handle_chunk_stored(peer, chunk, custody, sent_time, relay._scheduler.now)
     original(relay, peer, chunk, is_valid, sent_time)
+
+
+def _store_receipts(original: Original, calculator: ReceiptCalculator, claims: object) -> None:
+    previous = calculator.complete
+    original(calculator, claims)
+    calculator.complete |= previous
 
 
 def _publish_before_commit(original: Original, publisher: Publisher, image: Any) -> Any:
@@ -163,6 +171,7 @@ def _use_local_sequence(original: Original, publisher: Publisher, *arguments: ob
 
 _WRAPPERS: tuple[tuple[SeededBug, object, str, Callable[..., object]], ...] = (
     (SeededBug.SIGNAL_BEFORE_SYNC, RelayProcess, "receive_chunk", _signal_before_sync),
+    (SeededBug.STORE_RECEIPTS, ReceiptCalculator, "update_claims", _store_receipts),
     (SeededBug.PUBLISH_BEFORE_COMMIT, Publisher, "_create_value", _publish_before_commit),
     (SeededBug.VOTE_BEFORE_RECOVERY, Acceptor, "may_vote", lambda *arguments: True),
     (SeededBug.STAMP_WITHOUT_TOKEN, Publisher, "register_token", _stamp_without_token),
