@@ -1,26 +1,36 @@
 """The page in Chromium, against a live cluster."""
 
-import shutil
+from pathlib import Path
 
 import pytest
-from playwright.async_api import async_playwright, expect
+from playwright.async_api import expect
 
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.dashboard.server import serve_dashboard
 from polaris_relay.testbed.fault_controller import ClusterFaultController
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 
-CHROMIUM_PATH = shutil.which("chromium")
-pytestmark = pytest.mark.skipif(not CHROMIUM_PATH, reason="chromium is not on PATH")
-expect.set_options(timeout=60_000)
+pytestmark = pytest.mark.slow
+
+LAYOUT_SCRIPT = Path(__file__).with_name("layout_faults.js").read_text()
 
 
-@pytest.fixture
-async def page():
-    async with async_playwright() as playwright:
-        browser = await playwright.chromium.launch(executable_path=CHROMIUM_PATH)
-        yield await browser.new_page()
-        await browser.close()
+async def check_layout(page):
+    for width in (390, 1280):
+        await page.set_viewport_size({"width": width, "height": 800})
+        clock = page.locator("#clock")
+        await expect(clock).not_to_have_text(await clock.inner_text())  # The chart adapts at the next poll.
+        assert await page.evaluate(LAYOUT_SCRIPT) == [], width
+
+
+async def press_by_keyboard(page, selector):
+    """Press Tab until the first match of `selector` has the focus, and then Enter."""
+    for _ in range(100):
+        await page.keyboard.press("Tab")
+        if await page.locator(selector).first.evaluate("element => element === document.activeElement"):
+            await page.keyboard.press("Enter")
+            return
+    pytest.fail(f"Tab does not reach {selector}")
 
 
 async def test_page_follows_images_through_faults_that_its_buttons_inject(page, start_cluster, tmp_path):
@@ -50,6 +60,25 @@ async def test_page_follows_images_through_faults_that_its_buttons_inject(page, 
         await expect(page.locator("#alerts img")).to_have_count(18)
         await expect(page.locator("#alerts img").first).not_to_have_js_property("naturalWidth", 0)
         await expect(page.locator("#alerts")).to_contain_text("<u>r</u> band")
+        await expect(page.locator("#alerts h3").first).to_contain_text("image-0:D00")
+        await expect(page.locator("#alerts time").first).to_contain_text("UTC")
+
+        await press_by_keyboard(page, "[data-alert-id]")
+        cutout = page.locator("dialog img").first
+        await expect(cutout).not_to_have_js_property("naturalWidth", 0)
+        assert (await cutout.bounding_box())["width"] > 3 * (
+            await page.locator("#alerts img").first.bounding_box()
+        )["width"]
+        await page.keyboard.press("Escape")
+        await press_by_keyboard(page, "#images [data-image-id]")
+        await expect(page.locator("#details")).to_contain_text("committed")
+        await check_layout(page)
+        await page.keyboard.press("Escape")
+        for text, expected in (("absent", "knows an image with the ID absent"), ("<b>/", "invalid image ID")):
+            await page.fill("#search input", text)
+            await page.keyboard.press("Enter")
+            await expect(page.locator("#details")).to_contain_text(expected)
+            await page.keyboard.press("Escape")
 
         await click_button("Cut base-main-primary")
         await expect(page.locator("[data-link=base-main-primary]")).to_have_attribute("data-state", "down")
@@ -60,6 +89,7 @@ async def test_page_follows_images_through_faults_that_its_buttons_inject(page, 
         await expect(page.locator("[data-copy-site=main].unknown")).to_have_count(2)
         await expect(page.locator("#summary")).to_contain_text("of 2 images")
         await expect(page.locator("[data-figure=disk]")).to_contain_text("-relay-0")
+        await check_layout(page)
 
         await click_button("Start main")
         await click_button("Restore base-main-primary")

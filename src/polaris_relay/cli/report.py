@@ -11,9 +11,8 @@ from polaris_relay.cli.output import format_bytes, format_cell, format_names, pr
 from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption, parse_time_range
 from polaris_relay.client.report import NightReport, fetch_report
 from polaris_relay.health.publishing import describe_failover
-from polaris_relay.health.timeliness import describe_timeliness
+from polaris_relay.health.timeliness import describe_detectors, describe_timeliness
 from polaris_relay.model.api import CopyState
-from polaris_relay.model.batch_outcome import format_problem_counts
 from polaris_relay.model.config_file import load_config
 from polaris_relay.model.times import format_time
 
@@ -38,7 +37,7 @@ def _print_totals(report: NightReport) -> None:
         "Undelivered": format_names(report.undelivered_image_ids),
         "Failed": format_names(report.failed_image_ids),
         "Partial": format_names(report.partial_image_ids),
-        "Detectors": format_problem_counts(report.timeliness.detector_problems),
+        "Detectors": describe_detectors(report.timeliness),
     }
     typer.echo("\n".join(f"{name:<13}{format_cell(text)}" for name, text in lines.items() if text))
 

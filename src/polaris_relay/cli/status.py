@@ -14,8 +14,7 @@ from polaris_relay.client.object_details import ObjectDetails, fetch_object_deta
 from polaris_relay.client.observer import fetch_health
 from polaris_relay.health.cluster import ClusterHealth, LinkHealth
 from polaris_relay.health.sites import Backlog, SiteHealth
-from polaris_relay.health.timeliness import describe_timeliness
-from polaris_relay.model.batch_outcome import format_problem_counts
+from polaris_relay.health.timeliness import describe_detectors, describe_timeliness
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.config_file import load_config
 from polaris_relay.model.errors import RetryableError
@@ -71,7 +70,7 @@ def _print_properties(properties: dict[str, object]) -> None:
 
 def _print_health(health: ClusterHealth) -> None:
     on_time = describe_timeliness(health.timeliness)
-    detector_problems = format_problem_counts(health.timeliness.detector_problems)
+    detector_problems = describe_detectors(health.timeliness)
     _print_properties(
         {
             "Health": health.state,

@@ -67,7 +67,8 @@ def create_report(
 ) -> NightReport:
     images = evaluate_images(config, listing.objects, outages, listing.unreachable_sites, wall_time)
     timeliness = compute_timeliness(images, config.cluster.deadline_s, since, until)
-    summaries = listing.objects
+    images = [image for image in images if not image.is_supplement]
+    summaries = [image.summary for image in images]
     batches = {summary.object_key.object_id: summary.batch for summary in summaries if summary.batch}
     latencies_s = [image.elapsed_s for image in images if image.is_available]
 

@@ -13,8 +13,7 @@ from polaris_relay.dashboard.snapshot import Descriptions, Event, HistoryPoint, 
 from polaris_relay.health.cluster import ClusterHealth
 from polaris_relay.health.notes import describe_image
 from polaris_relay.health.problems import HealthProblem
-from polaris_relay.health.timeliness import describe_counts, format_share
-from polaris_relay.model.batch_outcome import format_problem_counts
+from polaris_relay.health.timeliness import describe_counts, describe_detectors, format_share
 from polaris_relay.model.config import SiteRole
 from polaris_relay.model.network import Priority
 
@@ -61,8 +60,13 @@ class Collector:
 
     def _record_events(self, health: ClusterHealth) -> None:
         problems = {(problem.kind.value, problem.subject): problem for problem in health.problems}
+        down_subjects = {link.name for link in health.links if not link.is_up} | {
+            node.name for site in health.sites.values() for node in site.nodes if not node.is_up
+        }
         for key, problem in self._problems.items():
-            if key not in problems:
+            if key not in problems and problem.subject in down_subjects:
+                problems[key] = problem  # The failure of its whole site hides this problem.
+            elif key not in problems:
                 self._events.appendleft(Event(health.time, problem.message, "resolved"))
         for key, problem in problems.items():
             if key not in self._problems:
@@ -82,7 +86,7 @@ class Collector:
             descriptions=Descriptions(
                 on_time_share=format_share(health.timeliness),
                 on_time_counts=describe_counts(health.timeliness),
-                detector_problems=format_problem_counts(health.timeliness.detector_problems),
+                detector_problems=describe_detectors(health.timeliness),
                 image_notes={image_id: note for image_id, note in notes.items() if note},
             ),
             forecasts={name: self._create_forecast(health, name, observing_rate) for name in health.sites},

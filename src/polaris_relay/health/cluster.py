@@ -47,12 +47,12 @@ class ClusterHealth(msgspec.Struct, kw_only=True):
     links: list[LinkHealth]
     """Ledgers report the links of their relays only, so gateway links are omitted."""
     images: list[ImageHealth]
-    """Oldest readout first."""
+    """Oldest readout first, without supplementary images."""
 
 
 def evaluate_health(config: ClusterConfig, observation: Observation) -> ClusterHealth:
     now = observation.time
-    mean_image_bytes = fmean([image.total_bytes for image in observation.images] or [0])
+    mean_image_bytes = fmean([image.total_bytes for image in observation.images if image.total_bytes] or [0])
     sites = evaluate_sites(config, observation, mean_image_bytes)
     silent_sites = [name for name, site in sites.items() if site.status is None]
     images = evaluate_images(config, observation.images, observation.outages, silent_sites, now)
@@ -70,7 +70,7 @@ def evaluate_health(config: ClusterConfig, observation: Observation) -> ClusterH
         timeliness=compute_timeliness(images, config.cluster.deadline_s, now - TIMELINESS_RANGE_S, now),
         sites=sites,
         links=[_evaluate_link(config, name, sites) for name in relay_links],
-        images=images,
+        images=[image for image in images if not image.is_supplement],
     )
 
 

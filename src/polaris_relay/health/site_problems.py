@@ -6,6 +6,7 @@ from polaris_relay.health.problems import HealthProblem, ProblemKind, create_pro
 from polaris_relay.model.api import NodeStatus, SiteStatus
 from polaris_relay.model.batch_outcome import add_problem_counts, format_problem_counts
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
+from polaris_relay.model.supplements import format_supplement_id, is_supplement_id
 
 _MAX_NAMED_FILES = 5
 
@@ -34,13 +35,17 @@ def find_batch_problems(status: SiteStatus) -> Iterator[HealthProblem]:
     outcomes = {
         image_id: batch.outcome
         for image_id, batch in status.recent_batches.items()
-        if batch.outcome and batch.outcome.detector_count
+        if batch.outcome and batch.outcome.detector_count and not is_supplement_id(image_id)
     }
-    affected = {image_id: outcome for image_id, outcome in outcomes.items() if outcome.losses}
+    affected = {
+        image_id: outcome
+        for image_id, outcome in outcomes.items()
+        if sum(loss.count for loss in outcome.losses) > _count_recovered_detectors(status, image_id)
+    }
     if not affected:
         return
     newest_id = next(iter(outcomes))
-    if outcomes[newest_id].is_failure:
+    if outcomes[newest_id].is_failure and not _count_recovered_detectors(status, newest_id):
         losses = format_problem_counts(outcomes[newest_id].losses)
         message = f"No detector of the newest image, {newest_id}, was subtracted: {losses}"
         yield create_problem(ProblemKind.SUBTRACTION_FAILED, "newest image", message)
@@ -56,6 +61,15 @@ def find_batch_problems(status: SiteStatus) -> Iterator[HealthProblem]:
 
 def create_node_problem(name: str) -> HealthProblem:
     return create_problem(ProblemKind.NODE_DOWN, name, f"Node {name} is down")
+
+
+def _count_recovered_detectors(status: SiteStatus, image_id: str) -> int:
+    """A supplementary image has its parent's readout time, so the two are listed together."""
+    supplement_ids = (
+        format_supplement_id(image_id, number + 1) for number in range(len(status.recent_batches))
+    )
+    batches = filter(None, map(status.recent_batches.get, supplement_ids))
+    return sum(batch.outcome.subtracted_count for batch in batches if batch.outcome)
 
 
 def _find_node_problems(node: NodeStatus) -> Iterator[HealthProblem]:

@@ -106,7 +106,9 @@ def _get_site_state(
 ) -> SiteState:
     statuses = observation.ledger_statuses.values()
     if not any(node.is_up for node in nodes):
-        has_contact = any(site not in status.unreachable_sites for status in statuses)
+        has_contact = any(
+            site in set(status.linked_sites) - set(status.unreachable_sites) for status in statuses
+        )
         return SiteState.UNREACHABLE if has_contact else SiteState.DOWN
     if any(not node.is_up or node.pipeline_errors or node.storage_error for node in nodes):
         return SiteState.DEGRADED

@@ -8,9 +8,10 @@ from collections.abc import Container, Iterable
 import msgspec
 
 from polaris_relay.model.api import BatchSummary, ObjectSummary
-from polaris_relay.model.batch_outcome import ProblemCount, add_problem_counts
+from polaris_relay.model.batch_outcome import ProblemCount, add_problem_counts, format_problem_counts
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.outages import LinkOutage, get_delivery_outage_name, merge_outages
+from polaris_relay.model.supplements import is_supplement_id
 
 
 class AlertState(enum.StrEnum):
@@ -32,6 +33,11 @@ class ImageHealth(msgspec.Struct):
     """From readout until a gateway could serve the batch, or until now if none could yet."""
     is_available: bool
 
+    @property
+    def is_supplement(self) -> bool:
+        """A supplementary image has its parent's readout time, so it has no latency of its own."""
+        return is_supplement_id(self.summary.object_key.object_id)
+
 
 class Timeliness(msgspec.Struct, kw_only=True):
     """Of the images read out from `since` until before `until`."""
@@ -46,6 +52,8 @@ class Timeliness(msgspec.Struct, kw_only=True):
     alert_count: int
     detector_count: int
     detector_problems: tuple[ProblemCount, ...]
+    recovered_detector_count: int
+    """Detectors that a supplementary image subtracted later. Its alerts are part of `alert_count`."""
 
 
 def evaluate_images(
@@ -84,6 +92,8 @@ def compute_timeliness(
 ) -> Timeliness:
     """`images` is sorted by readout time."""
     images = [image for image in images if since <= image.summary.exposure.readout_time < until]
+    supplements = [image.summary.batch for image in images if image.is_supplement and image.summary.batch]
+    images = [image for image in images if not image.is_supplement]
     state_counts = dict.fromkeys(AlertState, 0) | Counter(image.state for image in images)
     due_count = sum(image.is_available or image.elapsed_s > deadline_s for image in images)
     batches = [image.summary.batch for image in reversed(images) if image.summary.batch]
@@ -95,9 +105,12 @@ def compute_timeliness(
         due_count=due_count,
         on_time_share=state_counts[AlertState.ON_TIME] / due_count if due_count else None,
         state_counts=state_counts,
-        alert_count=sum(batch.alert_count for batch in batches),
+        alert_count=sum(batch.alert_count for batch in batches + supplements),
         detector_count=sum(outcome.detector_count for outcome in outcomes),
         detector_problems=add_problem_counts(count for outcome in outcomes for count in outcome.problems),
+        recovered_detector_count=sum(
+            batch.outcome.subtracted_count for batch in supplements if batch.outcome
+        ),
     )
 
 
@@ -119,6 +132,17 @@ def describe_counts(timeliness: Timeliness) -> str:
 def describe_timeliness(timeliness: Timeliness) -> str | None:
     share = format_share(timeliness)
     return share and f"{share} within {timeliness.deadline_s:g} s ({describe_counts(timeliness)})"
+
+
+def describe_detectors(timeliness: Timeliness) -> str:
+    """Return the counts and reasons of the detector problems, or an empty string without any."""
+    text, recovered_count = (
+        format_problem_counts(timeliness.detector_problems),
+        timeliness.recovered_detector_count,
+    )
+    return (
+        f"{text}; {recovered_count:,} recovered by supplementary images" if text and recovered_count else text
+    )
 
 
 def _get_delivery_time(batch: BatchSummary, outages: list[LinkOutage]) -> float | None:

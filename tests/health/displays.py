@@ -1,0 +1,119 @@
+"""Reads every display of one running cluster: the commands, the metrics and the dashboard in Chromium."""
+
+import asyncio
+import json
+import re
+import time
+
+from polaris_relay.model.config import NodeRole
+from polaris_relay.model.credentials import create_client_context
+from tests.deployment.servers import fetch_text
+from tests.end_to_end.cli_cluster import POLARIS
+
+TIMEOUT_S = 25
+
+
+async def retry_assertions(check):
+    """Return the result of `check` once its assertions hold, because each display samples at its own time."""
+    deadline = time.monotonic() + TIMEOUT_S
+    while True:
+        try:
+            return await check()
+        except AssertionError:
+            if time.monotonic() > deadline:
+                raise
+        await asyncio.sleep(0.3)
+
+
+class Displays:
+    def __init__(self, cluster, page):
+        self.cluster = cluster
+        self.page = page
+
+    async def run_command(self, *arguments):
+        """Return the exit status, and stdout followed by stderr if the command failed."""
+        command = [*POLARIS, *map(str, arguments), "--config", self.cluster.config_path]
+        process = await asyncio.create_subprocess_exec(*command, stdout=-1, stderr=-1)
+        output, errors = await process.communicate()
+        return process.returncode, (output if output or not process.returncode else errors).decode()
+
+    async def read_output(self, *arguments):
+        exit_status, output = await self.run_command(*arguments)
+        assert exit_status == 0, output
+        return output
+
+    async def read_json(self, *arguments):
+        return json.loads(await self.read_output(*arguments, "--json"))
+
+    async def read_metrics(self, node_name):
+        config = self.cluster.config
+        url = f"{config.nodes[node_name].url}/metrics"
+        _, text = await fetch_text(url, create_client_context(config, "monitor"))
+        samples = (line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
+        return {name: float(value) for name, value in samples}
+
+    async def read_page(self, selector):
+        return await self.page.locator(selector).inner_text()
+
+    async def list_metric_problems(self):
+        """Return the kinds of problem that any running ledger exports."""
+        kinds = set()
+        for name, node in self.cluster.config.nodes.items():
+            if node.role is NodeRole.LEDGER and self.cluster.get_node_state(name) == "running":
+                for series, value in (await self.read_metrics(name)).items():
+                    if value and (match := re.fullmatch(r'polaris_problems\{kind="(\w+)"\}', series)):
+                        kinds.add(match[1])
+        return kinds
+
+    async def wait_for_problems(self, *expected_kinds):
+        async def check():
+            status = await self.read_json("status")
+            assert {problem["kind"] for problem in status["problems"]} == set(expected_kinds), status[
+                "problems"
+            ]
+            return status
+
+        return await retry_assertions(check)
+
+    async def compare_displays(self, *expected_kinds, metric_kinds=None):
+        """Return `status --json` once every display shows exactly `expected_kinds` and one on-time share."""
+
+        async def check():
+            status = await self.wait_for_problems(*expected_kinds)
+            text, report = await asyncio.gather(self.read_output("status"), self.read_json("report"))
+            messages = [problem["message"] for problem in status["problems"]]
+            assert all(message in text for message in messages)
+            assert await self.page.locator("#problems p").all_text_contents() == messages
+            assert (await self.read_page("#health .badge")).lower() == status["health"]
+            assert (status["health"] == "healthy") == (not expected_kinds)
+            for name, site in status["site_health"].items():
+                assert await self.page.get_attribute(f"[data-site={name}]", "data-state") == site["state"]
+            assert await self.list_metric_problems() == set(metric_kinds or expected_kinds)
+
+            assert report["on_time_share"] == status["timeliness"]["on_time_share"]
+            share = await self.read_page("[data-figure=on-time] strong")
+            counts = await self.read_page("[data-figure=on-time] small")
+            assert 0 <= 100 * report["on_time_share"] - float(share.rstrip("%")) + 1e-9 < 0.1
+            assert f"{share} within {report['deadline_s']:g} s ({counts})" in text
+
+            exit_status, output = await self.run_command("doctor", "summit-ledger", "--json")
+            assert all(
+                message in [row["detail"][: len(message)] for row in json.loads(output)]
+                for message in messages
+            )
+            assert exit_status == (status["health"] == "critical")
+            return status
+
+        return await retry_assertions(check)
+
+    async def find_image(self, image_id, expected_text):
+        """Wait until both `status IMAGE_ID` and the dashboard's search show `expected_text`."""
+        await self.page.fill("#search input", image_id)
+        await self.page.keyboard.press("Enter")
+
+        async def check():
+            assert expected_text in await self.read_output("status", image_id)
+            assert expected_text in await self.read_page("#details")
+
+        await retry_assertions(check)
+        await self.page.keyboard.press("Escape")
