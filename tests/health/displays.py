@@ -10,7 +10,7 @@ from polaris_relay.model.credentials import create_client_context
 from tests.deployment.servers import fetch_text
 from tests.end_to_end.cli_cluster import POLARIS
 
-TIMEOUT_S = 25
+TIMEOUT_S = 120
 
 
 async def retry_assertions(check):

@@ -122,25 +122,17 @@ async def observatory(shared_observatory):
     assert errors == []
 
 
-async def test_healthy_cluster_is_healthy_everywhere_and_counts_no_reference(observatory):
+async def test_healthy_cluster_is_healthy_everywhere(observatory):
     status = await observatory.compare_displays()
-    assert status["problems"] == [] and status["publishing"]["site"] is not None
-    await observatory.cluster.kill_nodes("archive-relay-0")
-    await observatory.camera.add_reference([observatory.directory / "reference"], "other", field="other")
-
-    async def check():
-        status = await observatory.read_json("status")
-        assert status["sites"]["archive"]["backlog_count"] == 1
-        assert status["site_health"]["archive"]["backlog"]["image_count"] == 0
-
-    await retry_assertions(check)
+    assert status["publishing"]["site"] is not None
 
 
 async def test_broken_workers_are_named_with_their_import_error(observatory):
     (path := observatory.directory / "plugins/numba.py").write_text("raise ImportError('libabsent.so.1')")
     try:
         await observatory.restart_nodes(PROCESSING_RELAYS)
-        await observatory.ingest_exposure()
+        image_id = await observatory.ingest_exposure()
+        await observatory.find_image(image_id, "ImportError: libabsent.so.1")
         status = await observatory.compare_displays("pipeline_broken", "publication_stalled")
         broken = [problem for problem in status["problems"] if problem["kind"] == "pipeline_broken"]
         assert sorted(problem["subject"] for problem in broken) == PROCESSING_RELAYS

@@ -54,21 +54,27 @@ async def fetch_object_details(
     statuses, unreachable_sites = select_replies(results), list_unreachable_sites(results)
     summaries = {site: status.summary for site, status in statuses.items()}
     summary = merge_summaries(summaries, list(config.sites), unreachable_sites)
+    waiting_reasons = {
+        site: statuses[site].waiting_reason if site in statuses else "the manifest has not arrived"
+        for site in config.sites
+        if site not in unreachable_sites
+    }
     image = None
     if key.kind is ObjectKind.IMAGE:
         outages = await _fetch_outages(client, [site for site in config.processing_sites if site in statuses])
         (image,) = evaluate_images(config, [summary], outages, unreachable_sites, wall_time)
+        if summary.batch is None:
+            pipeline_ids = {
+                manifest.pipeline_id for status in statuses.values() for manifest in status.manifests
+            }
+            waiting_reasons |= await _explain_broken_pipelines(client, pipeline_ids)
     problems = max((status.detector_problems for status in statuses.values()), key=len)
     return ObjectDetails(
         summary=summary,
         properties=_collect_properties(config, summary, statuses),
         alert_state=image.state if image else None,
         batch_description=_describe_batch(config, image) if image else None,
-        waiting_reasons={
-            site: statuses[site].waiting_reason if site in statuses else "the manifest has not arrived"
-            for site in config.sites
-            if site not in unreachable_sites
-        },
+        waiting_reasons=waiting_reasons,
         detector_problems=[
             DetectorProblemRow(detector, problem.extension, get_status_label(problem.status), problem.reason)
             for detector, detector_problems in problems.items()
@@ -78,6 +84,21 @@ async def fetch_object_details(
         stages=_list_stages(statuses),
         unreachable_sites=unreachable_sites,
     )
+
+
+async def _explain_broken_pipelines(
+    client: AsyncOperatorClient, pipeline_ids: set[str | None]
+) -> dict[str, str]:
+    """Return a waiting reason for each processing site at which a relay cannot run one of `pipeline_ids`."""
+    results = await client.query_sites(client.get_site_status, client.config.processing_sites)
+    return {
+        site: f"no batch yet; {node.name} cannot run {pipeline_id}: {error}"
+        for site, status in results.items()
+        if not isinstance(status, PolarisError)
+        for node in status.nodes
+        for pipeline_id, error in node.pipeline_errors.items()
+        if pipeline_id in pipeline_ids
+    }
 
 
 async def _fetch_outages(client: AsyncOperatorClient, sites: list[str]) -> list[LinkOutage]:

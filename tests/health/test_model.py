@@ -1,0 +1,103 @@
+"""The health model on observations that a local cluster cannot easily produce."""
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.health.cluster import evaluate_health
+from polaris_relay.health.sites import Observation
+from polaris_relay.health.timeliness import compute_timeliness, evaluate_images, format_share
+from polaris_relay.model.api import NodeStatus, SiteStatus
+from polaris_relay.model.outages import LinkOutage, get_delivery_outage_name
+from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
+from tests.client.test_report import create_summary
+
+CONFIG = plan_cluster(ClusterOptions(ledgers_per_site=3)).config
+MAIN_LEDGERS = CONFIG.list_ledgers("main")
+
+
+def create_status(site):
+    nodes = [NodeStatus(name, node.role, True) for name, node in CONFIG.nodes.items() if node.site == site]
+    counts = dict.fromkeys(
+        ["evicted_count", "misplaced_count", "backlog_count", "backlog_bytes", "unprocessed_count"], 0
+    )
+    return SiteStatus(
+        site,
+        0,
+        True,
+        [],
+        nodes,
+        [],
+        image_count=5,
+        held_count=5,
+        batch_count=5,
+        **counts,
+        publishing_site=None,
+        pipeline_ids=[],
+        active_pipeline_id=None,
+        lacking_image_counts=dict.fromkeys(CONFIG.sites, 0),
+        linked_sites=list(CONFIG.sites),
+    )
+
+
+def observe_cluster(silent_nodes=()):
+    statuses = {
+        name: create_status(site)
+        for site in CONFIG.sites
+        for name in CONFIG.list_ledgers(site)
+        if name not in silent_nodes
+    }
+    return Observation(time=0, ledger_statuses=statuses, node_errors=dict.fromkeys(silent_nodes, "timeout"))
+
+
+@pytest.mark.parametrize(("dead_count", "publishing_site"), [(1, "main"), (2, "base")])
+def test_dead_ledger_replicas_are_nodes_down(dead_count, publishing_site):
+    health = evaluate_health(CONFIG, observe_cluster(MAIN_LEDGERS[:dead_count]))
+    assert [problem.subject for problem in health.problems] == MAIN_LEDGERS[:dead_count]
+    assert (health.sites["main"].state, health.publishing.site) == ("degraded", publishing_site)
+
+
+def test_replica_with_an_empty_disk_does_not_speak_for_its_site():
+    observation = observe_cluster()
+    empty = replace(create_status("main"), image_count=0, held_count=0, is_recovered=False)
+    observation.ledger_statuses[MAIN_LEDGERS[0]] = empty
+    health = evaluate_health(CONFIG, observation)
+    assert health.sites["main"].backlog.image_count == 0
+    assert [problem.kind for problem in health.problems] == ["ledger_not_recovered"]
+
+
+def test_site_that_only_the_operator_cannot_reach_is_not_down():
+    health = evaluate_health(CONFIG, observe_cluster([n for n in CONFIG.nodes if n.startswith("main")]))
+    assert (health.sites["main"].state, health.publishing.site) == ("unreachable", "main")
+    assert health.problems[0].message.startswith("Cannot see site main")
+
+
+def test_backlog_counts_unheard_of_images_and_no_references():
+    observation = observe_cluster()
+    for name in MAIN_LEDGERS:
+        observation.ledger_statuses[name] = replace(
+            create_status("main"), image_count=3, backlog_count=4, lacking_image_counts={"main": 1}
+        )
+    assert evaluate_health(CONFIG, observation).sites["main"].backlog.image_count == 3
+
+
+@pytest.mark.parametrize(
+    ("site", "end_time", "silent_sites", "expected"),
+    [
+        ("main", None, [], "undelivered"),
+        ("main", 130, [], "on_time"),
+        ("main", 170, [], "late"),
+        ("base", 170, [], "on_time"),
+        ("base", 170, ["main"], "late"),
+    ],
+)
+def test_batch_counts_from_the_end_of_its_sites_gateway_outage(site, end_time, silent_sites, expected):
+    outages = [LinkOutage(get_delivery_outage_name(site), 90, end_time)]
+    (image,) = evaluate_images(CONFIG, [create_summary("a", 100, 2)], outages, silent_sites, wall_time=200)
+    assert image.state == expected
+
+
+def test_share_is_rounded_down_and_excludes_supplementary_images():
+    summaries = [create_summary(f"i{index}", 1, 2 if index else 61) for index in range(3000)]
+    images = evaluate_images(CONFIG, [*summaries, create_summary("i1+supp1", 1, 900)], [], [], wall_time=1000)
+    timeliness = compute_timeliness(images, 60, since=0, until=1000)
+    assert (format_share(timeliness), timeliness.due_count, timeliness.alert_count) == ("99.9%", 3000, 30_010)
