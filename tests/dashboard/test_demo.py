@@ -14,9 +14,9 @@ from polaris_relay.testbed.scenario.definition import (
     CameraTable,
     Fault,
     Scenario,
-    load_scenario,
     scale_scenario,
 )
+from polaris_relay.testbed.scenario.demo import create_demo_scenario
 from polaris_relay.testbed.scenario.record import RunClock
 from polaris_relay.testbed.scenario.runner import run_scenario
 from polaris_relay.testbed.scenario.script import FaultScript
@@ -61,8 +61,9 @@ async def test_script_never_undoes_what_the_user_did(start_cluster):
         await script.set_state("links", LINK, False)
 
 
-async def test_demo_passes_while_its_buttons_are_pressed_at_random(page, tmp_path):
-    scenario = scale_scenario(load_scenario("demo"), speedup=3)
+@pytest.mark.parametrize("core_count", [2, 8], ids=["one ledger", "three ledgers"])
+async def test_demo_passes_while_its_buttons_are_pressed_at_random(page, tmp_path, core_count):
+    scenario = scale_scenario(create_demo_scenario(core_count), speedup=3)
     scenario = replace(scenario, cluster=replace(scenario.cluster, profile="tiny", relays_per_site=1))
     messages, errors = [], []
     page.on("pageerror", lambda error: errors.append(error))

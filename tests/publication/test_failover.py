@@ -29,15 +29,34 @@ def test_both_sites_have_the_batch_one_round_trip_after_the_last_result():
     assert latency_s - 1.0 == pytest.approx(2 * OCEAN_DELAY_S, abs=0.025)
 
 
-def test_base_proposes_only_when_the_image_can_no_longer_reach_main_within_the_threshold():
+def test_base_proposes_at_the_threshold_and_not_before_when_main_has_no_result():
     cluster = RecordingCluster()
     cluster.network.add_filter(ProcessResults, destination=MAIN)
     cluster.submit_object()
-    cluster.scheduler.advance_clock(2.9 - OCEAN_DELAY_S)
+    cluster.scheduler.advance_clock(2.9)
     assert {source for source, _ in cluster.list_messages(Prepare)} == {MAIN}
     cluster.scheduler.advance_clock(0.2)
     assert cluster.checker.published["image-0"].summary.processing_site == "base"
-    assert cluster.get_counters(BASE)["failovers_slow_route"] == 1
+    assert cluster.get_counters(BASE)["failovers_timeout"] == 1
+
+
+@pytest.mark.parametrize(("main_delay_s", "expected_site"), [(4.5, "main"), (60.0, "base")])
+def test_image_that_is_slow_at_both_sites_fails_over_only_if_main_is_much_slower(main_delay_s, expected_site):
+    cluster = RecordingCluster()
+    for ledger, delay_s in ((BASE, 3.5), (MAIN, main_delay_s)):
+        results = cluster.network.add_filter(ProcessResults, destination=ledger)
+        cluster.scheduler.call_later(delay_s, cluster.network.release_filter, results)
+    site, latency_s = cluster.publish_image()
+    assert site == expected_site and latency_s < 7.5
+
+
+@pytest.mark.parametrize(("image_bytes", "expected_s"), [(60_000_000, 3.0), (6_000_000_000, 10.8)])
+def test_default_threshold_follows_the_size_of_the_image(image_bytes, expected_s):
+    config = RecordingCluster().config
+    policy = FailoverPolicy(config, create_replica_monitor(config))
+    deadline = policy.compute_deadline(0.0, 0.0, 0.0, image_bytes)
+    assert policy.extend_deadline(deadline, image_bytes, 0.0, result_time=1.0) == pytest.approx(expected_s)
+    assert policy.extend_deadline(deadline, image_bytes, 0.0, None) == pytest.approx(3 * expected_s)
 
 
 @pytest.mark.parametrize(("links", "reason"), [(OCEAN_LINKS, "unreachable"), (OCEAN_LINKS[:1], "slow_route")])

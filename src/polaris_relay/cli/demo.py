@@ -6,7 +6,8 @@ import typer
 
 from polaris_relay.cli.options import create_app
 from polaris_relay.cli.scenario import DirectoryOption, NetworkOption, execute_scenario, print_report
-from polaris_relay.testbed.scenario.definition import load_scenario
+from polaris_relay.runtime.host import get_core_count
+from polaris_relay.testbed.scenario.demo import create_demo_scenario
 
 app = create_app()
 
@@ -19,8 +20,9 @@ def run_demo(
 ) -> None:
     """Run four sites, a camera, subscribers and the dashboard through link failures, and check P1 to P4.
 
-    It takes about two minutes and 2.5 GB of disk space.
+    It takes about two minutes and 2.5 GB of disk space. On 8 cores or more, each site has three ledgers, and
+    one of them is killed permanently.
     """
-    report = execute_scenario(load_scenario("demo"), directory, network, dashboard_port=port)
+    report = execute_scenario(create_demo_scenario(get_core_count()), directory, network, dashboard_port=port)
     print_report(report)
     raise typer.Exit(0 if report.is_passed else 1)

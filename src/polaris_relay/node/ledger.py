@@ -24,13 +24,16 @@ class Ledger:
         self.driver = LedgerDriver(config, node_name, stores, self._send_messages)
         self.mesh = Mesh(config, node_name, on_message=self._handle_message, on_view=self._handle_view)
         self._revocations = RevocationSet(config, node_name, self.mesh.send)
+        self._node_name = node_name
         self._telemetry: dict[str, RelayTelemetry] = {}
 
     async def collect_status(self) -> SiteStatus:
         status = await self.driver.call_core(lambda core, now: get_site_status(core))
         links: dict[str, list[LinkStatus]] = {}
         for node in status.nodes:
-            if node.is_up and (telemetry := self._telemetry.get(node.name)):
+            if node.name == self._node_name:
+                node.storage_error = self.driver.storage_error
+            elif node.is_up and (telemetry := self._telemetry.get(node.name)):
                 node.counters, node.pipeline_errors = telemetry.counters, telemetry.pipeline_errors
                 for link in telemetry.links:
                     links.setdefault(link.name, []).append(link)

@@ -78,6 +78,7 @@ class LedgerDriver:
         self._commit_error: RetryableError | None = None
         self._thread = threading.Thread(target=self._run_steps, name="ledger")
         self.is_ready = False
+        self.storage_error: str | None = None
 
     def start(self) -> None:
         self._thread.start()
@@ -176,4 +177,6 @@ class LedgerDriver:
                     future.set_result(None)
         while self._core.commit_latencies:
             record_commit_latency(self._core.commit_latencies.pop())
+        batch_error = None if self._batches.is_writable else "cannot store batches"
+        self.storage_error = batch_error if self._commit_error is None else str(self._commit_error)
         self.is_ready = self._commit_error is None and self._core.is_ready(time.monotonic())

@@ -9,6 +9,8 @@ from polaris_relay.transport.routing import estimate_transfer_s
 
 _RECOVERY_S = 2.0
 """After an outage, streams need about this long to connect and to leave slow start."""
+_MAX_EXTENSION_THRESHOLDS = 2
+"""Bounds the wait of a standby site that has no result of its own."""
 
 
 class FailoverReason(enum.StrEnum):
@@ -21,7 +23,6 @@ class FailoverPolicy:
     def __init__(self, config: ClusterConfig, replicas: ReplicaMonitor) -> None:
         self._config = config
         self._replicas = replicas
-        self._threshold_s = config.cluster.failover_threshold_s
         self._standby_site = config.get_site(SiteRole.STANDBY)
         self._primary_site = config.get_site(SiteRole.PRIMARY)
         self._was_primary_live = False
@@ -34,17 +35,32 @@ class FailoverPolicy:
         elif self._was_primary_live:
             self._outage_time = now
 
-    def compute_deadline(self, readout_time: float, start_time: float, manifest_time: float) -> float:
+    def compute_deadline(
+        self, readout_time: float, start_time: float, manifest_time: float, image_bytes: int = 0
+    ) -> float:
         """Return the time until which the primary site alone may propose. All times are monotonic.
 
         The threshold runs from `readout_time`. For an image that was submitted late or slowly, the primary
         still gets two thirds of it from `start_time`, when this site first learned of the image, and half
         of it from `manifest_time`, since nobody can propose without the manifest.
         """
-        threshold_s, readout_time = self._threshold_s, min(readout_time, start_time)
+        threshold_s, readout_time = self._get_threshold_s(image_bytes), min(readout_time, start_time)
         return max(
             readout_time + threshold_s, start_time + threshold_s * 2 / 3, manifest_time + threshold_s / 2
         )
+
+    def extend_deadline(
+        self, deadline: float, image_bytes: int, start_time: float, result_time: float | None
+    ) -> float:
+        """Give the primary twice the time that this site needed to have its own result at `result_time`.
+
+        An image that is slow here too, such as a crowded field, says nothing against the primary. This site
+        gets the files first, so it would otherwise win every such race. See journal/failover-threshold.md.
+        """
+        if self._config.cluster.standby_mode != "hot":
+            return deadline
+        limit = deadline + _MAX_EXTENSION_THRESHOLDS * self._get_threshold_s(image_bytes)
+        return limit if result_time is None else min(max(deadline, 2 * result_time - start_time), limit)
 
     def find_reason(
         self, image_bytes: int, start_time: float, deadline: float, now: float
@@ -59,5 +75,8 @@ class FailoverPolicy:
             return FailoverReason.UNREACHABLE
         if start_time < self._outage_time + _RECOVERY_S:
             return FailoverReason.UNREACHABLE
-        # The primary's progress is unknown here, so the whole image is assumed to be still on its way.
-        return FailoverReason.SLOW_ROUTE if now + transfer_s > deadline else None
+        return FailoverReason.SLOW_ROUTE if start_time + transfer_s > deadline else None
+
+    def _get_threshold_s(self, image_bytes: int) -> float:
+        settings = self._config.cluster
+        return max(settings.failover_threshold_s, settings.failover_threshold_s_per_gb * image_bytes / 1e9)

@@ -59,6 +59,8 @@ class _PendingImage:
     """None once this site may propose its own result."""
     failover_reason: FailoverReason | None = None
     request_time: float = -math.inf
+    result_time: float | None = None
+    """When this site first had every result."""
     stamp_request_time: float = -math.inf
     stages: set[Stage] = dataclasses.field(default_factory=set)
 
@@ -169,7 +171,9 @@ class Publisher:
             results.expect_tasks(manifest.list_tasks())
             deadline = None
             if self._role is SiteRole.STANDBY:
-                deadline = self._policy.compute_deadline(readout_monotonic, results.start_time, now)
+                deadline = self._policy.compute_deadline(
+                    readout_monotonic, results.start_time, now, manifest.total_bytes
+                )
             image = _PendingImage(manifest, manifest.total_bytes, readout_monotonic, results, deadline)
             self._images[image_id] = image
         image = self._images[image_id]
@@ -277,7 +281,12 @@ class Publisher:
         if image.failover_deadline is None:
             return
         start_time = image.results.start_time
-        if reason := self._policy.find_reason(image.image_bytes, start_time, image.failover_deadline, now):
+        if image.result_time is None and not image.results.missing_tasks:
+            image.result_time = now
+        deadline = self._policy.extend_deadline(
+            image.failover_deadline, image.image_bytes, start_time, image.result_time
+        )
+        if reason := self._policy.find_reason(image.image_bytes, start_time, deadline, now):
             image.failover_deadline, image.failover_reason = None, reason
             if self.replicas.is_active:
                 self.counters[f"failovers_{reason}"] += 1

@@ -39,7 +39,7 @@ class ClusterProfile(NamedTuple):
 
 CLUSTER_PROFILES = {
     "standin": ClusterProfile(1000, 10, Settings(), max_worker_count=6),
-    "full": ClusterProfile(100_000, 1000, Settings(failover_threshold_s=10), max_worker_count=64),
+    "full": ClusterProfile(100_000, 1000, Settings(), max_worker_count=64),
     "tiny": ClusterProfile(100, 10, Settings(link_probe_mb=8), max_worker_count=1),
 }
 

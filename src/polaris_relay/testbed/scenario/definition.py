@@ -25,6 +25,7 @@ class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class ClusterTable(_Table, frozen=True):
     profile: Literal["standin", "full", "tiny"] = "standin"
     relays_per_site: PositiveInt = 2
+    ledgers_per_site: Literal[1, 3] = 1
     gateways_per_site: PositiveInt = 1
     rate_scale: PositiveFloat = 1.0
     mtu: Mtu = 1500

@@ -49,13 +49,20 @@ async def apply_fault(cluster: LocalCluster, fault: Fault) -> list[UndoAction]:
 
 
 def list_reachable_sites(cluster: LocalCluster) -> list[str]:
-    """Return the processing sites that have a running node of each role, and a path from a running summit."""
+    """Return the processing sites that have a path from a running summit.
+
+    A site runs if a relay, a majority of its ledgers and, at a processing site, a gateway do.
+    """
     config = cluster.config
     running = {
         (node.site, node.role)
         for name, node in config.nodes.items()
         if cluster.get_node_state(name) == "running"
     }
+    for site in config.sites:
+        states = [cluster.get_node_state(name) for name in config.list_ledgers(site)]
+        if 2 * states.count("running") <= len(states):
+            running.discard((site, NodeRole.LEDGER))
     live_links = [
         name
         for name, link in config.links.items()

@@ -27,6 +27,7 @@ class ImageRecord(msgspec.Struct):
     """When the summit confirmed the ingest."""
     saved_s: float | None = None
     """When the summit reported the image as saved."""
+    failover_reason: str | None = None
     fewest_sites: list[str] | None = None
     """The smallest set of sites that was seen with every file on disk, from `saved_s` on."""
     was_discarded_unsaved: bool = False

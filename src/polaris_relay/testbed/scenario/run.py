@@ -7,6 +7,9 @@ from collections.abc import Callable
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
+from polaris_relay.health.publishing import describe_failover
+from polaris_relay.model.api import BatchSummary
+from polaris_relay.model.config import SiteRole
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.testbed.cluster import LocalCluster
@@ -208,6 +211,13 @@ class ScenarioRun:
                 events = image.events.setdefault(site, [])
                 known_stages = {event.stage for event in events}
                 events += [event for event in status.events if event.stage not in known_stages]
+                self._record_failover(image, status.summary.batch)
+
+    def _record_failover(self, image: ImageRecord, batch: BatchSummary | None) -> None:
+        if batch and batch.failover_reason and image.failover_reason is None:
+            image.failover_reason = batch.failover_reason
+            reason = describe_failover(batch.failover_reason, self._cluster.config.get_site(SiteRole.PRIMARY))
+            self._report_progress(f"{image.image_id} failed over because {reason}")
 
 
 async def _wait_until(predicate: Callable[[], bool]) -> None:
