@@ -38,3 +38,18 @@ including most of those with every link up. The maximum latencies of the four ru
 `changes(process_start_time_seconds[15m]) >= 3` is the usual rule for a crash loop, and it passed `promtool`. But any
 worker process of a gateway can answer a scrape, and their start times differ. The rule now fires when the newest start
 stays younger than 5 minutes for 10 minutes.
+
+## The second version
+
+The figures now come from the shared model (health-model.md), which replaces the latency and backlog methods above, and
+`docs/dashboard.png` is a run of `polaris demo`.
+
+- The charts were SVG with a fixed view box, so at 390 px their text shrank to 4 px. The image chart is now HTML: text keeps
+  its size, the chart shows as many images as fit, and each column is a button, which also made it reachable by keyboard.
+- Four backlog lines on one axis hid each other, since `main` and `archive` usually lack the same images. Dashes did not
+  help. Each site's card now has its own small chart on a common scale.
+- A busy link and a dead one were both dashed, and differed by an animation. They now differ in shape.
+- The list of problems was first planned above the diagram, where each new problem would have moved the fault buttons under
+  the pointer. It is beside the chart, and first on a phone.
+- `tests/dashboard/layout_faults.js` compares the boxes of all text. Its first finding was its own: Chromium gives a text
+  with an ellipsis two overlapping boxes.
