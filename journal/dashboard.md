@@ -53,3 +53,6 @@ The figures now come from the shared model (health-model.md), which replaces the
   the pointer. It is beside the chart, and first on a phone.
 - `tests/dashboard/layout_faults.js` compares the boxes of all text. Its first finding was its own: Chromium gives a text
   with an ellipsis two overlapping boxes.
+- One browser test found a blank page, once. Chromium aborts every open request when a network interface appears, and each
+  local cluster creates four. Of 128 loads on a host with other clusters starting, 3 lost a script in this way. The tests
+  now repeat such a load, and the page requests a failed cutout again.

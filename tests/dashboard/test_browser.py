@@ -9,6 +9,7 @@ from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.dashboard.server import serve_dashboard
 from polaris_relay.testbed.fault_controller import ClusterFaultController
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
+from tests.dashboard.browser import NETWORK_CHANGE_ERROR, open_dashboard
 
 pytestmark = pytest.mark.slow
 
@@ -52,7 +53,7 @@ async def test_page_follows_images_through_faults_that_its_buttons_inject(page, 
         serve_dashboard(cluster.config, faults=ClusterFaultController(cluster)) as url,
         AsyncIngestClient(cluster.config, tmp_path / "journal") as camera,
     ):
-        await page.goto(url)
+        await open_dashboard(page, url)
         await camera.add_reference(sky.write_reference(tmp_path / "reference"), "reference")
         await expect(page.locator("#health")).to_contain_text("All sites and links up")
         await ingest_image(0)
@@ -95,7 +96,7 @@ async def test_page_follows_images_through_faults_that_its_buttons_inject(page, 
         await click_button("Restore base-main-primary")
         await expect(page.locator(".copy.held")).to_have_count(8)
         await expect(page.locator("#health")).to_contain_text("All sites and links up")
-        assert errors == []
+        assert [error for error in errors if NETWORK_CHANGE_ERROR not in str(error)] == []
     await expect(page.locator("#error")).to_contain_text(
         "not updating. The dashboard server does not answer."
     )

@@ -20,6 +20,7 @@ from polaris_relay.testbed.scenario.demo import create_demo_scenario
 from polaris_relay.testbed.scenario.record import RunClock
 from polaris_relay.testbed.scenario.runner import run_scenario
 from polaris_relay.testbed.scenario.script import FaultScript
+from tests.dashboard.browser import open_dashboard
 from tests.polling import wait_until
 
 pytestmark = pytest.mark.slow
@@ -70,7 +71,7 @@ async def test_demo_passes_while_its_buttons_are_pressed_at_random(page, tmp_pat
     run = asyncio.create_task(run_scenario(scenario, tmp_path, dashboard_port=0, on_progress=messages.append))
     try:
         await wait_until(lambda: run.done() or any("Dashboard: " in text for text in messages), timeout_s=200)
-        await page.goto(next(text for text in messages if "Dashboard: " in text).split()[-1])
+        await open_dashboard(page, next(text for text in messages if "Dashboard: " in text).split()[-1])
         await expect(page.locator("#script [aria-current]")).to_contain_text("Cut base-main-primary")
         buttons, rng = page.locator("[data-fault-path]"), random.Random(14)
         await expect(buttons.first).to_be_enabled()

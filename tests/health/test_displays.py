@@ -19,6 +19,7 @@ from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.network.conditions import LinkChange
 from polaris_relay.testbed.site_pipeline import register_pipelines
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
+from tests.dashboard.browser import open_dashboard
 from tests.health.displays import Displays, retry_assertions
 
 CHROMIUM_PATH = shutil.which("chromium")
@@ -113,7 +114,7 @@ async def observatory(shared_observatory):
     await shared_observatory.wait_for_backlogs(base=0, main=0, archive=0)
     page.on("pageerror", lambda error: errors.append(error))
     async with serve_dashboard(shared_observatory.cluster.config) as url:
-        await page.goto(url)
+        await open_dashboard(page, url)
         yield shared_observatory
         await page.goto("about:blank")
     await asyncio.gather(
@@ -189,7 +190,7 @@ async def test_overdue_images_give_one_share_beyond_the_chart_and_after_a_restar
         await observatory.wait_for_backlogs(summit=0, base=50, main=50)
         await observatory.find_image(image_ids[0], "no link is up")
         async with serve_dashboard(observatory.cluster.config) as url:
-            await observatory.page.goto(url)
+            await open_dashboard(observatory.page, url)
             await observatory.compare_displays(*kinds)
             figure = await observatory.read_page("[data-figure=on-time]")
             assert "last 24 h" in figure and "50 overdue" in figure
@@ -250,7 +251,7 @@ async def test_lost_file_is_named_with_what_to_do(observatory):
     try:
         status = await observatory.compare_displays("files_lost")
         assert f"log.dat of image/{image_id}" in status["problems"][0]["message"]
-        await observatory.find_image(image_id, "ingest the image again")
+        await observatory.find_image(image_id, "no site has an intact copy of log.dat: ingest it again")
     finally:
         await observatory.camera.ingest_image([observatory.directory / "log.dat"], image_id)
 

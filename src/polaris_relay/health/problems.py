@@ -66,7 +66,7 @@ PROBLEM_DEFINITIONS = {
         Severity.CRITICAL, "Repair the network. Transfers resume by themselves."
     ),
     ProblemKind.LEDGER_NOT_RECOVERED: ProblemDefinition(
-        Severity.CRITICAL, "Restore contact among the voting ledgers, and replace no disk meanwhile.", 300
+        Severity.CRITICAL, "Start or replace its dead siblings, and restore contact among the sites.", 300
     ),
     ProblemKind.NODE_DOWN: ProblemDefinition(Severity.WARNING, "Read the node's log, and start it."),
     ProblemKind.LINK_DOWN: ProblemDefinition(

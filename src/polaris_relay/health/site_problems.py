@@ -24,7 +24,7 @@ def find_site_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[He
         message = f"Alerts are not being delivered from {site}: it hears from no gateway"
         yield create_problem(ProblemKind.ALERTS_NOT_DELIVERED, site, message)
     if not status.is_recovered and config.sites[site].role is not SiteRole.ARCHIVE:
-        message = f"A ledger of {site} has restarted and has not yet heard from the other voters"
+        message = f"A ledger of {site} has restarted and has not yet recovered its votes"
         yield create_problem(ProblemKind.LEDGER_NOT_RECOVERED, site, message)
     if status.is_full:
         yield create_problem(ProblemKind.DISK_FULL, site, f"Site {site} has no space for its backlog")

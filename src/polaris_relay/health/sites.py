@@ -25,7 +25,7 @@ class Observation(msgspec.Struct, kw_only=True):
 class SiteState(enum.StrEnum):
     UP = "up"
     RECOVERING = "recovering"
-    """A ledger has restarted and has not yet heard from the other voters."""
+    """A ledger has restarted and has not yet recovered its votes from other ledgers."""
     DEGRADED = "degraded"
     """A node is down, or cannot process or store files."""
     UNREACHABLE = "unreachable"

@@ -243,7 +243,7 @@ def _list_lost_files(state: SiteState) -> dict[str, list[str]]:
 def _get_node_status(core: LedgerCore, name: str) -> NodeStatus:
     state = core.state
     status = NodeStatus(name, state.config.nodes[name].role, is_up=name in state.view.live_peers)
-    if status.role is NodeRole.LEDGER:
+    if name == state.replicas.node_name:
         status.is_up, status.counters = True, {**core.publisher.counters, **core.deliveries.counters}
     elif status.role is NodeRole.RELAY:
         status.object_count = len(state.holdings.get_share(name))
@@ -311,7 +311,7 @@ def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
     inventory = state.inventories.get_inventory(state.site)
     acquisition = core.acquirer.acquisitions.get(sequence)
     if acquisition and (failure := state.holdings.find_fault(acquisition.manifest.object_key)):
-        return f"storage error at {failure[0]}: {failure[1].cause}"
+        return f"storage error at {failure[0]}: {failure[1].cause}; repair its disk"
     if sequence in state.find_lost():
         names = ", ".join(_list_lost_names(state, sequence)[:10]) or "a file"
         return f"no site has an intact copy of {names}: ingest it again"
@@ -337,5 +337,5 @@ def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
     if reason := core.pins.explain_wait(sequence):
         return f"no batch yet; {reason}"
     if not core.publisher.is_recovered:
-        return "no batch yet; this ledger has restarted and has not yet heard from both other voters"
-    return "no batch yet; waiting for processing, or for a quorum of two voters"
+        return "no batch yet; this ledger has restarted and has not recovered yet"
+    return "no batch yet; waiting for processing, or for a quorum of two sites"

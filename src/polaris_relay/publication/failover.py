@@ -77,6 +77,10 @@ class FailoverPolicy:
             return FailoverReason.UNREACHABLE
         return FailoverReason.SLOW_ROUTE if start_time + transfer_s > deadline else None
 
+    def update_reason(self, reason: FailoverReason) -> FailoverReason:
+        """The links of a failing site go down one after another, which at first looks like a slow route."""
+        return reason if self._replicas.has_majority(self._primary_site) else FailoverReason.UNREACHABLE
+
     def _get_threshold_s(self, image_bytes: int) -> float:
         settings = self._config.cluster
         return max(settings.failover_threshold_s, settings.failover_threshold_s_per_gb * image_bytes / 1e9)

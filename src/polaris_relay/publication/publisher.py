@@ -327,7 +327,8 @@ class Publisher:
 
     def _create_value(self, image: _PendingImage) -> CommittedBatch:
         data = encode_record(assemble_batch(image.manifest, image.results.by_task))
-        return CommittedBatch(image.manifest, data, self._site, self._get_wall_time(), image.failover_reason)
+        reason = self._policy.update_reason(image.failover_reason) if image.failover_reason else None
+        return CommittedBatch(image.manifest, data, self._site, self._get_wall_time(), reason)
 
     def _record_stage(self, image: _PendingImage, stage: Stage) -> None:
         if stage not in image.stages:

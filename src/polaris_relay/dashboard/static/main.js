@@ -72,5 +72,7 @@ function handleSearch(event) {
 // The cookie now holds the token, so it can leave the address bar and the history.
 history.replaceState(null, "", location.pathname);
 document.addEventListener("click", handleClick);
+// The next render replaces an image that has lost its source, which requests the file again.
+document.addEventListener("error", ({ target }) => target.matches?.("#alerts img") && target.removeAttribute("src"), true);
 document.getElementById("search").addEventListener("submit", handleSearch);
 pollSnapshot();
