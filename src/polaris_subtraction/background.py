@@ -57,17 +57,29 @@ def compute_median(values: NDArray[Any]) -> Any:
     return (ordered[..., (count - 1) // 2] + ordered[..., count // 2]) / 2
 
 
+@compile_loop
+def _sample_curvature(pixels: Pixels, row_step: int, step: int) -> Pixels:
+    """Return two rows: the value and the absolute second difference of each sample where both are finite."""
+    samples, count = (
+        np.empty((2, (len(pixels) // row_step + 1) * (pixels.shape[1] // step + 1)), np.float32),
+        0,
+    )
+    for row in range(0, len(pixels), row_step):
+        for column in range(1, pixels.shape[1] - 1, step):
+            value = pixels[row, column]
+            curvature = abs(pixels[row, column - 1] + pixels[row, column + 1] - (value + value))
+            if curvature < math.inf:
+                samples[0, count], samples[1, count], count = value, curvature, count + 1
+    return samples[:, :count]
+
+
 def measure_sky_level(pixels: Pixels) -> SkyLevel:
     """The noise comes from second differences, which gradients and wide sources barely affect."""
     row_step, step = (max(1, length // _SKY_SAMPLES_PER_AXIS) for length in pixels.shape)
-    rows = pixels[::row_step]
-    samples = rows[:, 1:-1:step]
-    curvature = np.abs(rows[:, :-2:step] + rows[:, 2::step] - 2 * samples)
-    is_finite = np.isfinite(curvature)
-    if not is_finite.any():
-        return SkyLevel(0.0, float(np.nan_to_num(rows.std())))
-    noise = _SIGMA_PER_MEDIAN_DEVIATION * float(compute_median(curvature[is_finite])) / math.sqrt(6)
-    return SkyLevel(float(compute_median(samples[is_finite])), noise)
+    if (samples := _sample_curvature(pixels, row_step, step)).size == 0:
+        return SkyLevel(0.0, float(np.nan_to_num(pixels[::row_step].std())))
+    level, curvature = compute_median(samples).tolist()
+    return SkyLevel(level, _SIGMA_PER_MEDIAN_DEVIATION * curvature / math.sqrt(6))
 
 
 def _get_sample_indexes(length: int) -> NDArray[np.intp]:

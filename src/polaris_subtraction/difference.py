@@ -129,8 +129,7 @@ def subtract_images(science: Image, reference: Image, match: Match) -> Differenc
             science.pixels[science_region], reference.pixels[reference_region], match
         )
     template = template_filter.apply(reference.pixels, reference_region)
-    score = science_filter.apply(science.pixels, science_region)
-    score -= template
+    score = science_filter.apply(science.pixels, science_region, subtrahend=template)
     science_noise = _get_filtered_noise(match.science_sky.noise, filter_variance)
     return Difference(
         science.pixels,

@@ -18,6 +18,7 @@ Region = tuple[slice, slice]
 
 _convert_to_tuple = cast(Callable[[NDArray[Any], int], tuple[Any, ...]], to_fixed_tuple)
 
+_NO_PIXELS = np.empty((0, 0), np.float32)
 _MIN_KERNEL_RADIUS = 4
 _TAPS_PER_PASS = 7
 """A constant, so that the compiler unrolls the taps and keeps their weights in registers."""
@@ -71,6 +72,7 @@ def _filter_region(
     top: int,
     kernel_x: tuple[Pixels, int],
     kernel_y: tuple[Pixels, int],
+    subtrahend: Pixels,
     result: Pixels,
 ) -> None:
     (weights_x, radius_x), (weights_y, radius_y) = kernel_x, kernel_y
@@ -88,6 +90,10 @@ def _filter_region(
             x = tap if tap < radius_x else width + tap
             line[x], column_offsets[tap] = center[_mirror_index(x - radius_x, width)], tap
         _correlate(line, column_offsets, weights_x, result[row])
+        if len(subtrahend):
+            output, values = result[row], subtrahend[row]
+            for x in range(width):
+                output[x] -= values[x]
 
 
 class GaussianFilter:
@@ -97,8 +103,12 @@ class GaussianFilter:
         self._kernel_x = _pad_kernel(_create_kernel(variance[0], shift[0]))
         self._kernel_y = _pad_kernel(_create_kernel(variance[1], shift[1]) * scale)
 
-    def apply(self, pixels: Pixels, region: Region = np.s_[0:, 0:]) -> Pixels:
-        """Return the filtered `pixels[region]`, mirrored beyond its border."""
+    def apply(
+        self, pixels: Pixels, region: Region = np.s_[0:, 0:], subtrahend: Pixels = _NO_PIXELS
+    ) -> Pixels:
+        """Return the filtered `pixels[region]`, mirrored beyond its border, minus any `subtrahend`."""
         result = np.empty(pixels[region].shape, np.float32)
-        _filter_region(pixels, region[1].start, region[0].start, self._kernel_x, self._kernel_y, result)
+        _filter_region(
+            pixels, region[1].start, region[0].start, self._kernel_x, self._kernel_y, subtrahend, result
+        )
         return result

@@ -55,28 +55,34 @@ def _measure_windows(pixels: NDArray[Any], x: Column, y: Column, radius: int) ->
 
 
 @compile_loop
-def _measure_brightness(template: Pixels, x: Column, y: Column, floors: Column, sigma: float) -> Column:
-    """Return the highest value above `floors` around each position, weighted like the wings of a star."""
-    brightness = np.empty(x.size)
-    radius = int(4 * sigma)
+def _measure_brightness(template: Pixels, x: Column, y: Column, sigma: float) -> Column:
+    """Return the highest value above the lowest around each position, weighted like the wings of a star."""
+    brightness, radius = np.empty(x.size), int(4 * sigma)
+    weights = np.empty((2 * radius + 1, 2 * radius + 1), np.float32)
+    for row, column in np.ndindex(weights.shape):
+        distance_squared = (row - radius) ** 2 + (column - radius) ** 2
+        weights[row, column] = (1 + distance_squared / (_WING_WIDTH * sigma) ** 2) ** -2
     for index in range(x.size):
         window = _get_window(template, x[index], y[index], radius)
-        center_x, center_y = min(round(x[index]), radius), min(round(y[index]), radius)
-        highest = 0.0
+        left, top = (
+            radius - min(max(round(x[index]), 0), radius),
+            radius - min(max(round(y[index]), 0), radius),
+        )
+        floor, highest = np.float32(math.inf), np.float32(0)
+        # The template is smooth, so a quarter of its pixels give the lowest value.
+        for row in range(0, window.shape[0], 2):
+            for column in range(0, window.shape[1], 2):
+                floor = min(floor, window[row, column])
         for row in range(window.shape[0]):
-            for column in range(window.shape[1]):
-                value = window[row, column] - floors[index]
-                if value > highest:
-                    dx, dy = column - center_x, row - center_y
-                    falloff = 1 + (dx * dx + dy * dy) / (_WING_WIDTH * sigma) ** 2
-                    highest = max(highest, value / (falloff * falloff))
+            values, row_weights = window[row], weights[top + row, left:]
+            for column in range(values.size):
+                highest = max(highest, (values[column] - floor) * row_weights[column])
         brightness[index] = highest
     return brightness
 
 
 def _get_reference_brightness(difference: Difference, x: Column, y: Column) -> Column:
-    floors = _measure_windows(difference.template, x, y, int(4 * difference.source_sigma))[0]
-    return _measure_brightness(difference.template, x, y, floors, difference.source_sigma)
+    return _measure_brightness(difference.template, x, y, difference.source_sigma)
 
 
 @compile_loop

@@ -17,6 +17,7 @@ FileImage = tuple[FitsFile, Hdu]
 
 _MAX_ZERO_POINT_DISAGREEMENT = 0.1
 MAX_WCS_DISAGREEMENT_ARCSECONDS = 5.0
+_MAX_SHARED_OFFSET_PIXELS = 2.0
 _LINEAR_KEYWORDS = [
     f"{name}{axis}"
     for name in ("CRVAL", "CRPIX", "CDELT", "CROTA", "CD1_", "CD2_", "PC1_", "PC2_")
@@ -42,15 +43,19 @@ def compute_separations_arcseconds(first: Coordinates, second: Coordinates) -> C
     return np.asarray(3600 * np.degrees(erfa.seps(*np.radians(first).T, *np.radians(second).T)))
 
 
+def _share_wcs(science: FileImage, reference: FileImage, offset: Column) -> bool:
+    """Test whether equal cards and a small pixel `offset` spare the cost of reading a second WCS."""
+    first, second = (
+        [hdu.header.cards.get(key) for key in _LINEAR_KEYWORDS] for _, hdu in (science, reference)
+    )
+    return any(first) and first == second and math.hypot(*offset) < _MAX_SHARED_OFFSET_PIXELS
+
+
 def _describe_pointing_error(
     science: FileImage, reference: FileImage, position: Coordinates, world: Coordinates
 ) -> str | None:
     """Compare `world`, from the reference's WCS, with the science WCS at `position`. Both have one row."""
-    # Equal cards spare the cost of reading a second WCS.
-    first, second = (
-        [hdu.header.cards.get(key) for key in _LINEAR_KEYWORDS] for _, hdu in (science, reference)
-    )
-    file, hdu = reference if any(first) and first == second else science
+    file, hdu = science
     try:
         declared = file.read_wcs(hdu).compute_icrs_positions(position)
     except CardError:
@@ -81,7 +86,7 @@ def _locate_sources(
             errors[role] = str(error)
             continue
         if np.isfinite(world).all():
-            if role == "science":
+            if role == "science" or _share_wcs(science, reference, positions[0] - pixels[0]):
                 return world, None
             return world, _describe_pointing_error(science, reference, positions[:1], world[:1])
         return world, f"some alerts have no ra and dec: they are outside the {role} image's CTYPE1 projection"
