@@ -17,11 +17,9 @@ FileImage = tuple[FitsFile, Hdu]
 
 _MAX_ZERO_POINT_DISAGREEMENT = 0.1
 MAX_WCS_DISAGREEMENT_ARCSECONDS = 5.0
-_MAX_SHARED_OFFSET_PIXELS = 2.0
+_MAX_OFFSET_ERROR_PIXELS = 1.0
 _LINEAR_KEYWORDS = [
-    f"{name}{axis}"
-    for name in ("CRVAL", "CRPIX", "CDELT", "CROTA", "CD1_", "CD2_", "PC1_", "PC2_")
-    for axis in "12"
+    f"{name}{axis}" for name in ("CRVAL", "CDELT", "CROTA", "CD1_", "CD2_", "PC1_", "PC2_") for axis in "12"
 ]
 _MAGNITUDE_PER_RELATIVE_FLUX = 2.5 / math.log(10)
 
@@ -43,12 +41,16 @@ def compute_separations_arcseconds(first: Coordinates, second: Coordinates) -> C
     return np.asarray(3600 * np.degrees(erfa.seps(*np.radians(first).T, *np.radians(second).T)))
 
 
-def _share_wcs(science: FileImage, reference: FileImage, offset: Column) -> bool:
-    """Test whether equal cards and a small pixel `offset` spare the cost of reading a second WCS."""
-    first, second = (
-        [hdu.header.cards.get(key) for key in _LINEAR_KEYWORDS] for _, hdu in (science, reference)
+def _is_declared_offset(science: FileImage, reference: FileImage, offset: Column) -> bool:
+    """Test whether the two WCS differ only in CRPIX, by about `offset`. That spares reading the second."""
+    first, second = science[1].header, reference[1].header
+    if any(first.cards.get(key) != second.cards.get(key) for key in _LINEAR_KEYWORDS):
+        return False
+    errors = (
+        (first.get_number(key) or math.nan) - (second.get_number(key) or math.nan) - value
+        for key, value in zip(("CRPIX1", "CRPIX2"), offset.tolist(), strict=True)
     )
-    return any(first) and first == second and math.hypot(*offset) < _MAX_SHARED_OFFSET_PIXELS
+    return math.hypot(*errors) < _MAX_OFFSET_ERROR_PIXELS
 
 
 def _describe_pointing_error(
@@ -86,7 +88,7 @@ def _locate_sources(
             errors[role] = str(error)
             continue
         if np.isfinite(world).all():
-            if role == "science" or _share_wcs(science, reference, positions[0] - pixels[0]):
+            if role == "science" or _is_declared_offset(science, reference, positions[0] - pixels[0]):
                 return world, None
             return world, _describe_pointing_error(science, reference, positions[:1], world[:1])
         return world, f"some alerts have no ra and dec: they are outside the {role} image's CTYPE1 projection"
