@@ -264,3 +264,16 @@ def test_inspector_compares_bytes_and_excuses_only_a_copy_that_a_later_fault_des
     assert inspector.list_identical_sites(key) == ["summit"]
     assert [site for site in SITES if inspector.has_object(site, key, time_before_loss)] == ["summit", "main"]
     assert not inspector.has_object("main", key, time.monotonic())
+
+
+def test_inspector_requires_every_declared_file_that_is_not_abandoned(tmp_path):
+    nodes = {name: replace(node, data_directory=str(tmp_path / name)) for name, node in CONFIG.nodes.items()}
+    originals = [tmp_path / "stored.fits", tmp_path / "absent.fits"]
+    inspector = CopyInspector(replace(CONFIG, nodes=nodes), {PLAN.key: originals})
+    for path in (*originals, inspector.get_copy_path("summit-relay-0", PLAN.key, originals[0])):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(path.name)
+
+    assert not inspector.has_object("summit", PLAN.key)
+    assert not inspector.has_object("summit", PLAN.key, abandoned_names=["stored.fits"])
+    assert inspector.has_object("summit", PLAN.key, abandoned_names=["absent.fits"])

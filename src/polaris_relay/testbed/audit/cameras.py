@@ -243,27 +243,27 @@ class Cameras:
                 await stack.enter_async_context(self._run_watcher(name, len(paths)))
             writer = tasks.create_task(write_late_files()) if late_count else None
             await self._watcher_reports[image_id].wait()
-            while not await self._try_saving(image_id, []):
-                pass
+            # The watcher abandons the files that it cannot wait for, and submits them when they appear.
+            while (abandoned_names := await self._try_saving(image_id, [])) != []:
+                if abandoned_names:
+                    await self._claims.record_claim(plan.key, "saved", abandoned_names)
+                    await asyncio.sleep(_UPLOAD_RETRY_INTERVAL_S)
             if writer is not None and not writer.done():
                 await self._claims.record_claim(plan.key, "saved")
-                self._exit_stack.push_async_exit(
-                    stack.pop_all()
-                )  # The watcher has yet to send the late files.
+                self._exit_stack.push_async_exit(stack.pop_all())  # It has yet to send the late files.
 
-    async def _try_saving(self, image_id: str, abandoned_names: list[str]) -> bool:
-        """Return whether the summit reports the image as saved within _UPLOAD_RETRY_INTERVAL_S."""
+    async def _try_saving(self, image_id: str, abandoned_names: list[str]) -> list[str] | None:
+        """Return the files without which the image is saved, or None if it is not saved within a timeout."""
         coordinator = self._programs["camera"]
         options: dict[str, Any] = {"image_id": image_id, "timeout_s": _UPLOAD_RETRY_INTERVAL_S}
         try:
             if abandoned_names:
                 await coordinator.call_method("abandon_files", file_names=abandoned_names, **options)
-            await coordinator.call_method("wait_until_saved", **options)
+            return list(await coordinator.call_method("wait_until_saved", **options))
         except ClientError as error:
             if error.error_type not in ("RetryableError", "NotFoundError"):
                 raise
-            return False
-        return True
+            return None
 
     async def _submit_from_hosts(self, plan: ImagePlan, readout_time: float) -> None:
         image_id, paths = plan.key.object_id, self._workload.originals[plan.key]
@@ -295,7 +295,7 @@ class Cameras:
 
         async with asyncio.TaskGroup() as tasks:
             hosts = [tasks.create_task(run_host(index)) for index in range(_HOST_COUNT)]
-            while not await self._try_saving(image_id, abandoned_names):
+            while await self._try_saving(image_id, abandoned_names) is None:
                 await asyncio.gather(*map(upload_share, ready_hosts))
             if not all(host.done() for host in hosts):
                 await self._claims.record_claim(plan.key, "saved")  # The disks may not be complete yet.

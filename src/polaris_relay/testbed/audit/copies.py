@@ -4,7 +4,7 @@ import itertools
 import math
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
 from blake3 import blake3
@@ -63,7 +63,12 @@ class CopyInspector:
         )
 
     def has_object(
-        self, site: str, key: ObjectKey, since: float = -math.inf, read_copy: FileReader = read_file
+        self,
+        site: str,
+        key: ObjectKey,
+        since: float = -math.inf,
+        read_copy: FileReader = read_file,
+        abandoned_names: Collection[str] = (),
     ) -> bool:
         """Whether `site` may report the object as held.
 
@@ -75,6 +80,7 @@ class CopyInspector:
             or self._loss_times.get((site, original), -math.inf) > since
             or (site, key, original) in self._corrupted_copies
             for original in self.originals[key]
+            if original.name not in abandoned_names
         )
 
     def is_at_two_sites(self, key: ObjectKey) -> bool:
