@@ -1,0 +1,54 @@
+# Restarts while main is unreachable
+
+## Problem
+
+A single ledger recovers only with both other sites. While main is unreachable, a restarted ledger can vote only on images
+whose stamp names it. Two stress cases stranded images that had never reached base:
+
+| Case | Release 0.3.0 | Now |
+| --- | --- | --- |
+| Main is destroyed, and base's ledger is down for 20 s, or loses its disk | Up to 22 images wait for main | 0 of 50 wait |
+| The summit is cut off for 20 images, its ledger restarts, and only the link to base heals | The backlog waits for main | BACKLOG_RESULT |
+
+## The first case: a wider outage token
+
+The manifests had left for the archive through base's relays, so they were stamped with the dead process. The outage token
+makes every replica of base eligible, and requires the summit's vote. The rule issues it when base is reachable and main is
+not, which misses exactly this case. In the rule's model the flag is an arbitrary bit, so safety does not depend on when it
+is set. We set it whenever main is unreachable.
+
+## The second case: no given rule helps a single ledger
+
+The token names the summit's previous process, so the new one may neither vote nor extend the stamp. That is not an
+oversight. The summit and base cannot tell a plain restart from this history: the link healed, main and the summit
+committed while base's ledger was down, and the summit's disk was rolled back.
+
+| Option | Verdict |
+| --- | --- |
+| Accept it, because three ledgers recover locally | One ledger is the default of small deployments. |
+| A second kind of token, which requires base's vote and makes the summit always eligible | Safe by symmetry. But an image without a token would then need both the summit and base, so one dead ledger at base would block every resubmission. |
+| Record the restart outside the data directory | A node's state must be in its data directory, and a host's snapshot would include the record. |
+| Use the summit's relays as witnesses (chosen) | They are separate processes with their own memory, and no manifest leaves unless one of them runs. |
+
+A single ledger marks the image at one relay before the release. After a restart, it may extend the stamp if every relay is
+still the process that the token names, and none has a mark. One relay to write and all to read keeps the release working
+with any single live relay.
+
+`tests/publication/test_release_model.py` explores the rule exhaustively, with unlimited restarts, late requests and
+resubmissions: 303, 4,991 and 80,895 states for one, two and three relays, and no wrong extension. Dropping any of its four
+conditions gives one. The simulator has the script for "one unmarked relay is enough". The model assumes that the list of
+summit relays does not change between an image's token and its release.
+
+## The first attempt still stranded six images
+
+On a running cluster, 14 of the 20 images committed. The first six had been sealed in the three seconds during which the
+summit still counted base as reachable, so they were marked and sent into the dead link. The simulator's test had waited
+for the cut to be detected, and missed this.
+
+Marking now waits for the reply to a probe that was sent after the seal. That adds one round trip to base, 2 ms, and two
+steps of the ledgers. Only an image that is sealed within that round trip of a cut is still marked in vain.
+
+## What remains
+
+If the whole summit restarts in an outage, no witness survives, and its backlog waits for main. A resubmission without a
+token waits too while base is unrecovered. In both cases the reachable nodes cannot exclude an earlier commit with main.

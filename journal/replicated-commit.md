@@ -1,0 +1,81 @@
+# The commit with three ledgers a site
+
+## Problem
+
+With one ledger a site, one dead host stopped the survey. With the summit's ledger down for 75 s, none of 15 images was
+accepted. With base's down during an ocean outage, none of 15 was published.
+
+The rules came with their own models: a site votes through one coordinator and one sibling, the proposer's site votes
+first, and a replica recovers from its siblings. This entry records what the rules left open. The one rule that we
+changed has [its own entry](outage-restarts.md).
+
+## The coordinator keeps no state
+
+The first sketch kept a table of open site votes, with timeouts. It is not needed. A coordinator asks its siblings only
+after its own vote is synced, and the request carries its incarnation and the proposer's name. A reply that echoes the
+incarnation therefore proves both votes, and the coordinator forwards it. The proposer's polls drive every retry.
+
+The price is that both siblings' replies cross the ocean. They are about 100 bytes each, and the second covers the loss
+of the first.
+
+A promise must report the pair's higher accepted proposal. If that is the sibling's, the coordinator lacks the bytes, so
+the promise names their holder. We considered asking the own site again under the same ballot when that holder dies. That
+would complete the own site's vote after the other site's, which is the order that the counterexample "both sites vote in
+parallel" forbids. The proposer starts a new ballot instead.
+
+## Base confirms only after its site has voted
+
+Base learns of main's batch one ocean round trip early by running its own ballot with the summit. With one ledger, that
+ballot started as soon as the register held a value. With three, its small prepare would overtake the large accept on the
+way to the siblings, and they would reject main's ballot. It now starts when the coordinator has completed the site's
+acceptance.
+
+## The active replica
+
+| Option | Why not |
+| --- | --- |
+| The first replica that the transport calls live | A ledger with a full disk or a stuck thread stays connected and sends nothing. A returning replica with an empty disk would take the work back. |
+| Ledger heartbeats with a 0.7 s timeout | They come from the thread that syncs, so one slow fsync would move the role. |
+| Both (chosen) | The transport's stall signal shows a dead or paused process in 0.63 s, and heartbeats show a silent ledger in 2 s. The role is sticky. |
+
+Our first version judged a sibling by the arrival time of its heartbeat. A paused replica that resumed then read its queue
+of old heartbeats, found nobody active, and took the role back. It now judges by the time of sending.
+
+With all-to-all heartbeats, inventories and advertisements, twelve ledgers would send over 400 messages a second across
+the ocean, each in several copies. We estimated that at a third of the stand-in's 10 Mb/s backup, and did not build it. Only
+active replicas talk to other sites, and they speak for their siblings.
+
+## Gateways do not fail over
+
+A gateway could follow one local ledger and move on silence, which costs 0.63 s. Instead every local ledger pushes each
+fresh batch. That costs two more copies of about 400 kB on the site's network, and no time. A replica that refills an
+empty disk would have pushed its whole history in the same way, so a passive replica pushes only batches within their
+deadline.
+
+## Stamps are stored
+
+Stamps used to live in memory, where losing one only cost time. Under the outage rule, an image without a known token
+needs the summit's vote. A restart at main followed by the loss of the summit would then have blocked an image that main
+and base can decide. Each register therefore stores the stamp, and a proposer that lacks one asks for it. A summit with
+4,000 unsent images has 4,000 such registers. Scanning them costs 35 ms twice a second, and a recovery reply has 875 kB
+before compression.
+
+## Rolling upgrade
+
+A base ledger of release 0.3.0 does not know that an outage token requires the summit's vote. It could commit with main,
+be upgraded, lose its disk, and vote again with the summit. The summit therefore issues outage tokens only after a
+heartbeat has shown that base is upgraded. An old main needs no such care: the flag travels inside the stamp's dictionary,
+which it passes on unread, and the upgraded base refuses to vote for it.
+
+We upgraded a running cluster site by site in the orders summit, base, main, archive and main, archive, base, summit. After
+each step we sent an image, a resubmission, and an image after a restart of base in an ocean outage. All 26 batches arrived.
+
+## The simulator's check had to become stricter
+
+"The bytes are at two ledgers" is true of two siblings. The check is now that most ledgers of two sites hold a published
+batch, where a replica counts while its loss lasts. Eight of the ten counterexamples trip it at the step that loses the
+vote, long before a second batch appears. Three of our first scripts passed with their bug. In two, the proposer's retry
+had given the value to the third site. In the other, the bug also changed which replica coordinated.
+
+Whole-system schedules with three ledgers found a fault that commit schedules could not: only the active replica
+scrubbed, so bit rot in a passive replica's batch files was never found (5 of 60 schedules).
