@@ -1,4 +1,4 @@
-"""Today's code opens everything that releases 0.1.0 (724a9bb) and 0.2.0 (12ba23a) stored.
+"""Today's code opens everything that releases 0.1.0 (724a9bb), 0.2.0 (12ba23a) and 0.3.0 (dfd21cb) stored.
 
 Each archive has the data directories of a local cluster of its release, which was killed after a reference,
 three images and a restart of the summit. That release's stores then added a partial file and a register. It
@@ -34,7 +34,7 @@ from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
 
 
-@pytest.fixture(params=["724a9bb", "12ba23a"])
+@pytest.fixture(params=["724a9bb", "12ba23a", "dfd21cb"])
 def release(request):
     return request.param
 
