@@ -18,3 +18,27 @@ did not record which. After the shutdown every site had exactly the camera's fil
 awaited rebalancing is the likely cause, but that is not established. The other three runs had no mismatch.
 
 `tests/node/test_stored_formats.py` keeps the data directories of that release readable.
+
+# Upgrading from dfd21cb
+
+The runs above were made by hand, so nothing kept the property true. `tests/deployment/test_upgrade.py` now takes the
+old source from the repository's history. It runs on the current environment's packages, with a `dist-info` directory
+of its own: without that, the old relays would load the new subtraction through the entry point. A second virtual
+environment would be more faithful, but needs a registry during the test.
+
+Fourteen nodes on loopback are restarted one at a time. The old `polaris ingest --wait saved`, the old `polaris subscribe`
+and an SSE client run throughout, and an image is published in every mixed state. Each "saved" is compared with the disks.
+
+| Order | Result | Cost while versions are mixed |
+| --- | --- | --- |
+| Site by site from `archive` to `summit`; in each the ledger, the gateways, the relays | Nothing lost, repeated or late | The site that is being upgraded gives no receipt. The other three still do. |
+| All ledgers, all gateways, all relays | The same | No site gives a receipt until its relays are done, so "saved" waits. |
+| The reverse of the first | The same | An old ledger drops the new alert fields and the problems of single extensions from the batches that it assembles. |
+
+The three runs had 45 to 54 images, and took about 95 s each on a loaded 32-core machine. The expected order, all
+ledgers first, is therefore not the best one. The summit goes last because an old proposer does not check the reference
+that a new summit predicts.
+
+The first run passed although the new summit relays had logged 2,509 exceptions: a handler hashed every message before it
+checked the type. The deployment tests now fail on any logged exception. Old nodes log the new message types as dropped,
+and `differing_results` rises while the two processing sites have different versions of the subtraction.

@@ -14,6 +14,7 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.client.connections import UnreachableError
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.deployment.doctor.network_checks import find_bind_error, probe_node
 from polaris_relay.deployment.layout import HostLayout, create_config
@@ -61,6 +62,8 @@ class Deployment:
         self.directory = config_path.parent
         self.config = load_config(config_path)
         self.processes: dict[str, SupervisedProcess] = {}
+        self.created_processes: list[SupervisedProcess] = []
+        """Also those of clients and of replaced hosts."""
         self._reaper = reaper
 
     async def apply_config(self):
@@ -76,7 +79,9 @@ class Deployment:
     def create_process(self, name: str, *arguments, environment=None) -> SupervisedProcess:
         command = [*POLARIS_COMMAND, *map(str, arguments)]
         log_path = self.directory / f"{name}.log"
-        return SupervisedProcess(command, environment or self.environment, log_path, self._reaper)
+        process = SupervisedProcess(command, environment or self.environment, log_path, self._reaper)
+        self.created_processes.append(process)
+        return process
 
     def list_nodes(self, site: str) -> list[str]:
         return [name for name, node in self.config.nodes.items() if node.site == site]
@@ -115,29 +120,42 @@ class Deployment:
         for image_id, paths in paths_by_image.items():
             assert self.list_holding_sites(image_id, paths) == list(self.config.sites), image_id
 
-    async def start_nodes(self, *names: str):
+    def get_installed_directory(self, name: str) -> Path:
+        """Return what /etc/polaris is on the node's host. A replacement has an empty one."""
+        return self.directory / "installed" / f"{name}.{self.config.nodes[name].generation}"
+
+    async def launch_nodes(self, *names: str, install_bundle=True):
         for name in names:
-            bundle = self.directory / "installed" / name
-            shutil.copytree(
-                self.directory / "hosts" / self.config.nodes[name].host, bundle, dirs_exist_ok=True
-            )
+            bundle = self.get_installed_directory(name)
+            if install_bundle:
+                shutil.copytree(
+                    self.directory / "hosts" / self.config.nodes[name].host, bundle, dirs_exist_ok=True
+                )
             self.processes[name] = self.create_process(
-                name, "node", name, "--config", bundle / "polaris.toml"
+                bundle.name, "node", name, "--config", bundle / "polaris.toml"
             )
             await self.processes[name].start()
+
+    async def start_nodes(self, *names: str, install_bundle=True):
+        await self.launch_nodes(*names, install_bundle=install_bundle)
+        await self.wait_for_readiness(*names)
+        await self.wait_for_recovery()
+
+    async def wait_for_readiness(self, *names: str):
         connector = aiohttp.TCPConnector(ssl=create_client_context(self.config, "monitor"))
         async with aiohttp.ClientSession(connector=connector) as session, asyncio.timeout(TIMEOUT_S):
             for name in names:
                 while not (await probe_node(self.config, session, name)).is_ready:
                     assert_no_crash(self.processes[name])
                     await asyncio.sleep(0.05)
-            await self._wait_for_recovery()
 
-    async def _wait_for_recovery(self):
-        async with AsyncOperatorClient(self.config) as client:
-            for site in self.config.sites:
-                while not (await client.get_site_status(site)).is_recovered:
-                    await asyncio.sleep(0.05)
+    async def wait_for_recovery(self):
+        """Wait for every ledger that answers. One that is stopped, or is not admitted yet, does not."""
+        async with AsyncOperatorClient(self.config) as client, asyncio.timeout(TIMEOUT_S):
+            for ledger in (name for site in self.config.sites for name in self.config.list_ledgers(site)):
+                with contextlib.suppress(UnreachableError):
+                    while not (await client.get_ledger_status(ledger)).is_recovered:
+                        await asyncio.sleep(0.05)
 
     async def stop_nodes(self, *names: str):
         processes = [self.processes.pop(name) for name in names]
@@ -155,7 +173,9 @@ class Deployment:
 
 
 def assert_no_crash(process: SupervisedProcess):
-    assert process.restart_count == 0, process.log_path.read_text()[-4000:]
+    log = process.log_path.read_text()
+    assert process.restart_count == 0, log[-4000:]
+    assert [line for line in log.splitlines() if '"exception": ' in line][:1] == []
 
 
 @contextlib.asynccontextmanager
@@ -167,4 +187,7 @@ async def run_deployment(config_path: Path, environment=os.environ):
             await deployment.start_nodes(*deployment.config.nodes)
             yield deployment
         finally:
-            await deployment.stop_nodes(*deployment.processes)
+            try:
+                await deployment.stop_nodes(*deployment.processes)
+            finally:
+                await asyncio.gather(*(process.kill() for process in deployment.created_processes))

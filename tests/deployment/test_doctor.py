@@ -12,8 +12,10 @@ from polaris_relay.deployment import authority
 from polaris_relay.deployment.certificates import issue_certificates
 from polaris_relay.deployment.doctor import host_checks
 from polaris_relay.deployment.doctor.runner import run_checks
+from polaris_relay.model.config_file import load_config
 from polaris_relay.model.credentials import get_key_path
-from tests.deployment.loopback import run_polaris
+from polaris_relay.model.generations import GenerationTable
+from tests.deployment.loopback import run_polaris, write_loopback_config
 from tests.deployment.servers import serve_monitoring
 
 NODE_NAME = "base-relay-0"
@@ -42,6 +44,19 @@ async def test_certificate_expiry_is_reported(config, monkeypatch, days, expecte
 async def test_certificate_without_a_configured_address_is_an_error(config):
     config.nodes[NODE_NAME] = replace(config.nodes[NODE_NAME], public_host=config.nodes["main-ledger"].host)
     assert (await describe_check(config, "certificate")).startswith("error: it lacks a configured")
+
+
+async def test_replaced_node_is_an_error(config):
+    assert await describe_check(config, "membership") == "ok: generation 0"
+    GenerationTable(config).accept_generation(NODE_NAME, 1)
+    assert (await describe_check(config, "membership")).startswith(f"error: {NODE_NAME} has been replaced")
+
+
+def test_ledgers_that_share_a_host_are_a_warning(tmp_path):
+    config = load_config(
+        write_loopback_config(tmp_path, {"summit": 3, "base": 2, "main": 4}, ledgers_per_site=3)
+    )
+    assert [result.subject for result in host_checks.check_ledger_hosts(config)] == ["base", "archive"]
 
 
 async def test_occupied_port_is_an_error(config):

@@ -48,6 +48,12 @@ def test_site_with_three_hosts_gets_a_ledger_on_each(tmp_path):
         "main-ledger-2": "m2.test",
     }
     assert config.list_ledgers("base") == ["base-ledger"]
+    scrape_config = (tmp_path / "clients/monitor/prometheus.yml").read_text()
+    for name in config.list_ledgers("main"):
+        bundle = tmp_path / "hosts" / config.nodes[name].host
+        assert [key_name for key_name in list_key_names(bundle) if "ledger" in key_name] == [name]
+        assert f" node {name} --config" in (bundle / f"systemd/polaris-{name}.service").read_text()
+        assert f'["{bundle.name}:8400"]\n        labels: {{site: "main", node: "{name}"' in scrape_config
 
 
 def test_node_counts_and_link_addresses_reach_the_bundles(tmp_path):

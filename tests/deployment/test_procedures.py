@@ -1,89 +1,17 @@
 """The procedures of docs/operations.md, on real processes, while a camera and a subscriber run."""
 
-import asyncio
 import contextlib
 import json
 import shutil
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 
-from polaris_relay.client.ingest import AsyncIngestClient
-from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.deployment.certificates import read_certificates
-from polaris_relay.model.api import Milestone
-from polaris_relay.testbed.sky import PROFILES, SyntheticSky
-from tests.deployment.loopback import TIMEOUT_S, run_deployment
+from tests.deployment.observatory import run_observatory
 
-CADENCE_S = 1.0
-
-
-class Observatory:
-    """A camera and a subscriber. Each loads its credentials again for every image, as a restart would."""
-
-    def __init__(self, deployment):
-        self.deployment = deployment
-        self.camera_lock = asyncio.Lock()
-        """While a test holds it, every submitted image is saved and no other is submitted."""
-        self._sky = SyntheticSky(PROFILES["tiny"], seed=1)
-        self._directory = deployment.directory / "camera"
-        self.paths_by_image = {}
-        self._delivered_ids = []
-        self._cursor = None
-
-    async def add_reference(self):
-        async with AsyncIngestClient(self.deployment.config, self._directory / "journal") as client:
-            await client.add_reference(self._sky.write_reference(self._directory / "reference"), "reference")
-
-    async def ingest_image(self):
-        async with (
-            self.camera_lock,
-            AsyncIngestClient(self.deployment.config, self._directory / "journal") as client,
-        ):
-            index = len(self.paths_by_image)
-            image_id = f"image-{index:03}"
-            paths = self._sky.write_exposure(self._directory / image_id, index).paths
-            await client.ingest_image(paths, image_id, wait=Milestone.SAVED, timeout_s=TIMEOUT_S)
-            self.paths_by_image[image_id] = paths
-            await self._receive_batches(follow=True)
-
-    async def run_camera(self):
-        while True:
-            await asyncio.sleep(CADENCE_S)
-            await self.ingest_image()
-
-    async def _receive_batches(self, *, follow):
-        access = get_gateway_access(self.deployment.config)
-        subscriber = AsyncSubscriber(*access, start="earliest", cursor=self._cursor, follow=follow)
-        async with subscriber, asyncio.timeout(TIMEOUT_S), contextlib.aclosing(aiter(subscriber)) as batches:
-            async for batch in batches:
-                assert batch.alert_count > 0 and not batch.detector_problems, batch.empty_reason
-                self._delivered_ids.append(batch.image_id)
-                self._cursor = batch.cursor
-                if follow:
-                    return
-
-    async def assert_promises(self):
-        """Ingest one more image, then check one batch for each image and a copy of each at every site."""
-        await self.ingest_image()
-        async with self.camera_lock:
-            await self.deployment.wait_for_copies(self.paths_by_image)
-            await self._receive_batches(follow=False)
-            assert self._delivered_ids == list(self.paths_by_image)
-            await self.deployment.run_command("verify")
-
-
-@contextlib.asynccontextmanager
-async def run_observatory(config_path):
-    """Run a procedure between two images and concurrently with further ones, then check the promises."""
-    async with run_deployment(config_path) as deployment, asyncio.TaskGroup() as tasks:
-        observatory = Observatory(deployment)
-        await observatory.add_reference()
-        await observatory.ingest_image()
-        camera_task = tasks.create_task(observatory.run_camera())
-        yield deployment, observatory
-        await observatory.assert_promises()
-        camera_task.cancel()
+pytestmark = pytest.mark.slow
 
 
 async def test_replaced_disks_and_sites_refill(config_path):

@@ -30,6 +30,7 @@ COMMAND_SUMMARIES = {
     "token": "Issue, list and revoke subscriber tokens.",
     "dashboard": "Serve the operator dashboard.",
     "init": "Write configuration and certificates for real hosts.",
+    "hosts": "Replace a host, or grow a site to three ledgers.",
     "node": "Run one node.",
     "doctor": "Check a host and its configuration.",
     "certificates": "Manage the cluster's certificates.",

@@ -20,8 +20,9 @@ import msgspec
 
 from polaris_relay.model.api import Milestone, ObjectStatus
 from polaris_relay.model.config import ClusterConfig, NodeConfig
-from polaris_relay.model.credentials import create_client_context
+from polaris_relay.model.credentials import create_client_context, get_peer_generation
 from polaris_relay.model.errors import AuthenticationError, ProtocolError, RetryableError
+from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_error
 from polaris_relay.model.identifiers import ObjectKey
 
@@ -68,16 +69,31 @@ class Request(msgspec.Struct, frozen=True):
 class _Connection(http.client.HTTPConnection):
     """Unlike HTTPSConnection, it exposes its socket during the TLS handshake, which can then be aborted."""
 
-    def __init__(self, node: NodeConfig, context: ssl.SSLContext) -> None:
+    def __init__(
+        self, node_name: str, node: NodeConfig, context: ssl.SSLContext, generations: GenerationTable
+    ) -> None:
         super().__init__(node.public_host or node.host, node.http_port)
         self.release_time = 0.0
+        self._node_name = node_name
         self._context = context
+        self._generations = generations
+        self._peer_generation: int | None = None
 
     def connect(self) -> None:
         super().connect()
+        self._peer_generation = None
         self.sock = self._context.wrap_socket(
             self.sock, server_hostname=self.host, do_handshake_on_connect=False
         )
+
+    def authenticate_peer(self) -> None:
+        """Complete the handshake if necessary. Raises ConnectionError if the peer has been replaced."""
+        if self._peer_generation is None:
+            tls_socket = cast(ssl.SSLSocket, self.sock)
+            tls_socket.do_handshake()
+            self._peer_generation = get_peer_generation(tls_socket)
+        if not self._generations.accept_generation(self._node_name, self._peer_generation):
+            raise ConnectionError(f"a replaced host answers there: generation={self._peer_generation}")
 
 
 class _Exchange(Generic[T]):
@@ -116,7 +132,7 @@ class _Exchange(Generic[T]):
         if self._is_aborted:
             raise ConnectionAbortedError
         connection.sock.settimeout(request.timeout_s)
-        cast(ssl.SSLSocket, connection.sock).do_handshake()  # Returns at once on a pooled connection.
+        connection.authenticate_peer()
         body = request.body() if callable(request.body) else request.body
         connection.request(request.method, request.target, body, request.headers)
         return connection.getresponse()
@@ -128,6 +144,7 @@ class ConnectionPool:
     def __init__(self, config: ClusterConfig, credential_name: str) -> None:
         self._config = config
         self._context = create_client_context(config, credential_name)
+        self._generations = GenerationTable(config)
         self._executor = ThreadPoolExecutor(_MAX_CONCURRENT_REQUESTS, thread_name_prefix="polaris-request")
         self._idle: dict[str, list[_Connection]] = {name: [] for name in config.nodes}
         self._health_checks: dict[str, asyncio.Task[None]] = {}
@@ -233,7 +250,7 @@ class ConnectionPool:
     def _take_connection(self, node_name: str) -> _Connection:
         with contextlib.suppress(IndexError):
             return self._idle[node_name].pop()
-        return _Connection(self._config.nodes[node_name], self._context)
+        return _Connection(node_name, self._config.nodes[node_name], self._context, self._generations)
 
     def _release_connection(self, node_name: str, connection: _Connection) -> None:
         """Pool `connection`, and close those to `node_name` that have been idle for _IDLE_TIMEOUT_S."""

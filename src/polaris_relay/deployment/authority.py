@@ -36,12 +36,14 @@ def create_authority() -> CertifiedKey:
     return CertifiedKey(builder.sign(private_key, hashes.SHA256()), private_key)
 
 
-def create_certificate(authority: CertifiedKey, identity: Identity, hosts: Sequence[str]) -> CertifiedKey:
+def create_certificate(
+    authority: CertifiedKey, identity: Identity, hosts: Sequence[str], generation: int = 0
+) -> CertifiedKey:
     """Certify a new key for `identity`. With no `hosts`, it can authenticate a client but not a server."""
     private_key = ec.generate_private_key(ec.SECP256R1())
     authority_key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority.private_key.public_key())
     builder = (
-        _create_builder(_create_subject(identity), private_key.public_key(), is_authority=False)
+        _create_builder(_create_subject(identity, generation), private_key.public_key(), is_authority=False)
         .issuer_name(authority.certificate.subject)
         .add_extension(authority_key_id, critical=False)
     )
@@ -54,9 +56,11 @@ def create_certificate(authority: CertifiedKey, identity: Identity, hosts: Seque
     return CertifiedKey(builder.sign(authority.private_key, hashes.SHA256()), private_key)
 
 
-def is_certificate_for(certificate: x509.Certificate, identity: Identity, hosts: Sequence[str]) -> bool:
-    """Return whether `certificate` names `identity` and every one of `hosts`."""
-    if certificate.subject != _create_subject(identity):
+def is_certificate_for(
+    certificate: x509.Certificate, identity: Identity, hosts: Sequence[str], generation: int
+) -> bool:
+    """Return whether `certificate` names `identity`, `generation` and every one of `hosts`."""
+    if certificate.subject != _create_subject(identity, generation):
         return False
     if not hosts:
         return True
@@ -64,13 +68,14 @@ def is_certificate_for(certificate: x509.Certificate, identity: Identity, hosts:
     return set(map(_create_alternative_name, hosts)) <= set(names)
 
 
-def _create_subject(identity: Identity) -> x509.Name:
-    return x509.Name(
-        [
-            x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, identity.role.value),
-            x509.NameAttribute(NameOID.COMMON_NAME, identity.name),
-        ]
-    )
+def _create_subject(identity: Identity, generation: int) -> x509.Name:
+    attributes = [
+        x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, identity.role.value),
+        x509.NameAttribute(NameOID.COMMON_NAME, identity.name),
+    ]
+    if generation:
+        attributes.append(x509.NameAttribute(NameOID.GENERATION_QUALIFIER, str(generation)))
+    return x509.Name(attributes)
 
 
 def _create_alternative_name(host: str) -> x509.GeneralName:

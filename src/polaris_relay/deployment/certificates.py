@@ -67,7 +67,7 @@ def list_installed_names(config: ClusterConfig) -> list[str]:
 
 
 def list_outdated_names(config: ClusterConfig) -> list[str]:
-    """Return the holders whose certificate is absent, or lacks their configured role or an address."""
+    """Return the holders whose certificate is absent, or lacks their role, generation or an address."""
     return [
         name
         for name in list_holder_names(config)
@@ -77,26 +77,29 @@ def list_outdated_names(config: ClusterConfig) -> list[str]:
 
 def is_certificate_current(config: ClusterConfig, name: str) -> bool:
     certificate = read_certificates(config, name)[0]
-    return is_certificate_for(certificate, _get_identity(config, name), _list_hosts(config, name))
+    return is_certificate_for(
+        certificate, _get_identity(config, name), _list_hosts(config, name), _get_generation(config, name)
+    )
 
 
 def issue_certificates(config: ClusterConfig, names: Iterable[str]) -> None:
     """Give each holder in `names` a new key and a certificate from the signing authority."""
     for identity in [_get_identity(config, name) for name in names]:
-        issued = create_certificate(_read_authority(config), identity, _list_hosts(config, identity.name))
+        hosts, generation = _list_hosts(config, identity.name), _get_generation(config, identity.name)
+        issued = create_certificate(read_authority(config), identity, hosts, generation)
         _write_private_key(get_key_path(config, identity.name), issued.private_key)
         _write_certificates(get_certificate_path(config, identity.name), [issued.certificate])
 
 
 def add_authority(config: ClusterConfig) -> None:
     """Create a new signing authority. Earlier authorities stay trusted until `retire_authorities`."""
-    _read_authority(config)
+    read_authority(config)
     _write_authority(config, create_authority(), read_certificates(config, CA_NAME))
 
 
 def retire_authorities(config: ClusterConfig) -> None:
     """Trust only the signing authority. Raises ConflictError while a certificate depends on another."""
-    authority = _read_authority(config).certificate
+    authority = read_authority(config).certificate
     names = [
         name
         for name in list_holder_names(config)
@@ -127,6 +130,10 @@ def _get_identity(config: ClusterConfig, name: str) -> Identity:
     return Identity(name, CredentialRole(config.nodes[name].role if name in config.nodes else name))
 
 
+def _get_generation(config: ClusterConfig, name: str) -> int:
+    return config.nodes[name].generation if name in config.nodes else 0
+
+
 def _list_hosts(config: ClusterConfig, name: str) -> list[str]:
     if name not in config.nodes:
         return []
@@ -135,7 +142,7 @@ def _list_hosts(config: ClusterConfig, name: str) -> list[str]:
     return list(dict.fromkeys([name, node.host, node.public_host or node.host, *link_hosts, *LOOPBACK_HOSTS]))
 
 
-def _read_authority(config: ClusterConfig) -> CertifiedKey:
+def read_authority(config: ClusterConfig) -> CertifiedKey:
     path = get_key_path(config, CA_NAME)
     try:
         private_key = serialization.load_pem_private_key(path.read_bytes(), password=None)

@@ -56,6 +56,10 @@ def create_config(layout: HostLayout) -> ClusterConfig:
     return config
 
 
+def select_listen_host(host: str) -> str:
+    return host if host.startswith("127.") else "::" if ":" in host else "0.0.0.0"
+
+
 def _create_node(layout: HostLayout, node: PlannedNode, host: str, port_offset: int) -> NodeConfig:
     link_addresses = {
         name: layout.link_addresses[host, name]
@@ -69,7 +73,7 @@ def _create_node(layout: HostLayout, node: PlannedNode, host: str, port_offset: 
         port=FIRST_PORT + port_offset,
         http_port=FIRST_HTTP_PORT + port_offset,
         data_directory=f"{layout.data_root}/{node.name}",
-        listen_host=host if host.startswith("127.") else "::" if ":" in host else "0.0.0.0",
+        listen_host=select_listen_host(host),
         public_host=layout.public_hosts.get(host) if node.role is NodeRole.GATEWAY else None,
         link_addresses=link_addresses,
     )

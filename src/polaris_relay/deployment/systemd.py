@@ -1,10 +1,12 @@
 """The systemd unit of a node."""
 
 from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.generations import MEMBERSHIP_DIRECTORY_NAME
 from polaris_relay.runtime.host import OPEN_FILE_LIMIT
 
 EXECUTABLE_PATH = "/opt/polaris/bin/polaris"
 INSTALLED_CONFIG_PATH = "/etc/polaris/polaris.toml"
+_MEMBERSHIP_DIRECTORY = f"/etc/polaris/credentials/{MEMBERSHIP_DIRECTORY_NAME}"
 
 
 def format_unit(config: ClusterConfig, node_name: str) -> str:
@@ -22,7 +24,7 @@ StartLimitIntervalSec=0
 [Service]
 Type=notify
 User=polaris
-ExecStartPre=+install -d -o polaris -g polaris {data_directory.replace("$", "$$")}
+ExecStartPre=+install -d -o polaris -g polaris {data_directory.replace("$", "$$")} {_MEMBERSHIP_DIRECTORY}
 ExecStart={EXECUTABLE_PATH} node {node_name} --config {INSTALLED_CONFIG_PATH}
 Restart=always
 RestartSec=1
@@ -38,6 +40,8 @@ UMask=0027
 NoNewPrivileges=yes
 PrivateTmp=yes
 ProtectSystem=full
+# The node records here which hosts have been replaced.
+ReadWritePaths=-{_MEMBERSHIP_DIRECTORY}
 
 [Install]
 WantedBy=multi-user.target

@@ -76,6 +76,8 @@ class NodeConfig(_Table, frozen=True):
     """Limit on a relay's stored files. Defaults to the size of the file system."""
     draining: bool = False
     """A draining relay takes no new files, and its files move to the site's other relays."""
+    generation: Annotated[int, msgspec.Meta(ge=0, lt=2**31)] = 0
+    """How often the node has been replaced. See `model.generations`."""
 
     @property
     def url(self) -> str:

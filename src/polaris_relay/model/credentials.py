@@ -2,7 +2,8 @@
 
 The credentials directory holds ca.pem (every trusted authority), NAME.pem and NAME.key for each node and
 each of CLIENT_NAMES, and the Ed25519 pair that signs subscriber tokens. A certificate's common name is the
-holder's name, and its organizational unit is the holder's role.
+holder's name, and its organizational unit is the holder's role. The certificate of a node that has replaced
+another also has a generation qualifier: see `model.generations`.
 """
 
 import enum
@@ -94,11 +95,19 @@ def get_peer_identity(peer: ssl.SSLObject | ssl.SSLSocket | Mapping[str, Any] | 
 
     Raises ProtocolError if the peer presented no certificate, or one without a name and a known role.
     """
-    certificate: Any = peer.getpeercert() if isinstance(peer, ssl.SSLObject | ssl.SSLSocket) else peer
-    if not certificate:
-        raise ProtocolError("the peer presented no certificate")
-    subject = dict(attribute for attributes in certificate["subject"] for attribute in attributes)
+    subject = _get_peer_subject(peer)
     try:
         return Identity(subject["commonName"], CredentialRole(subject["organizationalUnitName"]))
     except (KeyError, ValueError) as error:
         raise ProtocolError(f"the peer's certificate lacks a name or a role: subject={subject}") from error
+
+
+def get_peer_generation(peer: ssl.SSLSocket) -> int:
+    return int(_get_peer_subject(peer).get("generationQualifier", 0))
+
+
+def _get_peer_subject(peer: ssl.SSLObject | ssl.SSLSocket | Mapping[str, Any] | None) -> dict[str, str]:
+    certificate: Any = peer.getpeercert() if isinstance(peer, ssl.SSLObject | ssl.SSLSocket) else peer
+    if not certificate:
+        raise ProtocolError("the peer presented no certificate")
+    return dict(attribute for attributes in certificate["subject"] for attribute in attributes)

@@ -199,6 +199,8 @@ class RecoveryReply(Message, frozen=True):
     is_recovered: bool = False
     site_size: int = 1
     """The number of ledgers at the sender's site."""
+    generations: dict[str, int] = msgspec.field(default_factory=dict)
+    """The generation of each ledger that the sender knows to have been replaced at its site."""
 
 
 class CommitNotice(Message, frozen=True):

@@ -6,7 +6,13 @@ from typing import TypeVar
 
 import msgspec
 
-from polaris_relay.model import custody_messages, gateway_messages, ingest_messages, publication_messages
+from polaris_relay.model import (
+    custody_messages,
+    gateway_messages,
+    ingest_messages,
+    membership_messages,
+    publication_messages,
+)
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.network import Message
 
@@ -14,7 +20,13 @@ T = TypeVar("T")
 
 MAX_MESSAGE_BYTES = 64 * 1024**2
 
-_MESSAGE_MODULES = (custody_messages, gateway_messages, ingest_messages, publication_messages)
+_MESSAGE_MODULES = (
+    custody_messages,
+    gateway_messages,
+    ingest_messages,
+    membership_messages,
+    publication_messages,
+)
 
 MESSAGE_TYPES: list[type[Message]] = [
     value

@@ -2,7 +2,11 @@
 
 import asyncio
 import contextlib
+import logging
+import time
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from polaris_relay.gateway.revocations import RevocationSet
 from polaris_relay.health.site_problems import find_batch_problems, find_site_problems
@@ -10,7 +14,10 @@ from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.api import LinkStatus, SiteStatus
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.custody_messages import RelayTelemetry
+from polaris_relay.model.membership_messages import AdmissionReply, AdmissionRequest
 from polaris_relay.model.network import Envelope, NetworkView, Outgoing
+from polaris_relay.model.publication_messages import RecoveryReply
+from polaris_relay.node.admission import Admission
 from polaris_relay.node.http_server import create_application, serve_application
 from polaris_relay.node.ledger_api import LedgerApi
 from polaris_relay.node.ledger_driver import LedgerDriver, LedgerStores, open_ledger_stores
@@ -18,14 +25,35 @@ from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.node.reference_api import ReferenceApi
 from polaris_relay.transport.mesh import Mesh
 
+_ADMISSION_INTERVAL_S = 0.1
+_ADMISSION_WARNING_INTERVAL_S = 10.0
+
+logger = logging.getLogger(__name__)
+
 
 class Ledger:
     def __init__(self, config: ClusterConfig, node_name: str, stores: LedgerStores) -> None:
         self.driver = LedgerDriver(config, node_name, stores, self._send_messages)
         self.mesh = Mesh(config, node_name, on_message=self._handle_message, on_view=self._handle_view)
+        self._site = config.nodes[node_name].site
+        self._admission = Admission(config, node_name, self.mesh.generations, self.mesh.send)
         self._revocations = RevocationSet(config, node_name, self.mesh.send)
         self._node_name = node_name
         self._telemetry: dict[str, RelayTelemetry] = {}
+
+    async def wait_for_admission(self) -> None:
+        """Return once the driver may start. Until then, the ledger drops every other message."""
+        warning_time = time.monotonic() + _ADMISSION_WARNING_INTERVAL_S
+        while not self._admission.is_admitted:
+            self._admission.send_requests()
+            await asyncio.sleep(_ADMISSION_INTERVAL_S)
+            if time.monotonic() >= warning_time:
+                warning_time += _ADMISSION_WARNING_INTERVAL_S
+                logger.warning(
+                    "this new ledger starts when these ledgers run and know of it: %s",
+                    ", ".join(self._admission.list_awaited_ledgers()),
+                )
+        self._handle_view(self.mesh.view)
 
     async def collect_status(self) -> SiteStatus:
         status = await self.driver.call_core(lambda core, now: get_site_status(core))
@@ -42,9 +70,18 @@ class Ledger:
 
     def _send_messages(self, messages: list[Outgoing]) -> None:
         for outgoing in messages:
-            self.mesh.send(outgoing.destination, outgoing.message, outgoing.priority)
+            message = outgoing.message
+            if isinstance(message, RecoveryReply):
+                # Read after the snapshot, so it names every replacement that the snapshot has voted with.
+                message = replace(message, generations=self.mesh.generations.get_site_generations(self._site))
+            self.mesh.send(outgoing.destination, message, outgoing.priority)
 
     def _handle_message(self, envelope: Envelope) -> None:
+        if isinstance(envelope.message, AdmissionRequest | AdmissionReply):
+            self._admission.handle_message(envelope)
+            return
+        if not self._admission.is_admitted:
+            return
         self._revocations.handle_message(envelope)
         if isinstance(envelope.message, RelayTelemetry):
             self._telemetry[envelope.source] = envelope.message
@@ -52,7 +89,8 @@ class Ledger:
             self.driver.post_event(lambda core, now: core.handle_message(envelope, now))
 
     def _handle_view(self, view: NetworkView) -> None:
-        self.driver.post_event(lambda core, now: core.handle_view(view, now))
+        if self._admission.is_admitted:
+            self.driver.post_event(lambda core, now: core.handle_view(view, now))
 
 
 def _merge_links(ends: list[LinkStatus]) -> LinkStatus:
@@ -84,6 +122,7 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     async with contextlib.AsyncExitStack() as stack:
         await ledger.mesh.start()
         stack.push_async_callback(ledger.mesh.close)
+        await ledger.wait_for_admission()
         ledger.driver.start()
         stack.push_async_callback(ledger.driver.close)
         await stack.enter_async_context(serve_application(app, config, node_name))

@@ -20,6 +20,7 @@ from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.config_file import get_node
 from polaris_relay.model.credentials import create_server_context
 from polaris_relay.model.errors import ConfigError, ConflictError
+from polaris_relay.model.generations import GenerationTable
 from polaris_relay.node.allocator import start_heap_trimming, start_periodic_collection
 from polaris_relay.node.logs import configure_logging, exit_after_crash, handle_loop_exception
 from polaris_relay.node.metrics import record_process_metrics
@@ -37,6 +38,7 @@ def run_node(config: ClusterConfig, node_name: str, log_level: str = "info") -> 
     """Run `node_name` until SIGINT or SIGTERM. An unhandled exception in any thread ends the process."""
     node = get_node(config, node_name)
     create_server_context(config, node_name)  # Raises ConfigError before anything is written to disk.
+    GenerationTable(config).validate_own_generation(node_name)
     record_process_metrics(config, node_name)
     configure_logging(node_name, log_level)
     faulthandler.enable()

@@ -6,6 +6,7 @@ Invariants:
 - Only snapshots that echo this process's incarnation count, so each was taken after the process started.
 - Both siblings answer first. If both had recovered, recovery ends.
 - Otherwise, and only then, both other sites are asked. Each needs two recovered replicas, or all replicas.
+- The answer of a replica does not count once another answer shows that it has been replaced.
 - Every replica answers a request, whether or not it has recovered itself.
 
 A snapshot holds the open registers without their bytes and one range set, so its size does not depend on the
@@ -37,6 +38,7 @@ _MAJORITY_COUNT = 2
 class _Answer(msgspec.Struct, frozen=True):
     is_recovered: bool
     site_size: int
+    generation: int
 
 
 class _Snapshot(msgspec.Struct):
@@ -70,6 +72,8 @@ class Recovery:
         """When to repeat the request to each replica that has been asked."""
         self._snapshots: dict[str, _Snapshot] = {}
         self._answers: dict[str, _Answer] = {}
+        self._generations: dict[str, int] = {}
+        """The highest generation of each replica that any answer has stated."""
 
     def handle_request(self, source: str, request: RecoveryRequest) -> None:
         reply = RecoveryReply(
@@ -84,8 +88,9 @@ class Recovery:
     def handle_reply(self, source: str, reply: RecoveryReply, now: float) -> None:
         if reply.incarnation == self._replicas.incarnation and source in self._request_times:
             self._request_times[source] = now + _REFRESH_INTERVAL_S
-            answer = _Answer(reply.is_recovered, reply.site_size)
+            answer = _Answer(reply.is_recovered, reply.site_size, reply.generations.get(source, 0))
             self._snapshots[source] = _Snapshot(answer, reply.registers, reply.committed)
+            self._discard_replaced_answers(reply.generations)
             self.handle_tick(now)
 
     def handle_tick(self, now: float) -> None:
@@ -101,6 +106,15 @@ class Recovery:
             if now >= self._request_times.get(peer, -math.inf):
                 self._request_times[peer] = now + _RETRY_INTERVAL_S
                 self._outbox.send(peer, RecoveryRequest(self._replicas.incarnation))
+
+    def _discard_replaced_answers(self, generations: dict[str, int]) -> None:
+        for peer, generation in generations.items():
+            self._generations[peer] = max(generation, self._generations.get(peer, 0))
+        for peer, generation in self._generations.items():
+            if peer in self._answers and self._answers[peer].generation < generation:
+                del self._answers[peer]
+            if peer in self._snapshots and self._snapshots[peer].answer.generation < generation:
+                del self._snapshots[peer]
 
     def _has_recovered_answer(self, peer: str) -> bool:
         return peer in self._answers and self._answers[peer].is_recovered

@@ -1,6 +1,7 @@
 """Opens and authenticates streams.
 
-Invariant: no frame is parsed unless the certificate names a node that shares a channel with this one.
+Invariant: no frame is parsed unless the certificate names a node that shares a channel with this one, and no
+stream is handed on if that node has been replaced.
 """
 
 import asyncio
@@ -12,15 +13,21 @@ import ssl
 import time
 from collections.abc import Callable
 
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.credentials import create_client_context, create_server_context, get_peer_identity
+from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.credentials import (
+    create_client_context,
+    create_server_context,
+    get_peer_generation,
+    get_peer_identity,
+)
 from polaris_relay.model.errors import ProtocolError
+from polaris_relay.model.generations import GenerationTable
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport import sockets
 from polaris_relay.transport.capacity import MAX_STREAM_COUNT
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelTable
-from polaris_relay.transport.frames import FrameParser, Hello
+from polaris_relay.transport.frames import Frame, FrameParser, Header, Hello, ReplacementNotice, encode_frame
 from polaris_relay.transport.peering import ChannelSpec
 
 logger = logging.getLogger(__name__)
@@ -33,6 +40,8 @@ _ACCEPT_TIMEOUT_S = 20.0
 """The dialer's handshake ends first. If the acceptor then timed out, its close would fail the channel."""
 _MAX_HANDSHAKE_COUNT = 1024
 _WARNING_INTERVAL_S = 10.0
+_NOTICE_TIMEOUT_S = 1.0
+"""Time for a replaced peer to read its notice. Closing the socket earlier could reset the connection."""
 
 
 class Connector:
@@ -41,11 +50,14 @@ class Connector:
         config: ClusterConfig,
         node_name: str,
         table: ChannelTable,
+        generations: GenerationTable,
         on_stream: Callable[[Channel, ssl.SSLSocket, Hello], None],
     ) -> None:
         self._config = config
         self._node = config.nodes[node_name]
+        self._node_name = node_name
         self._table = table
+        self._generations = generations
         self._on_stream = on_stream
         self._client_context = create_client_context(config, node_name)
         self._server_context = create_server_context(config, node_name)
@@ -67,6 +79,11 @@ class Connector:
             await self._handshakes.close()
             self._listener.close()
 
+    def handle_replacement_notice(self, peer: str, notice: ReplacementNotice) -> None:
+        """Record that this node has been replaced. Gateways face the public, so only gateways trust one."""
+        if self._node.role is NodeRole.GATEWAY or self._config.nodes[peer].role is not NodeRole.GATEWAY:
+            self._generations.accept_generation(self._node_name, notice.generation)
+
     async def _accept_connections(self) -> None:
         while True:
             try:
@@ -86,7 +103,14 @@ class Connector:
                 secured = await sockets.start_tls(connection, self._server_context, None)
                 with sockets.close_on_error(secured):
                     peer = self._authenticate_peer(secured)
-                    hello = await _read_hello(secured)
+                    hello = await _read_header(secured)
+                    if isinstance(hello, ReplacementNotice):
+                        self.handle_replacement_notice(peer, hello)
+                    if not isinstance(hello, Hello):
+                        raise ProtocolError(
+                            f"unexpected first frame: expected=Hello actual={type(hello).__name__}"
+                        )
+                    await self._refuse_if_replaced(peer, secured)
                     self._on_stream(self._find_channel(peer, hello), secured, hello)
         except (OSError, ProtocolError) as error:
             self._log_refusal("incoming", error)
@@ -96,6 +120,18 @@ class Connector:
         if name not in self._table.by_peer or role.value != self._config.nodes[name].role.value:
             raise ProtocolError(f"the certificate is not that of a peer node: name={name} role={role}")
         return name
+
+    async def _refuse_if_replaced(self, peer: str, connection: ssl.SSLSocket) -> None:
+        generation = get_peer_generation(connection)
+        if self._generations.accept_generation(peer, generation):
+            return
+        newest = self._generations.get_generation(peer)
+        with contextlib.suppress(OSError):
+            connection.send(b"".join(encode_frame(Frame(ReplacementNotice(newest)))))
+            await asyncio.sleep(_NOTICE_TIMEOUT_S)
+        raise ProtocolError(
+            f"the peer has been replaced: name={peer} generation={generation} newest={newest}"
+        )
 
     def _find_channel(self, peer: str, hello: Hello) -> Channel:
         for channel in self._table.by_peer[peer]:
@@ -146,6 +182,7 @@ class Connector:
             with sockets.close_on_error(secured):
                 if (name := self._authenticate_peer(secured)) != spec.peer:
                     raise ProtocolError(f"wrong node at {spec.address}: expected={spec.peer} actual={name}")
+                await self._refuse_if_replaced(name, secured)
                 if channel.ended_session_count != ended_count:
                     raise ConnectionError("the session ended during the handshake")
                 self._on_stream(channel, secured, hello)
@@ -160,12 +197,10 @@ class Connector:
             logger.warning("cannot open a stream: endpoint=%s: %s", endpoint, error)
 
 
-async def _read_hello(connection: ssl.SSLSocket) -> Hello:
+async def _read_header(connection: ssl.SSLSocket) -> Header:
     parser, frame = FrameParser(), None
     while frame is None:
         frame = parser.consume_bytes(await sockets.receive_into(connection, parser.get_buffer()))
-    if not isinstance(frame.header, Hello):
-        raise ProtocolError(f"unexpected first frame: expected=Hello actual={type(frame.header).__name__}")
     return frame.header
 
 

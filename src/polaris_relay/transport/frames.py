@@ -26,6 +26,7 @@ Buffer = bytes | bytearray | memoryview
 _Number = Annotated[float, msgspec.Meta(ge=0, le=1e15)]
 _Time = Annotated[float, msgspec.Meta(ge=-1e15, le=1e15)]
 """A reading of the monotonic clock of the frame's sender."""
+_Generation = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
 
 
 class _Header(msgspec.Struct, frozen=True, array_like=True):
@@ -86,6 +87,7 @@ class Fragment(_Header, frozen=True, tag=3):
     is_erasure_coded: bool
     sent_time: _Time
     hop_count: int = 0
+    source_generation: _Generation = 0
 
 
 class ChunkHeader(_Header, frozen=True, tag=4):
@@ -102,7 +104,13 @@ class StreamEnd(_Header, frozen=True, tag=6):
     """The dialer's last frame on a surplus data stream."""
 
 
-Header = Hello | Feedback | LinkReport | Fragment | ChunkHeader | Padding | StreamEnd
+class ReplacementNotice(_Header, frozen=True, tag=7):
+    """The only frame to a peer whose certificate has an earlier generation than its name has reached."""
+
+    generation: _Generation
+
+
+Header = Hello | Feedback | LinkReport | Fragment | ChunkHeader | Padding | StreamEnd | ReplacementNotice
 
 _decoder: msgspec.msgpack.Decoder[Header] = msgspec.msgpack.Decoder(Header)
 

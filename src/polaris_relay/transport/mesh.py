@@ -14,8 +14,10 @@ from collections.abc import Callable, Iterable
 
 from polaris_relay.model.api import LinkStatus
 from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.credentials import get_peer_generation
 from polaris_relay.model.custody_messages import Chunk, ChunkData
 from polaris_relay.model.errors import ProtocolError
+from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.network import Envelope, Message, NetworkView, Priority
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport.channel import Channel
@@ -32,6 +34,7 @@ from polaris_relay.transport.frames import (
     Hello,
     LinkReport,
     Padding,
+    ReplacementNotice,
     StreamEnd,
 )
 from polaris_relay.transport.link_state import LinkStateTable
@@ -58,6 +61,7 @@ class Mesh:
         chunk_handler: ChunkHandler | None = None,
     ) -> None:
         self.view = NetworkView()
+        self.generations = GenerationTable(config)
         self._config = config
         self._node_name = node_name
         self._on_message, self._on_view = on_message, on_view
@@ -69,7 +73,9 @@ class Mesh:
         self._link_state = LinkStateTable(config, node_name)
         self._router = MessageRouter(config, node_name, self._table, self._link_state, random.Random())
         self._scheduler = Scheduler(self._table, self._router, chunk_handler, self._start_read)
-        self._connector = Connector(config, node_name, self._table, self._add_stream)
+        self._connector = Connector(config, node_name, self._table, self.generations, self._add_stream)
+        self._session_generations: dict[Channel, int] = {}
+        """The generation in the peer's certificate, for each channel's latest session."""
         announce = functools.partial(self._write_feedback, self._table.channels)
         self._receiver = (
             None if chunk_handler is None else ChunkReceiver(chunk_handler, self._tasks, announce)
@@ -141,6 +147,7 @@ class Mesh:
             self._fail_channel(channel, ConnectionError("the peer started a new session"))
         if channel.session_id is None:
             channel.start_session(hello.session_id, time.monotonic())
+            self._session_generations[channel] = get_peer_generation(connection)
         stream: TlsStream = TlsStream(
             connection,
             on_received=lambda byte_count, frames: self._handle_frames(channel, stream, byte_count, frames),
@@ -172,6 +179,8 @@ class Mesh:
         self, channel: Channel, stream: TlsStream, byte_count: int, frames: list[Frame]
     ) -> None:
         now = time.monotonic()
+        if not self.generations.accept_generation(channel.spec.peer, self._session_generations[channel]):
+            raise ProtocolError(f"the peer has been replaced: name={channel.spec.peer}")
         if byte_count:
             channel.handle_bytes(byte_count, now)
         for frame in frames:
@@ -198,6 +207,8 @@ class Mesh:
             self._refresh_view()
         elif isinstance(header, StreamEnd) and not channel.spec.is_dialer:
             channel.retirement.retire_stream(stream)
+        elif isinstance(header, ReplacementNotice):
+            self._connector.handle_replacement_notice(peer, header)
         elif not isinstance(header, Padding):
             raise ProtocolError(f"unexpected frame: type={type(header).__name__} peer={peer}")
         return True
@@ -215,14 +226,22 @@ class Mesh:
 
     def _handle_fragment(self, channel: Channel, fragment: Fragment, payload: Buffer, now: float) -> None:
         self._router.validate_fragment(channel.spec.peer, fragment)
+        if not self.generations.accept_generation(fragment.source, fragment.source_generation):
+            self._router.counters["replaced_source_fragments"] += 1
+            return
         sent_time = channel.monitor.convert_peer_time(fragment.sent_time, now)
         try:
             if envelope := self._router.handle_fragment(fragment, payload, sent_time, now):
-                self._loop.call_soon(self._on_message, envelope)
+                self._loop.call_soon(self._deliver_message, envelope, fragment.source_generation)
         except ProtocolError as error:
             # The channel stays up: its peer may only have forwarded a message of a newer software version.
             self._router.counters["invalid_messages"] += 1
             logger.warning("message dropped: peer=%s: %s", channel.spec.peer, error)
+
+    def _deliver_message(self, envelope: Envelope, source_generation: int) -> None:
+        """The source may have been replaced since its last fragment arrived, one callback earlier."""
+        if self.generations.accept_generation(envelope.source, source_generation):
+            self._on_message(envelope)
 
     def _request_acknowledgement(self, channel: Channel) -> None:
         if channel not in self._channels_to_acknowledge:
@@ -290,6 +309,7 @@ class Mesh:
             self._handle_tick()
 
     def _handle_tick(self) -> None:
+        self.generations.validate_own_generation(self._node_name)
         now = time.monotonic()
         for channel in self._table.channels:
             if channel.session_id is not None:

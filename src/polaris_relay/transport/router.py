@@ -112,6 +112,7 @@ class MessageRouter:
             is_compressed=body is not data,
             is_erasure_coded=is_coded,
             sent_time=now,
+            source_generation=self._config.nodes[self._node_name].generation,
         )
         for index, payload in enumerate(payloads[: math.ceil(first.required_count * (1 + parity_ratio))]):
             self.forward_fragment(replace(first, index=index), payload)

@@ -13,6 +13,7 @@ from polaris_relay.deployment.doctor.results import CheckResult, Severity
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.credentials import CA_NAME, create_client_context
 from polaris_relay.model.errors import ConfigError
+from polaris_relay.model.generations import GenerationTable
 from polaris_relay.storage.space import get_reserved_bytes
 from polaris_relay.transport.sockets import is_bbr_available
 
@@ -59,6 +60,30 @@ def check_disk(config: ClusterConfig, node_name: str) -> CheckResult:
     return create_result(Severity.OK, detail)
 
 
+def check_membership(config: ClusterConfig, node_name: str) -> CheckResult:
+    create_result = partial(CheckResult, "membership", node_name)
+    generations = GenerationTable(config)
+    try:
+        generations.validate_own_generation(node_name)
+    except ConfigError as error:
+        return create_result(Severity.ERROR, str(error))
+    directory = generations.records.directory
+    if not os.access(directory if directory.exists() else directory.parent, os.W_OK | os.X_OK):
+        return create_result(
+            Severity.WARNING, f"this user cannot write {directory}, where the node records replaced hosts"
+        )
+    return create_result(Severity.OK, f"generation {config.nodes[node_name].generation}")
+
+
+def check_ledger_hosts(config: ClusterConfig) -> Iterator[CheckResult]:
+    """Yield a warning for each site whose three ledgers do not survive the loss of any one host."""
+    for site in config.sites:
+        ledgers = config.list_ledgers(site)
+        if len({config.nodes[name].host for name in ledgers}) < len(ledgers):
+            detail = "two ledgers share a host, whose loss stops the site; give each a host of its own"
+            yield CheckResult("ledgers", site, Severity.WARNING, detail)
+
+
 def check_certificate(config: ClusterConfig, name: str) -> CheckResult:
     create_result = partial(CheckResult, "certificate", name)
     try:
@@ -84,7 +109,9 @@ def _validate_holder(config: ClusterConfig, name: str) -> None:
     if read_certificates(config, name)[0].issuer not in trusted_subjects:
         raise ConfigError("its issuer is not in ca.pem; install the whole bundle again")
     if not is_certificate_current(config, name):
-        raise ConfigError("it lacks a configured role or address; run `polaris init` and install the bundle")
+        raise ConfigError(
+            "it lacks a configured role, generation or address; run `polaris init` and install the bundle"
+        )
 
 
 def check_key_permissions(config: ClusterConfig) -> Iterator[CheckResult]:

@@ -27,6 +27,8 @@ async def run_checks(config: ClusterConfig, local_nodes: list[str]) -> list[Chec
         host_checks.check_bbr(),
         host_checks.check_open_file_limit(),
         *(host_checks.check_disk(config, name) for name in local_nodes),
+        *(host_checks.check_membership(config, name) for name in local_nodes),
+        *host_checks.check_ledger_hosts(config),
         host_checks.check_certificate(config, CA_NAME),
         *holder_results,
         *host_checks.check_key_permissions(config),
