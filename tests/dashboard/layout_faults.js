@@ -16,7 +16,8 @@
         const clip = parent.getBoundingClientRect();
         [right, bottom] = [Math.min(right, clip.right), Math.min(bottom, clip.bottom)];
       }
-      if (parseFloat(getComputedStyle(parentElement).fontSize) < MIN_FONT_SIZE_PX) faults.push(`small: ${text}`);
+      if (parseFloat(getComputedStyle(parentElement).fontSize) < MIN_FONT_SIZE_PX)
+        faults.push(`small: ${text}`);
       if (left < 0 || right > innerWidth) faults.push(`off the page: ${text}`);
       for (const other of boxes.filter(({ node }) => node !== walker.currentNode)) {
         const width = Math.min(right, other.right) - Math.max(left, other.left);

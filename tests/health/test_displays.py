@@ -11,9 +11,11 @@ from blake3 import blake3
 from msgspec.structs import replace
 from playwright.async_api import async_playwright, expect
 
+from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.dashboard.server import serve_dashboard
 from polaris_relay.model.api import Milestone
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.network.conditions import LinkChange
@@ -237,6 +239,23 @@ async def test_dead_ledger_is_one_node_down(observatory):
     assert status["site_health"]["main"]["state"] == "degraded" and status["unreachable_sites"] == {}
     await expect(observatory.page.locator("[data-node=main-ledger]")).to_contain_text("down")
     await expect(observatory.page.locator("[data-node=main-gateway-0]")).to_contain_text("up")
+
+
+async def test_partial_image_is_named_until_its_files_arrive(observatory):
+    camera, paths = observatory.camera, sorted((observatory.directory / "image-0").iterdir())
+    declaration = await camera.declare_object(
+        create_declaration(ObjectKey(ObjectKind.IMAGE, "partial"), paths)
+    )
+    await camera.upload_files(declaration, paths[:4])
+    try:
+        await observatory.compare_displays("images_partial", "detectors_lost")
+        await observatory.find_image("partial", f"{paths[4].name}, {paths[5].name}")
+        assert "partial: 2 files missing" in await observatory.read_output("images")
+        assert (await observatory.read_json("report"))["partial_image_ids"] == ["partial"]
+        await expect(observatory.page.locator("[data-image-id=partial] .mark")).to_be_visible()
+    finally:
+        await camera.upload_files(declaration, paths[4:])
+    await observatory.compare_displays()
 
 
 async def test_lost_file_is_named_with_what_to_do(observatory):

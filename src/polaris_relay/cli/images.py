@@ -76,4 +76,4 @@ def list_images(
         )
         for image in images
     )
-    print_table(["IMAGE", "READOUT", "BATCH", "ALERTS", "PROCESSED AT", "LATENCY", "NOTES"], rows)
+    print_table(["IMAGE", "READOUT", "BATCH", "ALERTS", "PROCESSED AT", "COMMITTED AFTER", "NOTES"], rows)

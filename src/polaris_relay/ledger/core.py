@@ -38,6 +38,7 @@ from polaris_relay.model.custody_messages import (
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
+from polaris_relay.model.supplements import is_supplement_id
 from polaris_relay.publication.publisher import Publisher
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.catalog import Catalog
@@ -214,8 +215,9 @@ class LedgerCore:
         if header.summary.commit_time and (age_s is not None or self.state.images.is_open(header.sequence)):
             age_s = header.summary.commit_time - header.readout_time
         if age_s is not None:
-            self.commit_latencies.append(age_s)
             self.deliveries.record_batch(header)
+            if not is_supplement_id(key.object_id):  # Its readout time is that of its parent.
+                self.commit_latencies.append(age_s)
 
     def _admit_manifest(self, manifest: Manifest, now: float) -> None:
         self.state.timeline.record_manifest(manifest, now)

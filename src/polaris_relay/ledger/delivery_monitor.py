@@ -18,7 +18,9 @@ class DeliveryMonitor:
     def __init__(self, state: SiteState, outages: OutageLog) -> None:
         self._state = state
         self._outages = outages
-        self._gateway_message_time = -math.inf
+        self._gateway_message_time = self._tick_time = -math.inf
+        self._listening_time = state.start_time
+        """Since when this ledger has been running, with a majority of its site."""
         self.counters = Counter({f"{label}_detectors": 0 for label in LOSS_LABELS.values()})
         self.has_live_gateway = True
 
@@ -42,10 +44,15 @@ class DeliveryMonitor:
         state = self._state
         if state.site not in state.config.processing_sites:
             return
-        silence_s = now - max(self._gateway_message_time, state.start_time)
-        self.has_live_gateway = silence_s < state.config.cluster.link_timeout_s
+        timeout_s = state.config.cluster.link_timeout_s
+        if now - self._tick_time > timeout_s or not state.replicas.has_majority(state.site):
+            # A paused or isolated replica hears no gateway, although its siblings may be delivering.
+            self._listening_time = now
+        self._tick_time = now
+        silence_s = now - max(self._gateway_message_time, self._listening_time)
+        self.has_live_gateway = silence_s < timeout_s
         camera_time = state.timeline.camera_clock.estimate_age(0.0, state.get_wall_time(), now)
         if not self.has_live_gateway:
             self._outages.open_outage(get_delivery_outage_name(state.site), camera_time - silence_s)
-        elif self._gateway_message_time >= state.start_time:
+        elif self._gateway_message_time >= self._listening_time:
             self._outages.close_outage(get_delivery_outage_name(state.site), camera_time)

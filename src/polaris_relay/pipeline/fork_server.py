@@ -84,7 +84,7 @@ def main() -> None:
         serve_jobs = _load_worker_code()
     except Exception as error:
         control.sendall(f"{type(error).__name__}: {error}".encode(errors="replace"))
-        raise
+        sys.exit(1)
     # Collections in a worker would otherwise copy every page that holds an imported object.
     gc.freeze()
     with contextlib.suppress(ConnectionError):

@@ -66,7 +66,9 @@ function renderAxis({ sites, timeliness: { deadline_s } }, getPercent) {
 }
 
 function renderLegends({ sites }) {
-  const processingSites = Object.entries(sites).filter(([, { role }]) => ["primary", "standby"].includes(role));
+  const processingSites = Object.entries(sites).filter(([, { role }]) =>
+    ["primary", "standby"].includes(role),
+  );
   return createElement(
     "div",
     { class: "legends" },
@@ -88,7 +90,8 @@ export function renderImageChart(snapshot, widthPixels) {
   const plotWidth = Math.max(widthPixels - LABEL_WIDTH_PX, MIN_COLUMN_WIDTH_PX);
   const images = health.images.slice(-Math.floor(plotWidth / MIN_COLUMN_WIDTH_PX));
   const columnCount = Math.max(images.length, Math.ceil(plotWidth / MAX_COLUMN_WIDTH_PX));
-  const maxSeconds = 2.5 * Math.max(health.timeliness.deadline_s, 1, ...images.map((image) => image.elapsed_s));
+  const maxSeconds =
+    2.5 * Math.max(health.timeliness.deadline_s, 1, ...images.map((image) => image.elapsed_s));
   const getDecades = (seconds) => Math.log10(Math.max(seconds / MIN_LATENCY_SECONDS, 1));
   const getPercent = (seconds) => (100 * getDecades(seconds)) / getDecades(maxSeconds);
   const labelStride = Math.ceil((TIME_LABEL_WIDTH_PX * columnCount) / plotWidth);

@@ -36,7 +36,12 @@ function renderProperties(properties) {
 }
 
 function renderTable(caption, headers, rows) {
-  const renderRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell ?? "–")));
+  const renderRow = (tag, cells) =>
+    createElement(
+      "tr",
+      {},
+      cells.map((cell) => createElement(tag, {}, cell ?? "–")),
+    );
   return (
     rows.length > 0 &&
     createElement(
@@ -44,7 +49,11 @@ function renderTable(caption, headers, rows) {
       {},
       createElement("caption", {}, caption),
       createElement("thead", {}, renderRow("th", headers)),
-      createElement("tbody", {}, rows.map((cells) => renderRow("td", cells))),
+      createElement(
+        "tbody",
+        {},
+        rows.map((cells) => renderRow("td", cells)),
+      ),
     )
   );
 }
@@ -84,10 +93,14 @@ function renderImage(details) {
 }
 
 export async function showImage(imageId) {
-  const isShown = openDialog(`Image ${imageId}`, createElement("p", { class: "empty" }, "Asking every site…"));
+  const isShown = openDialog(
+    `Image ${imageId}`,
+    createElement("p", { class: "empty" }, "Asking every site…"),
+  );
   while (isShown()) {
     const reply = await sendRequest("GET", `api/image?${new URLSearchParams({ id: imageId })}`);
-    if (isShown()) updateContent(content, reply.error ? createElement("p", {}, reply.error) : renderImage(reply));
+    if (isShown())
+      updateContent(content, reply.error ? createElement("p", {}, reply.error) : renderImage(reply));
     await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
   }
 }

@@ -73,6 +73,10 @@ function handleSearch(event) {
 history.replaceState(null, "", location.pathname);
 document.addEventListener("click", handleClick);
 // The next render replaces an image that has lost its source, which requests the file again.
-document.addEventListener("error", ({ target }) => target.matches?.("#alerts img") && target.removeAttribute("src"), true);
+document.addEventListener(
+  "error",
+  ({ target }) => target.matches?.("#alerts img") && target.removeAttribute("src"),
+  true,
+);
 document.getElementById("search").addEventListener("submit", handleSearch);
 pollSnapshot();

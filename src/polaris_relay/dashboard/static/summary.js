@@ -23,7 +23,13 @@ function renderFigure(name, label, value, note, className = null) {
 
 function renderPublishingSite({ health: { sites, publishing } }) {
   const className = sites[publishing.site]?.role ?? "critical";
-  return renderFigure("publishing", "Publishing site", publishing.site ?? "none", publishing.reason, className);
+  return renderFigure(
+    "publishing",
+    "Publishing site",
+    publishing.site ?? "none",
+    publishing.reason,
+    className,
+  );
 }
 
 function renderLatency({ health: { images } }) {
