@@ -206,6 +206,17 @@ def test_files_of_two_cameras_never_complete_each_other(is_winner_late):
         upload_once(cluster, loser)
 
 
+def test_camera_with_several_hosts_does_not_continue_the_upload_of_another():
+    cluster = create_cluster()
+    winner = upload_once(cluster, stalled=["D3.fits"])
+    loser = create_rival(winner)
+    loser.is_single_host = False
+    upload_once(cluster, loser, stalled=["D0.fits", "D1.fits", "D2.fits"])
+    assert wait_for_manifest(cluster, winner).missing_files == ("D3.fits",)
+    with pytest.raises(ConflictError, match="files of another camera"):
+        upload_once(cluster, loser)
+
+
 @pytest.mark.parametrize(
     ("node_name", "fault", "repair"),
     [

@@ -43,9 +43,15 @@ def _print_verification(verification: ClusterVerification) -> None:
     for cause in dict.fromkeys(problem.cause for report in reports for problem in report.problems):
         if cause is not None:
             typer.echo(f"\nProblem at {cause}")
-    typer.echo(
-        "\nReachable sites are fetching their missing and corrupt copies. Run verify again to confirm."
-    )
+    kinds = {problem.problem for report in reports for problem in report.problems}
+    if "partial" in kinds:
+        typer.echo(
+            "\nNo site has the files that a partial image lacks. Ingest them, or run `polaris abandon`."
+        )
+    if kinds - {"partial"}:
+        typer.echo(
+            "\nReachable sites are fetching their missing and corrupt copies. Run verify again to confirm."
+        )
 
 
 @app.command()

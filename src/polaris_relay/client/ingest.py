@@ -273,9 +273,10 @@ class AsyncIngestClient(AsyncClient):
     ) -> ObjectStatus:
         """Declare, upload `files` (all or some of those declared), and wait for `milestone`."""
         object_key = declaration.object_key
-        if declaration.camera_id is None and len(files) == len(declaration.files):
+        if len(files) == len(declaration.files):
             # No other host takes part, so a concurrent call with the same declaration is another camera.
-            declaration = msgspec.structs.replace(declaration, camera_id=secrets.token_hex(16))
+            camera_id = declaration.camera_id or secrets.token_hex(16)
+            declaration = msgspec.structs.replace(declaration, camera_id=camera_id, is_single_host=True)
 
         async def attempt_submission() -> ObjectStatus:
             plan = await self._request_plan(await self._attach_token(declaration, resubmit))

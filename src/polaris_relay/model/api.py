@@ -57,6 +57,11 @@ class Declaration(msgspec.Struct, frozen=True):
     """Gives the age of the image, whatever the summit's wall clock shows and however late this arrives."""
     camera_id: Annotated[str, msgspec.Meta(max_length=200)] | None = None
     """Distinguishes cameras that send otherwise equal declarations, so that their files never mix."""
+    is_single_host: bool = False
+    """The client has every declared file, and checks every `stored` digest before it uploads any.
+
+    Only such a client may continue the upload of another `camera_id`.
+    """
 
 
 class Abandonment(msgspec.Struct, frozen=True):

@@ -170,6 +170,8 @@ class IngestCore:
         check_repetition(declaration, earlier, contents)
         if all(file.name in contents.entries for file in declaration.files):
             return earlier
+        if contents.is_sealed and not earlier.may_be_continued(declaration):
+            raise ConflictError(f"{key} is already sealed with the files of another camera")
         if open_object is None and len(self._open_objects.objects) >= MAX_OPEN_OBJECTS:
             raise RetryableError(f"too many objects are waiting for files: limit={MAX_OPEN_OBJECTS}")
         submission = derive_submission(self._state, declaration, earlier)

@@ -2,7 +2,9 @@
 
 Invariant: a submission has only the files that were uploaded with its tickets, and those that it inherited
 when it was created. Every plan lists the inherited digests, and a client compares them with its own files
-before it uploads. The ID covers them, so a ticket never applies to a submission that inherited other files.
+before it uploads. A readout host can compare only its own, so a camera with several hosts inherits nothing
+from a camera that is known to be another. The ID covers the inherited files, so a ticket never applies to a
+submission that inherited others.
 """
 
 import msgspec
@@ -40,6 +42,12 @@ class Submission(msgspec.Struct):
     was_declared_late: bool = False
     """The deadline had passed at the first declaration, so sealing without some files cannot meet it."""
     abandoned_names: set[str] = set()
+    camera_ids: frozenset[str] = frozenset()
+    """The cameras of this submission and of those whose files it inherited, as far as they are known."""
+
+    def may_be_continued(self, declaration: Declaration) -> bool:
+        is_other_camera = bool(self.camera_ids) and declaration.camera_id not in (None, *self.camera_ids)
+        return declaration.is_single_host or not is_other_camera
 
     def extends(self, contents: ObjectContents) -> bool:
         """Whether every sealed file of the object is also a file of this submission."""
@@ -90,6 +98,8 @@ def check_repetition(declaration: Declaration, earlier: Submission, contents: Ob
 
 def derive_submission(state: SiteState, declaration: Declaration, earlier: Submission) -> Submission:
     """Return the submission of `declaration`, which inherits the exposure, pairing and files of `earlier`."""
+    if not earlier.files or not earlier.may_be_continued(declaration):
+        earlier = msgspec.structs.replace(earlier, files={}, abandoned_names=set(), camera_ids=frozenset())
     digest = compute_declaration_digest(declaration)
     identity = msgspec.msgpack.encode((digest, sorted(earlier.files.values())))
     return msgspec.structs.replace(
@@ -99,6 +109,7 @@ def derive_submission(state: SiteState, declaration: Declaration, earlier: Submi
         assignments=_assign_late_files(state, declaration, earlier) | earlier.assignments,
         files=earlier.files.copy(),
         abandoned_names=earlier.abandoned_names.copy(),
+        camera_ids=earlier.camera_ids.union(filter(None, [declaration.camera_id])),
     )
 
 

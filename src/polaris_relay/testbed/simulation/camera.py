@@ -30,6 +30,7 @@ class Submission:
     token: bytes | None = None
     is_first: bool = True
     is_finished: bool = False
+    is_single_host: bool = True
     declaration: Declaration | None = None
     """What the running client process repeats. The next process has another readout time and camera ID."""
     stalled_names: set[str] = dataclasses.field(default_factory=set)
@@ -102,7 +103,12 @@ class SimulatedCamera:
             files = [DeclaredFile(name) for name in submission.files]
             camera_id = self._scheduler.rng.randbytes(8).hex()
             submission.declaration = Declaration(
-                submission.key, exposure, files, token=submission.token, camera_id=camera_id
+                submission.key,
+                exposure,
+                files,
+                token=submission.token,
+                camera_id=camera_id,
+                is_single_host=submission.is_single_host,
             )
         is_image = submission.key.kind is ObjectKind.IMAGE
         milestone = Milestone.SAVED if is_image else Milestone.DISTRIBUTED
