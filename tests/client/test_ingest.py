@@ -47,6 +47,7 @@ class ScriptedSummit:
         self.rank_relays = lambda name: RELAYS
         self.routes = [
             web.get("/v1/incarnation", self.get_incarnation),
+            web.get("/healthz", self.get_incarnation),
             web.post("/v1/declarations", self.declare_object),
             web.put("/v1/files", self.put_file),
             web.get("/v1/objects/image/image-1", self.get_status),
