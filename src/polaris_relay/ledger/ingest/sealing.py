@@ -115,7 +115,7 @@ class Sealer:
             return True
         file_bytes = next((file.size for file in submission.files.values()), 0)
         is_full = all(report.free_bytes < file_bytes for report in holdings.reports.values())
-        return is_full and bool(holdings.receipts - self._state.manifests.references)
+        return is_full and bool(holdings.stored - self._state.manifests.references)
 
     def _seal_submission(self, open_object: OpenObject, submission: Submission) -> Manifest:
         state, key, contents = self._state, open_object.key, open_object.contents
