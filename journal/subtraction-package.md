@@ -41,3 +41,9 @@ one profile each, brought it back. The host was loaded, so single figures vary b
 | Filter: the first pass stores, so no pass zeroes the row | 11.0% to 9.1% |
 | Star moments summed by row | 4.0% to 3.0% |
 | Noise of the cells from compiled sums | 5.0% to 4.7% |
+
+That left +17%. A second round subtracted inside the filter, sampled the sky in a compiled loop, tabulated the wing weights
+and stopped reading a second WCS that differs only in `CRPIX`. `benchmarks/pipeline.py --workers 2`, run alternately with
+0.3.0 for 15 exposures each on a host at a load of 50 to 110 on 32 cores, then gave a median of 1.62 core-seconds per image
+(1.33 to 1.93) against 1.45 (1.10 to 1.76). That is +12% by the medians, +15% by the means and +21% by the fastest runs, so
+the limit of 15% is met only narrowly, if at all. A pair whose WCS differ in more than `CRPIX` costs about 5% more.
