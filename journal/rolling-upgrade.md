@@ -28,6 +28,8 @@ environment would be more faithful, but needs a registry during the test.
 
 Fourteen nodes on loopback are restarted one at a time. The old `polaris ingest --wait saved`, the old `polaris subscribe`
 and an SSE client run throughout, and an image is published in every mixed state. Each "saved" is compared with the disks.
+On loopback that comparison alone could hardly fail, so after each restart of a ledger or relay at `summit` or `base`, one
+image is ingested while the relays of `base` are paused, and must not be reported as saved.
 
 | Order | Result | Cost while versions are mixed |
 | --- | --- | --- |
@@ -35,7 +37,7 @@ and an SSE client run throughout, and an image is published in every mixed state
 | All ledgers, all gateways, all relays | The same | No site gives a receipt until its relays are done, so "saved" waits. |
 | The reverse of the first | The same | An old ledger drops the new alert fields and the problems of single extensions from the batches that it assembles. |
 
-The three runs had 45 to 54 images, and took about 95 s each on a loaded 32-core machine. The expected order, all
+Without those pauses, the three runs had 45 to 54 images, and took about 95 s each on a loaded 32-core machine. The expected order, all
 ledgers first, is therefore not the best one. The summit goes last because an old proposer does not check the reference
 that a new summit predicts.
 

@@ -27,14 +27,16 @@ async def run_hosts_command(deployment, *arguments):
     deployment.config = load_config(deployment.config_path)
 
 
-async def replace_host(deployment, names, new_address=None):
+async def replace_hosts(deployment, names, new_address=None):
     """All hosts share a file system here, so the new host's empty disk needs a path of its own."""
     nodes = deployment.config.nodes
     for name in names:
         nodes[name] = replace(nodes[name], data_directory=f"{nodes[name].data_directory}-new")
     write_config(deployment.config, deployment.config_path)
-    host = nodes[names[0]].host
-    await run_hosts_command(deployment, "replace", f"{host}={new_address}" if new_address else host)
+    hosts = {nodes[name].host for name in names}
+    await run_hosts_command(
+        deployment, "replace", *(f"{host}={new_address}" if new_address else host for host in hosts)
+    )
 
 
 def take_host_processes(deployment, ledger):
@@ -90,7 +92,7 @@ async def test_dead_host_is_replaced_without_other_restarts_and_cannot_return(tm
         await asyncio.gather(*(process.kill() for process in old_processes.values()))
         await wait_for_images(observatory)
 
-        await replace_host(deployment, list(old_processes))
+        await replace_hosts(deployment, list(old_processes))
         await deployment.start_nodes(*old_processes)
         await assert_ledgers_hold_every_batch(deployment, observatory, site)
         await observatory.assert_promises()
@@ -122,13 +124,23 @@ async def test_paused_host_is_replaced_at_another_address_and_then_resumes(tmp_p
             process.pause()
         await wait_for_images(observatory)
 
-        await replace_host(deployment, list(old_processes), get_spare_address(deployment, 0))
+        await replace_hosts(deployment, list(old_processes), get_spare_address(deployment, 0))
         await deployment.launch_nodes(*old_processes)
         await restart_hosts(deployment, old_processes, first_site=site)
         await assert_ledgers_hold_every_batch(deployment, observatory, site)
         for process in old_processes.values():
             process.resume()
         await wait_for_refusal(old_processes)
+
+
+async def test_all_hosts_of_a_site_are_replaced_with_one_command(tmp_path):
+    async with run_observatory(write_loopback_config(tmp_path, {"main": 3})) as (deployment, observatory):
+        names = deployment.list_nodes("main")
+        await asyncio.gather(*(deployment.processes.pop(name).kill() for name in names))
+        await wait_for_images(observatory)
+        await replace_hosts(deployment, names)
+        await deployment.start_nodes(*names)
+        await assert_ledgers_hold_every_batch(deployment, observatory, "main")
 
 
 async def assert_ledgers_wait(deployment, names):

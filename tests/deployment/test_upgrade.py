@@ -80,6 +80,8 @@ class OldCamera:
     def __init__(self, deployment, environment, event_source):
         self.paths_by_image = {}
         self.is_stopping = False
+        self.outage_indexes = set()
+        """The images during whose ingest the summit reaches no other site."""
         self._deployment = deployment
         self._environment = environment
         self._event_source = event_source
@@ -98,11 +100,25 @@ class OldCamera:
                 self.paths_by_image[image_id] = self._sky.write_exposure(
                     self._directory / image_id, index
                 ).paths
-                await asyncio.wait([tasks.create_task(self._save_image(image_id))], timeout=SAVE_WAIT_S)
+                save_task = tasks.create_task(self._save_image(image_id))
+                if index in self.outage_indexes:
+                    await self._assert_unsaved_during_outage(image_id, save_task)
+                await asyncio.wait([save_task], timeout=SAVE_WAIT_S)
                 await self.wait_for_batch(index)
 
     async def wait_for_batch(self, index):
         await wait_until(lambda: len(self._event_source.batches) > index, TIMEOUT_S)
+
+    async def _assert_unsaved_during_outage(self, image_id, save_task):
+        deployment, paths = self._deployment, self.paths_by_image[image_id]
+        relays = [deployment.processes[name] for name in deployment.config.list_nodes("base", NodeRole.RELAY)]
+        for relay in relays:
+            relay.pause()
+        await wait_until(lambda: deployment.list_holding_sites(image_id, paths) == ["summit"], TIMEOUT_S)
+        await asyncio.wait([save_task], timeout=SAVE_WAIT_S)
+        assert not save_task.done()
+        for relay in relays:
+            relay.resume()
 
     async def _save_image(self, image_id):
         paths = self.paths_by_image[image_id]
@@ -160,7 +176,13 @@ async def test_rolling_upgrade_from_release_0_3_loses_nothing(tmp_path, old_envi
         for name in list_order(config):
             await deployment.restart_nodes(name)
             # An image starts and is published in every mixed state.
-            await camera.wait_for_batch(len(camera.paths_by_image))
+            index = len(camera.paths_by_image)
+            if (
+                config.nodes[name].site in ("summit", "base")
+                and config.nodes[name].role is not NodeRole.GATEWAY
+            ):
+                camera.outage_indexes.add(index)
+            await camera.wait_for_batch(index)
         camera.is_stopping = True
         await asyncio.wait_for(camera_task, TIMEOUT_S)
 
