@@ -41,8 +41,9 @@ DRAIN_TIMEOUT_S = 300.0
 """Time after the last readout for the remaining faults, the backlog and one pass of the scrubber."""
 _RELAY_REPLACEMENT_TIMEOUT_S = 30.0
 """For runs with host deaths. With the default, a site would restore a dead relay's files after the run."""
-_COSTLY_START_SHARE = 0.65
-_COSTLY_DURATION_SHARE = 0.35
+_COSTLY_START_SHARE = 0.6
+_COSTLY_DURATION_S = 100.0
+"""Longer than the deadline, so that P4 fails if the costly subscriber blocks the others."""
 _POLL_INTERVAL_S = 0.1
 _DISK_POLL_INTERVAL_S = 2.0
 _COMMAND_TIMEOUT_S = 60.0
@@ -161,7 +162,7 @@ class _AuditRun:
 
     async def _run_workload(self, options: AuditOptions) -> None:
         start_s, duration_s = self._clock.elapsed_s, options.image_count * options.cadence_s
-        costly_period = start_s + _COSTLY_START_SHARE * duration_s, _COSTLY_DURATION_SHARE * duration_s
+        costly_period = start_s + _COSTLY_START_SHARE * duration_s, _COSTLY_DURATION_S
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._subscribers.send_costly_requests(*costly_period))
             for fault in draw_faults(self._cluster.config, options.seed, options.fault_count, duration_s):
