@@ -139,6 +139,7 @@ LATE_RUN = change_run(deliveries=[LATE_DELIVERY])
         (change_batch(correct_detectors=["A"]), ["Alerts"]),
         (NAMED_AS_MISSING, ["Alerts"]),
         (NAMED_AS_MISSING | change_submission(abandoned_detectors=["B"]), []),
+        (NAMED_AS_MISSING | change_submission(abandoned_detectors=["B"]) | change_run(held_s=14), []),
         (add_supplement(), []),
         (add_supplement(correct_detectors=["A", "B"]), ["Alerts"]),
         (add_supplement(reason=None), ["Alerts"]),

@@ -135,7 +135,8 @@ def check_detectors(record: AuditRecord) -> Iterator[str]:
         true_reasons = _list_true_reasons(record, record.run.images[image_id])
         for batch in batches:
             for name, status in batch.problems.items():
-                if status not in true_reasons:
+                is_abandoned = status is DetectorStatus.MISSING and name in submission.abandoned_detectors
+                if status not in true_reasons and not is_abandoned:
                     findings.setdefault(f"the false reason {status}", set()).add(name)
         for finding, names in findings.items():
             if names:
