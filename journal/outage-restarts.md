@@ -8,7 +8,7 @@ whose stamp names it. Two stress cases stranded images that had never reached ba
 | Case | Release 0.3.0 | Now |
 | --- | --- | --- |
 | Main is destroyed, and base's ledger is down for 20 s, or loses its disk | Up to 22 images wait for main | 0 of 50 wait |
-| The summit is cut off for 20 images, its ledger restarts, and only the link to base heals | The backlog waits for main | BACKLOG_RESULT |
+| The summit is cut off for 20 images, its ledger restarts, and only the link to base heals | The backlog waits for main | 0 of 20 wait |
 
 ## The first case: a wider outage token
 
