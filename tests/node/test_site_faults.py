@@ -5,6 +5,7 @@ import contextlib
 import math
 import os
 import shutil
+import sys
 import time
 from pathlib import Path
 
@@ -86,11 +87,9 @@ async def survey_and_hosts(tmp_path):
     has_programs = all(map(shutil.which, ("cc", "mkfs.ext4")))
     if os.geteuid() != 0 or not Path("/dev/loop-control").exists() or not has_programs:
         pytest.skip("a file system for each node needs root, loop devices, mkfs.ext4 and cc")
+    options = ClusterOptions(profile="tiny", edit_config=set_seal_timeout)
     async with (
-        run_cluster_on_hosts(tmp_path, ClusterOptions(profile="tiny", edit_config=set_seal_timeout)) as (
-            cluster,
-            hosts,
-        ),
+        run_cluster_on_hosts(tmp_path, options, sys.executable) as (cluster, hosts),
         run_survey(cluster) as survey,
     ):
         yield survey, hosts
@@ -200,15 +199,20 @@ async def test_image_in_flight_survives_a_restart_of_the_whole_cluster(tiny_clus
         await survey.wait_for_identical_sites()
 
 
-async def test_replaced_reference_is_used_only_once_both_processing_sites_hold_it(tiny_cluster):
+async def test_new_reference_is_used_once_one_processing_site_holds_it(tiny_cluster):
     async with run_survey(tiny_cluster) as survey:
-        await tiny_cluster.pause_nodes("main")
+        await asyncio.gather(*map(tiny_cluster.pause_nodes, ("base", "main")))
         paths = SKY.write_exposure(tiny_cluster.directory / "second", 100, alert_count=0).paths
-        await survey.ingest.add_reference(paths, "second", wait=Milestone.SAVED)
-        before = await survey.submit_image()
+        await survey.ingest.add_reference(paths, "second", wait=Milestone.HELD)
+        before = await survey.submit_image(Milestone.HELD)
+        await tiny_cluster.resume_nodes("base")
         await survey.receive_batch(before)
+        await survey.ingest.add_reference(paths, "second", wait=Milestone.SAVED)
+        during = await survey.submit_image()
+        await survey.receive_batch(during)
         await tiny_cluster.resume_nodes("main")
         await survey.ingest.add_reference(paths, "second", timeout_s=math.inf)
         after = await survey.submit_image()
         await survey.receive_batch(after)
-        assert [status.manifests[0].reference_id for status in (before, after)] == ["first", "second"]
+        reference_ids = [status.manifests[0].reference_id for status in (before, during, after)]
+        assert reference_ids == ["first", "second", "second"]
