@@ -307,7 +307,9 @@ async def test_files_of_a_relay_that_falls_silent_are_uploaded_again(client, sum
         accepted_names.append(request.headers[api.TICKET_HEADER])
         return web.Response(status=204)
 
-    await serve_node(RELAYS[0], [web.route("*", "/{path:.*}", answer_two_uploads)])
+    await serve_node(
+        RELAYS[0], [web.put("/v1/files", answer_two_uploads), web.get("/healthz", answer_two_uploads)]
+    )
     await client.upload_files(create_declaration(KEY, paths), paths)
     assert len(accepted_names) == 2
     assert summit.contents == read_contents(paths)

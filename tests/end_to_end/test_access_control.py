@@ -87,6 +87,7 @@ def test_monitor_certificate_cannot_ingest(send_request):
     body = encode_declaration("unauthorized", "a.fits")
     assert send_request("monitor", "summit-ledger", "POST", "/v1/declarations", body)[0] == 403
     assert send_request("monitor", "summit-relay-0", "PUT", "/v1/files")[0] == 403
+    assert send_request("monitor", "summit-relay-0", "POST", "/v1/upload-stream", bytes(32))[0] == 403
 
 
 @pytest.mark.parametrize(

@@ -14,8 +14,9 @@ from polaris_relay.model.custody_messages import CustodySignal, FileCustody
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.network import LinkEstimate, Message, Priority
 from polaris_relay.model.wire import MAX_MESSAGE_BYTES, decode_message, encode_message
+from polaris_relay.runtime.framing import MAX_PAYLOAD_BYTES, FrameDecoder
 from polaris_relay.transport import fragments, frames
-from polaris_relay.transport.frames import Fragment, Frame, FrameParser, encode_frame
+from polaris_relay.transport.frames import Fragment, Frame, consume_bytes, encode_frame
 from tests.transport.harness import create_chunk, requires_parity
 
 CHUNK = create_chunk(0)
@@ -35,12 +36,12 @@ without_deadline = settings(deadline=None)
 
 
 def parse_frames(data: bytes, read_bytes: int = 2**30) -> list[Frame]:
-    parser, parsed, remaining = FrameParser(), [], memoryview(data)
+    parser, parsed, remaining = FrameDecoder(), [], memoryview(data)
     while remaining:
         byte_count = min(len(parser.get_buffer()), len(remaining), read_bytes)
         parser.get_buffer()[:byte_count] = remaining[:byte_count]
         remaining = remaining[byte_count:]
-        if frame := parser.consume_bytes(byte_count):
+        if frame := consume_bytes(parser, byte_count):
             parsed.append(frame)
     return parsed
 
@@ -91,7 +92,7 @@ def test_corrupted_frame_is_refused_or_well_typed(frame: Frame, mutations: dict[
         ((2, 10, 0), "expected=1 actual=2"),
         ((1, 0, 0), "header_bytes=0"),
         ((1, 2**32 - 1, 0), "header_bytes=4294967295"),
-        ((1, 10, frames.MAX_PAYLOAD_BYTES + 1), "payload_bytes=4194305"),
+        ((1, 10, MAX_PAYLOAD_BYTES + 1), "payload_bytes=4194305"),
     ],
 )
 def test_invalid_prefix_is_refused_before_the_body_arrives(
@@ -155,14 +156,14 @@ def test_corrupted_coded_fragment_never_yields_other_bytes(mutations: dict[int, 
 
 
 def test_reassembly_past_the_message_limit_is_refused() -> None:
-    reassembler, payload = fragments.Reassembler(), bytes(frames.MAX_PAYLOAD_BYTES)
+    reassembler, payload = fragments.Reassembler(), bytes(MAX_PAYLOAD_BYTES)
     with pytest.raises(ProtocolError, match="message too large"):
         for index in range(MAX_MESSAGE_BYTES // len(payload) + 1):
             reassembler.add_fragment(create_fragment(b"", index, 1000), payload, 0.0)
 
 
 def test_oldest_incomplete_message_is_dropped_at_the_memory_limit() -> None:
-    reassembler, payload = fragments.Reassembler(), bytes(frames.MAX_PAYLOAD_BYTES)
+    reassembler, payload = fragments.Reassembler(), bytes(MAX_PAYLOAD_BYTES)
     reassembler.add_fragment(create_fragment(b"ab", 0, 2), b"a", 0.0)
     for index in range(100):
         reassembler.add_fragment(create_fragment(bytes([index]), 0, 2), payload, 0.0)

@@ -7,28 +7,27 @@ encrypt on several cores, and the pool is not tied to one event loop. See journa
 import asyncio
 import contextlib
 import http.client
-import math
-import socket
 import ssl
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from typing import Generic, TypeVar, cast
+from pathlib import Path
+from typing import TypeVar
 from urllib.parse import urlencode
 
 import msgspec
 
+from polaris_relay.client.node_connection import Connection
 from polaris_relay.model.api import Milestone, ObjectStatus
-from polaris_relay.model.config import ClusterConfig, NodeConfig
-from polaris_relay.model.credentials import create_client_context, get_peer_generation
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.credentials import create_client_context
 from polaris_relay.model.errors import AuthenticationError, ProtocolError, RetryableError
 from polaris_relay.model.generations import GenerationTable
-from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_error
 from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.model.upload_messages import FileStart
 
 DEFAULT_TIMEOUT_S = 5.0
-_CONNECT_TIMEOUT_S = 3.5
-"""Allows two SYN retransmissions. It is short because `abort` cannot interrupt a TCP connect."""
 _SUBSTITUTION_DELAY_S = 0.5
 _MAX_CONCURRENT_REQUESTS = 512
 _IDLE_TIMEOUT_S = 45.0
@@ -49,7 +48,7 @@ class Request(msgspec.Struct, frozen=True):
     query: Mapping[str, object] = {}
     """Parameters whose value is None are omitted."""
     headers: Mapping[str, str] = {}
-    body: bytes | Callable[[], Iterator[bytes]] | None = None
+    body: bytes | None = None
     timeout_s: float | None = DEFAULT_TIMEOUT_S
     """Limit on each socket operation, not on the whole request."""
 
@@ -66,78 +65,6 @@ class Request(msgspec.Struct, frozen=True):
         return f"{self.path}?{query}" if query else self.path
 
 
-class _Connection(http.client.HTTPConnection):
-    """Unlike HTTPSConnection, it exposes its socket during the TLS handshake, which can then be aborted."""
-
-    def __init__(
-        self, node_name: str, node: NodeConfig, context: ssl.SSLContext, generations: GenerationTable
-    ) -> None:
-        super().__init__(node.public_host or node.host, node.http_port)
-        self.release_time = 0.0
-        self._node_name = node_name
-        self._context = context
-        self._generations = generations
-        self._peer_generation: int | None = None
-
-    def connect(self) -> None:
-        super().connect()
-        self._peer_generation = None
-        self.sock = self._context.wrap_socket(
-            self.sock, server_hostname=self.host, do_handshake_on_connect=False
-        )
-
-    def authenticate_peer(self) -> None:
-        """Complete the handshake if necessary. Raises ConnectionError if the peer has been replaced."""
-        if self._peer_generation is None:
-            tls_socket = cast(ssl.SSLSocket, self.sock)
-            tls_socket.do_handshake()
-            self._peer_generation = get_peer_generation(tls_socket)
-        if not self._generations.accept_generation(self._node_name, self._peer_generation):
-            raise ConnectionError(f"a replaced host answers there: generation={self._peer_generation}")
-
-
-class _Exchange(Generic[T]):
-    """One request and its reply. `execute` blocks a worker thread, and `abort` unblocks it."""
-
-    def __init__(
-        self,
-        connection: _Connection,
-        request: Request,
-        read_reply: Callable[[http.client.HTTPResponse], T],
-    ) -> None:
-        self._connection = connection
-        self._request = request
-        self._read_reply = read_reply
-        self._is_aborted = False
-
-    def execute(self) -> T:
-        try:
-            return self._read_reply(self._send_request())
-        except BaseException:
-            self._connection.close()
-            raise
-
-    def abort(self) -> None:
-        self._is_aborted = True
-        if (tls_socket := self._connection.sock) is not None:
-            with contextlib.suppress(OSError):
-                # SSLSocket.shutdown would also discard the TLS state that the worker thread is using.
-                socket.socket.shutdown(tls_socket, socket.SHUT_RDWR)
-
-    def _send_request(self) -> http.client.HTTPResponse:
-        connection, request = self._connection, self._request
-        if connection.sock is None:
-            connection.timeout = min(request.timeout_s or math.inf, _CONNECT_TIMEOUT_S)
-            connection.connect()
-        if self._is_aborted:
-            raise ConnectionAbortedError
-        connection.sock.settimeout(request.timeout_s)
-        connection.authenticate_peer()
-        body = request.body() if callable(request.body) else request.body
-        connection.request(request.method, request.target, body, request.headers)
-        return connection.getresponse()
-
-
 class ConnectionPool:
     """Requests raise RetryableError if the node is unreachable, else the error that its reply names."""
 
@@ -146,14 +73,15 @@ class ConnectionPool:
         self._context = create_client_context(config, credential_name)
         self._generations = GenerationTable(config)
         self._executor = ThreadPoolExecutor(_MAX_CONCURRENT_REQUESTS, thread_name_prefix="polaris-request")
-        self._idle: dict[str, list[_Connection]] = {name: [] for name in config.nodes}
+        self._idle: defaultdict[tuple[str, bool], list[Connection]] = defaultdict(list)
+        """By node name, and whether the connections are for uploads."""
         self._health_checks: dict[str, asyncio.Task[None]] = {}
 
     def close(self) -> None:
         for health_check in self._health_checks.values():
             health_check.cancel()
         self._executor.shutdown(wait=False, cancel_futures=True)
-        for connections in self._idle.values():
+        for connections in list(self._idle.values()):
             while connections:
                 connections.pop().close()
 
@@ -162,26 +90,27 @@ class ConnectionPool:
     ) -> T:
         """Send `request`, and call `read_reply` in a thread to consume the whole of a successful reply."""
 
-        def check_and_read_reply(reply: http.client.HTTPResponse) -> T:
-            if reply.status >= 300:
-                raise create_http_error(node_name, reply.status, reply.read(MAX_ERROR_BODY_BYTES))
-            return read_reply(reply)
+        def send_and_read(connection: Connection) -> T:
+            return read_reply(
+                connection.send_request(
+                    request.method, request.target, request.body, request.headers, request.timeout_s
+                )
+            )
 
-        while True:
-            connection = self._take_connection(node_name)
-            is_reused = connection.sock is not None
-            exchange = _Exchange(connection, request, check_and_read_reply)
-            try:
-                result = await asyncio.get_running_loop().run_in_executor(self._executor, exchange.execute)
-            except asyncio.CancelledError:
-                exchange.abort()
-                raise
-            except (OSError, http.client.HTTPException) as error:
-                if is_reused and not isinstance(error, TimeoutError):
-                    continue
-                raise self._convert_error(node_name, error) from error
-            self._release_connection(node_name, connection)
-            return result
+        return await self._use_connection(node_name, send_and_read, is_upload=False)
+
+    async def open_upload_stream(self, node_name: str) -> None:
+        """Leave an upload stream to the relay in the pool. Concurrent calls leave one each."""
+        timeout_s = self._config.cluster.link_timeout_s
+        await self._use_connection(
+            node_name, lambda connection: connection.open_upload_stream(timeout_s), is_upload=True
+        )
+
+    async def upload_file(self, node_name: str, start: FileStart, path: Path, timeout_s: float) -> None:
+        """Return when the relay has made the file durable. `timeout_s` limits each socket operation."""
+        await self._use_connection(
+            node_name, lambda connection: connection.upload_file(start, path, timeout_s), is_upload=True
+        )
 
     async def send_request(self, node_name: str, request: Request) -> bytes:
         return await self.stream_reply(node_name, request, http.client.HTTPResponse.read)
@@ -247,18 +176,30 @@ class ConnectionPool:
             health_check.add_done_callback(lambda task: task.cancelled() or task.exception())
         return health_check
 
-    def _take_connection(self, node_name: str) -> _Connection:
-        with contextlib.suppress(IndexError):
-            return self._idle[node_name].pop()
-        return _Connection(node_name, self._config.nodes[node_name], self._context, self._generations)
-
-    def _release_connection(self, node_name: str, connection: _Connection) -> None:
-        """Pool `connection`, and close those to `node_name` that have been idle for _IDLE_TIMEOUT_S."""
-        connections, connection.release_time = self._idle[node_name], time.monotonic()
-        with contextlib.suppress(IndexError):
-            while connections[0].release_time < connection.release_time - _IDLE_TIMEOUT_S:
-                connections.pop(0).close()
-        connections.append(connection)
+    async def _use_connection(self, node_name: str, call: Callable[[Connection], T], *, is_upload: bool) -> T:
+        """Run `call` in a thread. It is repeated if a pooled connection turns out to be closed."""
+        idle_connections = self._idle[node_name, is_upload]
+        while True:
+            try:
+                connection = idle_connections.pop()
+            except IndexError:
+                connection = Connection(
+                    node_name, self._config.nodes[node_name], self._context, self._generations
+                )
+            is_reused = connection.sock is not None
+            try:
+                result = await asyncio.get_running_loop().run_in_executor(
+                    self._executor, _call_or_close, call, connection
+                )
+            except asyncio.CancelledError:
+                connection.abort()
+                raise
+            except (OSError, http.client.HTTPException) as error:
+                if is_reused and not isinstance(error, TimeoutError):
+                    continue
+                raise self._convert_error(node_name, error) from error
+            _release_connection(idle_connections, connection)
+            return result
 
     def _convert_error(self, node_name: str, error: Exception) -> Exception:
         subject = f"{node_name} at {self._config.nodes[node_name].url}"
@@ -266,3 +207,20 @@ class ConnectionPool:
             return AuthenticationError(f"cannot verify the certificate of {subject}: {error.verify_message}")
         reason = "timeout" if isinstance(error, TimeoutError) else getattr(error, "strerror", None) or error
         return UnreachableError(f"{subject} is unreachable: {reason}")
+
+
+def _call_or_close(call: Callable[[Connection], T], connection: Connection) -> T:
+    try:
+        return call(connection)
+    except BaseException:
+        connection.close()
+        raise
+
+
+def _release_connection(idle_connections: list[Connection], connection: Connection) -> None:
+    """Pool `connection`, and close those that have been idle for _IDLE_TIMEOUT_S."""
+    connection.release_time = time.monotonic()
+    with contextlib.suppress(IndexError):
+        while idle_connections[0].release_time < connection.release_time - _IDLE_TIMEOUT_S:
+            idle_connections.pop(0).close()
+    idle_connections.append(connection)

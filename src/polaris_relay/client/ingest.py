@@ -123,8 +123,11 @@ class AsyncIngestClient(AsyncClient):
 
     async def open_connections(self) -> None:
         """Connect to the summit's live nodes now, so that the first image pays for no TLS handshake."""
-        node_names = [*self._ledger_names, *self._relay_names * MAX_UPLOADS_PER_RELAY]
-        await asyncio.gather(*map(self._connections.check_health, node_names), return_exceptions=True)
+        await asyncio.gather(
+            *map(self._connections.check_health, [*self._ledger_names, *self._relay_names]),
+            *map(self._connections.open_upload_stream, self._relay_names * MAX_UPLOADS_PER_RELAY),
+            return_exceptions=True,
+        )
 
     async def ingest_image(
         self,

@@ -2,29 +2,31 @@
 
 import os
 from collections.abc import Iterator
-from io import DEFAULT_BUFFER_SIZE
 from pathlib import Path
 
 from blake3 import blake3
 
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.runtime.buffers import allocate_buffer
 
 READ_BYTES = 1024 * 1024
 
 
-def read_blocks(path: Path, size: int) -> Iterator[bytes]:
+def read_parts(path: Path, size: int, part_bytes: int) -> Iterator[memoryview]:
     """Yield the content of `path`. Raises InvalidInputError if its size is not `size`."""
     try:
-        # An explicit buffer size saves the system call that tests for a terminal.
-        with path.open("rb", buffering=DEFAULT_BUFFER_SIZE) as file:
-            for offset in range(0, size, READ_BYTES):
-                block = file.read(min(READ_BYTES, size - offset))
-                if (actual_size := os.fstat(file.fileno()).st_size) != size:
+        with path.open("rb", buffering=0) as file:
+            for offset in range(0, size, part_bytes):
+                part = allocate_buffer(min(part_bytes, size - offset))
+                read_bytes = 0
+                while read_bytes < len(part) and (byte_count := file.readinto(part[read_bytes:])):
+                    read_bytes += byte_count
+                if (actual_size := os.fstat(file.fileno()).st_size) != size or read_bytes != len(part):
                     raise InvalidInputError(
                         f"{path} changed during ingest: expected_size={size} actual_size={actual_size}"
                     )
-                yield block
+                yield part
     except OSError as error:
         raise InvalidInputError(f"cannot read {path}: {error.strerror}") from error
 
@@ -32,6 +34,6 @@ def read_blocks(path: Path, size: int) -> Iterator[bytes]:
 def compute_file_key(object_key: ObjectKey, path: Path) -> FileKey:
     size = path.stat().st_size
     hasher = blake3()
-    for block in read_blocks(path, size):
-        hasher.update(block)
+    for part in read_parts(path, size, READ_BYTES):
+        hasher.update(part)
     return FileKey(object_key, path.name, size, hasher.digest())

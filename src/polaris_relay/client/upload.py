@@ -14,12 +14,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from weakref import WeakValueDictionary
 
-from polaris_relay.client.connections import ConnectionPool, Request, UnreachableError
-from polaris_relay.client.local_files import compute_file_key, read_blocks
+from polaris_relay.client.connections import ConnectionPool, UnreachableError
+from polaris_relay.client.local_files import compute_file_key
 from polaris_relay.client.progress import ProgressCallback, run_with_progress
-from polaris_relay.model.api import DIGEST_HEADER, TICKET_HEADER, Upload
+from polaris_relay.model.api import Upload
 from polaris_relay.model.errors import ConflictError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.upload_messages import FileStart
 
 logger = logging.getLogger(__name__)
 
@@ -226,18 +227,11 @@ class FileUploader:
         return None
 
     async def _send_file(self, relay_name: str, file: FileKey, upload: Upload) -> None:
-        request = Request(
-            "PUT",
-            "/v1/files",
-            headers={
-                "Content-Length": str(file.size),
-                TICKET_HEADER: upload.ticket,
-                DIGEST_HEADER: file.digest.hex(),
-            },
-            body=lambda: read_blocks(self.paths_by_name[file.name], file.size),
-            timeout_s=_STALL_TIMEOUT_S + file.size / _MIN_SYNC_BYTES_PER_S,
+        start = FileStart(upload.ticket, file.size, file.digest.hex())
+        timeout_s = _STALL_TIMEOUT_S + file.size / _MIN_SYNC_BYTES_PER_S
+        task = asyncio.create_task(
+            self._connections.upload_file(relay_name, start, self.paths_by_name[file.name], timeout_s)
         )
-        task = asyncio.create_task(self._connections.send_request(relay_name, request))
         later_relays = upload.relays[upload.relays.index(relay_name) + 1 :]
         substitute = next((name for name in later_relays if name not in self._relay_errors), None)
         await self._connections.wait_while_healthy(relay_name, task, _HEALTH_CHECK_INTERVAL_S, substitute)

@@ -19,7 +19,7 @@ from polaris_relay.runtime.http import create_error_middleware, serve_requests
 MAX_JSON_BODY_BYTES = 16 * 1024**2
 READ_BUFFER_BYTES = 1024**2
 OBJECT_KIND_PATTERN = "{kind:image|reference}"
-_DEFAULT_ERROR_STATUS = 400
+DEFAULT_ERROR_STATUS = 400
 """An upload that fails its digest is the client's error."""
 
 T = TypeVar("T")
@@ -63,7 +63,7 @@ def require_role(handler: Handler, *roles: CredentialRole) -> Handler:
 
 def create_application() -> web.Application:
     return web.Application(
-        middlewares=[create_error_middleware(_DEFAULT_ERROR_STATUS)], client_max_size=MAX_JSON_BODY_BYTES
+        middlewares=[create_error_middleware(DEFAULT_ERROR_STATUS)], client_max_size=MAX_JSON_BODY_BYTES
     )
 
 

@@ -24,7 +24,9 @@ async def serve_relay(
             stack.push_async_callback(driver.uploads.close)
         driver.start()
         app = create_application()
-        app.add_routes(RelayApi(driver, store).list_routes())
+        api = RelayApi(driver, store)
+        stack.push_async_callback(api.close)
+        app.add_routes(api.list_routes())
         add_monitoring_routes(
             app,
             is_ready=driver.is_ready,

@@ -119,7 +119,7 @@ class FileStore:
         if custody.is_durable and custody.refusal is None:
             self._cache.add_chunk(chunk, data, time.monotonic())
 
-    async def write_file(self, file: FileKey, body: AsyncIterator[bytes]) -> None:
+    async def write_file(self, file: FileKey, body: AsyncIterator[bytes | bytearray | memoryview]) -> None:
         """Store `body` durably as `file`.
 
         Raises CorruptDataError if its size or digest differs. Other bytes under its name are kept too.

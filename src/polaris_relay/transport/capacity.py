@@ -9,7 +9,7 @@ from collections import deque
 from typing import NamedTuple
 
 from polaris_relay.model.identifiers import BLOCK_BYTES
-from polaris_relay.transport.frames import MAX_PAYLOAD_BYTES
+from polaris_relay.runtime.framing import MAX_PAYLOAD_BYTES
 
 LONG_RTT_S = 0.015
 """Above this round trip, slow start and loss recovery take long enough to be worth avoiding."""

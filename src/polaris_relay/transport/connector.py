@@ -13,6 +13,8 @@ import ssl
 import time
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.credentials import (
     create_client_context,
@@ -22,15 +24,26 @@ from polaris_relay.model.credentials import (
 )
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.generations import GenerationTable
+from polaris_relay.runtime.framing import FrameDecoder, create_stream_secret
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport import sockets
 from polaris_relay.transport.capacity import MAX_STREAM_COUNT
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelTable
-from polaris_relay.transport.frames import Frame, FrameParser, Header, Hello, ReplacementNotice, encode_frame
+from polaris_relay.transport.frames import (
+    Frame,
+    Header,
+    Hello,
+    ReplacementNotice,
+    consume_bytes,
+    encode_frame,
+)
 from polaris_relay.transport.peering import ChannelSpec
 
 logger = logging.getLogger(__name__)
+
+ALPN_PROTOCOL = "polaris-gcm/1"
+"""A node that negotiates it accepts a `Hello` with a stream secret."""
 
 _DIAL_INTERVAL_S = 0.2
 """Attempts overlap, because the kernel would repeat a lost SYN only after a second or more."""
@@ -61,7 +74,9 @@ class Connector:
         self._on_stream = on_stream
         self._client_context = create_client_context(config, node_name)
         self._server_context = create_server_context(config, node_name)
-        self._server_context.num_tickets = 0
+        self._server_context.num_tickets = 0  # The acceptor sends no TLS record after the handshake.
+        for context in (self._client_context, self._server_context):
+            context.set_alpn_protocols([ALPN_PROTOCOL])
         self._tasks = TaskSet(is_essential=True)
         self._handshakes = TaskSet()
         self._next_warning_time = 0.0
@@ -183,8 +198,12 @@ class Connector:
                 if (name := self._authenticate_peer(secured)) != spec.peer:
                     raise ProtocolError(f"wrong node at {spec.address}: expected={spec.peer} actual={name}")
                 await self._refuse_if_replaced(name, secured)
+                if not hello.is_control and secured.selected_alpn_protocol() == ALPN_PROTOCOL:
+                    hello = replace(hello, stream_secret=create_stream_secret())
                 if channel.ended_session_count != ended_count:
                     raise ConnectionError("the session ended during the handshake")
+                # The send buffer is empty. Nothing awaits from here on, so the session cannot end meanwhile.
+                secured.sendall(b"".join(encode_frame(Frame(hello))))
                 self._on_stream(channel, secured, hello)
         except (OSError, ProtocolError) as error:
             self._log_refusal(spec.peer, error)
@@ -198,9 +217,9 @@ class Connector:
 
 
 async def _read_header(connection: ssl.SSLSocket) -> Header:
-    parser, frame = FrameParser(), None
+    decoder, frame = FrameDecoder(), None
     while frame is None:
-        frame = parser.consume_bytes(await sockets.receive_into(connection, parser.get_buffer()))
+        frame = consume_bytes(decoder, await sockets.receive_into(connection, decoder.get_buffer()))
     return frame.header
 
 

@@ -13,7 +13,8 @@ from blake3 import blake3
 
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.wire import MAX_MESSAGE_BYTES
-from polaris_relay.transport.frames import Buffer, Fragment
+from polaris_relay.runtime.framing import Buffer
+from polaris_relay.transport.frames import Fragment
 
 _IS_PARITY_SUPPORTED = sys.version_info < (3, 13)
 """The library has no wheel for later versions. Without it a node sends no parity, and ignores it."""

@@ -1,28 +1,16 @@
-"""Frames: the unit of every stream. docs/transport.md describes the format.
+"""Frames: the unit of every stream between nodes. docs/transport.md describes the format."""
 
-Invariant: the parser allocates memory for a frame only after its prefix has passed the size limits.
-"""
-
-import struct
-from collections.abc import Sequence
 from typing import Annotated, NamedTuple
 
 import msgspec
 
 from polaris_relay.model.custody_messages import Chunk
-from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.network import LinkEstimate, Priority
 from polaris_relay.model.wire import decode_untrusted
+from polaris_relay.runtime.framing import Buffer, FrameDecoder, FrameEncoder, RawFrame
 
-WIRE_VERSION = 1
-MAX_HEADER_BYTES = 256 * 1024
-MAX_PAYLOAD_BYTES = 4 * 1024**2
 MAX_FRAGMENT_COUNT = 1024
 
-_PREFIX = struct.Struct(">BIIQ")
-"""Version, header length, payload length and transfer ID."""
-
-Buffer = bytes | bytearray | memoryview
 _Number = Annotated[float, msgspec.Meta(ge=0, le=1e15)]
 _Time = Annotated[float, msgspec.Meta(ge=-1e15, le=1e15)]
 """A reading of the monotonic clock of the frame's sender."""
@@ -39,6 +27,8 @@ class Hello(_Header, frozen=True, tag=0):
     link: str | None
     session_id: int
     is_control: bool
+    stream_secret: bytes | None = None
+    """If set, TLS ends with this frame, and all later frames are encrypted with keys that derive from it."""
 
 
 class Feedback(_Header, frozen=True, tag=1):
@@ -113,6 +103,7 @@ class ReplacementNotice(_Header, frozen=True, tag=7):
 Header = Hello | Feedback | LinkReport | Fragment | ChunkHeader | Padding | StreamEnd | ReplacementNotice
 
 _decoder: msgspec.msgpack.Decoder[Header] = msgspec.msgpack.Decoder(Header)
+_PLAIN_ENCODER = FrameEncoder()
 
 
 class Frame(NamedTuple):
@@ -122,43 +113,14 @@ class Frame(NamedTuple):
     """Non-zero if the receiver must acknowledge the frame."""
 
 
-def encode_frame(frame: Frame) -> Sequence[Buffer]:
-    """Return the buffers to write. A large payload is not copied; a small one shares the header's record."""
-    header = msgspec.msgpack.encode(frame.header)
-    head = _PREFIX.pack(WIRE_VERSION, len(header), len(frame.payload), frame.transfer_id) + header
-    return [head, frame.payload] if len(frame.payload) > 32 * 1024 else [head + frame.payload]
+def encode_frame(frame: Frame, encoder: FrameEncoder = _PLAIN_ENCODER) -> list[Buffer]:
+    """Return the buffers to write."""
+    return encoder.encode_frame(
+        RawFrame(msgspec.msgpack.encode(frame.header), frame.payload, frame.transfer_id)
+    )
 
 
-class FrameParser:
-    """Incremental parser. The caller reads into `get_buffer()`, so payloads are never copied."""
-
-    def __init__(self) -> None:
-        self._prefix = memoryview(bytearray(_PREFIX.size))
-        self._body: memoryview | None = None
-        self._unfilled = self._prefix
-
-    def get_buffer(self) -> memoryview:
-        return self._unfilled
-
-    def consume_bytes(self, byte_count: int) -> Frame | None:
-        """Account for `byte_count` bytes written to the buffer. Raises ProtocolError for an invalid frame."""
-        self._unfilled = self._unfilled[byte_count:]
-        if self._unfilled:
-            return None
-        version, header_bytes, payload_bytes, transfer_id = _PREFIX.unpack(self._prefix)
-        if self._body is None:
-            _validate_prefix(version, header_bytes, payload_bytes)
-            self._body = self._unfilled = memoryview(bytearray(header_bytes + payload_bytes))
-            return None
-        body, self._body, self._unfilled = self._body, None, self._prefix
-        return Frame(decode_untrusted(_decoder, body[:header_bytes]), body[header_bytes:], transfer_id)
-
-
-def _validate_prefix(version: int, header_bytes: int, payload_bytes: int) -> None:
-    if version != WIRE_VERSION:
-        raise ProtocolError(f"unsupported wire version: expected={WIRE_VERSION} actual={version}")
-    if not 0 < header_bytes <= MAX_HEADER_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
-        raise ProtocolError(
-            f"frame size out of range: header_bytes={header_bytes} (1 to {MAX_HEADER_BYTES}) "
-            f"payload_bytes={payload_bytes} (at most {MAX_PAYLOAD_BYTES})"
-        )
+def consume_bytes(decoder: FrameDecoder, byte_count: int) -> Frame | None:
+    """Return the frame that `byte_count` new bytes complete. Raises ProtocolError if it is invalid."""
+    frame = decoder.consume_bytes(byte_count)
+    return frame and Frame(decode_untrusted(_decoder, frame.header), frame.payload, frame.transfer_id)

@@ -19,14 +19,15 @@ from polaris_relay.model.custody_messages import Chunk, ChunkData
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.network import Envelope, Message, NetworkView, Priority
+from polaris_relay.runtime.framing import Buffer
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelStatus, ChannelTable, sum_sent_bytes
 from polaris_relay.transport.chunk_handler import ChunkHandler
 from polaris_relay.transport.chunk_receiver import ChunkReceiver
 from polaris_relay.transport.connector import Connector
+from polaris_relay.transport.data_stream import DataStream
 from polaris_relay.transport.frames import (
-    Buffer,
     ChunkHeader,
     Feedback,
     Fragment,
@@ -41,7 +42,7 @@ from polaris_relay.transport.link_state import LinkStateTable
 from polaris_relay.transport.router import MessageRouter
 from polaris_relay.transport.scheduler import Scheduler
 from polaris_relay.transport.sockets import is_bbr_available
-from polaris_relay.transport.stream import TlsStream
+from polaris_relay.transport.stream import SocketStream, StreamCallbacks, TlsStream
 
 logger = logging.getLogger(__name__)
 
@@ -148,14 +149,16 @@ class Mesh:
         if channel.session_id is None:
             channel.start_session(hello.session_id, time.monotonic())
             self._session_generations[channel] = get_peer_generation(connection)
-        stream: TlsStream = TlsStream(
-            connection,
+        stream: SocketStream
+        callbacks = StreamCallbacks(
             on_received=lambda byte_count, frames: self._handle_frames(channel, stream, byte_count, frames),
             on_writable=functools.partial(self.notify_chunks, channel.spec.peer),
             on_error=lambda error: self._handle_stream_error(channel, stream, error),
         )
-        if channel.spec.is_dialer:
-            stream.write_frame(Frame(hello))
+        if hello.stream_secret is None:
+            stream = TlsStream(connection, callbacks)
+        else:
+            stream = DataStream(connection, hello.stream_secret, callbacks, is_dialer=channel.spec.is_dialer)
         if hello.is_control:
             channel.control_streams.append(stream)
             self._write_feedback([channel])
@@ -163,7 +166,7 @@ class Mesh:
             channel.data_streams[stream] = 0
             self.notify_chunks(channel.spec.peer)
 
-    def _handle_stream_error(self, channel: Channel, stream: TlsStream, error: Exception) -> None:
+    def _handle_stream_error(self, channel: Channel, stream: SocketStream, error: Exception) -> None:
         if not channel.retirement.close_stream(stream):
             self._fail_channel(channel, error)
 
@@ -176,7 +179,7 @@ class Mesh:
         self._refresh_view()
 
     def _handle_frames(
-        self, channel: Channel, stream: TlsStream, byte_count: int, frames: list[Frame]
+        self, channel: Channel, stream: SocketStream, byte_count: int, frames: list[Frame]
     ) -> None:
         now = time.monotonic()
         if not self.generations.accept_generation(channel.spec.peer, self._session_generations[channel]):
@@ -190,7 +193,7 @@ class Mesh:
                 self._request_acknowledgement(channel)
         self._request_scheduling(self._router.queue.list_waiting_peers())
 
-    def _handle_frame(self, channel: Channel, stream: TlsStream, frame: Frame, now: float) -> bool:
+    def _handle_frame(self, channel: Channel, stream: SocketStream, frame: Frame, now: float) -> bool:
         """Return False to refuse the frame. Raises ProtocolError if the peer may not send it."""
         header, peer = frame.header, channel.spec.peer
         if isinstance(header, Feedback):

@@ -20,10 +20,11 @@ from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.errors import InvalidInputError, ProtocolError
 from polaris_relay.model.network import Envelope, Message, NetworkView, Priority
 from polaris_relay.model.wire import MAX_MESSAGE_BYTES, decode_message, encode_message
+from polaris_relay.runtime.framing import Buffer
 from polaris_relay.transport import fragments
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelTable
-from polaris_relay.transport.frames import Buffer, Fragment, Frame
+from polaris_relay.transport.frames import Fragment, Frame
 from polaris_relay.transport.link_state import LinkStateTable
 from polaris_relay.transport.routing import estimate_transfer_s, find_tree_path, list_neighbors
 from polaris_relay.transport.transfer import FragmentQueue

@@ -5,8 +5,9 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from polaris_relay.model.network import Priority
+from polaris_relay.runtime.framing import Buffer
 from polaris_relay.transport.congestion import CongestionControl
-from polaris_relay.transport.frames import Buffer, ChunkHeader, Fragment, Frame, Padding
+from polaris_relay.transport.frames import ChunkHeader, Fragment, Frame, Padding
 
 MAX_QUEUED_BYTES = 96 * 1024**2
 """Limit on a node's unacknowledged fragments of one class."""

@@ -1,0 +1,134 @@
+"""One blocking connection to a node's HTTPS port. It carries requests, or becomes an upload stream."""
+
+import http.client
+import math
+import ssl
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import cast
+
+import msgspec
+
+from polaris_relay.client.local_files import read_parts
+from polaris_relay.model.api import DIGEST_HEADER, TICKET_HEADER
+from polaris_relay.model.config import NodeConfig
+from polaris_relay.model.credentials import get_peer_generation
+from polaris_relay.model.errors import NotFoundError, ProtocolError
+from polaris_relay.model.generations import GenerationTable
+from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_error, get_error_type
+from polaris_relay.model.upload_messages import (
+    UPLOAD_PART_BYTES,
+    UPLOAD_STREAM_PATH,
+    FilePart,
+    FileStart,
+    Reply,
+)
+from polaris_relay.model.wire import decode_untrusted
+from polaris_relay.runtime.encrypted_socket import EncryptedSocket, detach_tls, interrupt_calls
+from polaris_relay.runtime.framing import RawFrame, create_stream_secret
+
+_CONNECT_TIMEOUT_S = 3.5
+"""Allows two SYN retransmissions. It is short because `abort` cannot interrupt a TCP connect."""
+_PART_HEADER = msgspec.msgpack.encode(FilePart())
+_reply_decoder = msgspec.msgpack.Decoder(Reply)
+
+
+class Connection(http.client.HTTPConnection):
+    """Unlike HTTPSConnection, it exposes its socket during the TLS handshake, which can then be aborted.
+
+    One thread at a time uses it. Any thread may call `abort`.
+    """
+
+    def __init__(
+        self, node_name: str, node: NodeConfig, context: ssl.SSLContext, generations: GenerationTable
+    ) -> None:
+        super().__init__(node.public_host or node.host, node.http_port)
+        self.release_time = 0.0
+        self._node_name = node_name
+        self._context = context
+        self._generations = generations
+        self._peer_generation = 0
+        self._upload_stream: EncryptedSocket | None = None
+        self._is_aborted = False
+
+    def abort(self) -> None:
+        self._is_aborted = True
+        if (connection := self.sock) is not None:
+            interrupt_calls(connection)
+
+    def send_request(
+        self,
+        method: str,
+        target: str,
+        body: bytes | Iterator[memoryview] | None,
+        headers: Mapping[str, str],
+        timeout_s: float | None,
+    ) -> http.client.HTTPResponse:
+        """Return a successful reply, or raise the error that the reply names."""
+        self._prepare_socket(timeout_s)
+        self.sock.settimeout(timeout_s)
+        self.request(method, target, body, headers)
+        reply = self.getresponse()
+        if reply.status >= 300:
+            raise create_http_error(self._node_name, reply.status, reply.read(MAX_ERROR_BODY_BYTES))
+        return reply
+
+    def open_upload_stream(self, timeout_s: float) -> EncryptedSocket | None:
+        """Return this connection as an upload stream, or None if the relay's release has no such streams."""
+        if self._upload_stream is None:
+            try:
+                self.send_request("GET", UPLOAD_STREAM_PATH, None, {}, timeout_s).read()
+            except NotFoundError:
+                return None
+            self._prepare_socket(timeout_s)
+            stream_secret = create_stream_secret()
+            self.request("POST", UPLOAD_STREAM_PATH, stream_secret)
+            self.sock = detach_tls(cast(ssl.SSLSocket, self.sock))
+            self._upload_stream = EncryptedSocket(self.sock, stream_secret, is_dialer=True)
+            self._upload_stream.set_timeout(timeout_s)
+            self._receive_reply(self._upload_stream)
+        self._prepare_socket(timeout_s)
+        self._upload_stream.set_timeout(timeout_s)
+        return self._upload_stream
+
+    def upload_file(self, start: FileStart, path: Path, timeout_s: float) -> None:
+        parts = read_parts(path, start.size, UPLOAD_PART_BYTES)
+        if (stream := self.open_upload_stream(timeout_s)) is None:
+            headers = {
+                "Content-Length": str(start.size),
+                TICKET_HEADER: start.ticket,
+                DIGEST_HEADER: start.digest,
+            }
+            self.send_request("PUT", "/v1/files", parts, headers, timeout_s).read()
+            return
+        stream.send_frame(RawFrame(msgspec.msgpack.encode(start), next(parts, b"")))
+        for part in parts:
+            stream.send_frame(RawFrame(_PART_HEADER, part))
+        self._receive_reply(stream)
+
+    def _receive_reply(self, stream: EncryptedSocket) -> None:
+        try:
+            reply = decode_untrusted(_reply_decoder, stream.receive_frame().header)
+        except ProtocolError as error:
+            raise ConnectionError(error) from error  # As for a TLS record that fails authentication.
+        if reply.status >= 300:
+            raise get_error_type(reply.status)(f"{self._node_name}: {reply.error}")
+
+    def _prepare_socket(self, timeout_s: float | None) -> None:
+        """Connect if necessary. Raises ConnectionError if the peer has been replaced."""
+        is_new = self.sock is None
+        if is_new:
+            self.timeout = min(timeout_s or math.inf, _CONNECT_TIMEOUT_S)
+            self.connect()
+            self.sock = self._context.wrap_socket(
+                self.sock, server_hostname=self.host, do_handshake_on_connect=False
+            )
+        if self._is_aborted:
+            raise ConnectionAbortedError
+        if is_new:
+            tls_socket = cast(ssl.SSLSocket, self.sock)
+            tls_socket.settimeout(timeout_s)
+            tls_socket.do_handshake()
+            self._peer_generation = get_peer_generation(tls_socket)
+        if not self._generations.accept_generation(self._node_name, self._peer_generation):
+            raise ConnectionError(f"a replaced host answers there: generation={self._peer_generation}")

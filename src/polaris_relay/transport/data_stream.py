@@ -1,0 +1,165 @@
+"""One stream of frames that are encrypted with AES-GCM. Threads move its large frames.
+
+Each direction has one owner at a time: the event loop, or a thread of a shared pool. The event loop handles a
+small frame itself, without blocking, because a hand-off would cost more. An idle stream has no thread.
+
+Invariants:
+- Only the owner of a direction uses its keys and buffers, and only the event loop changes the owner.
+- The descriptor stays open while a thread owns a direction.
+"""
+
+import contextlib
+import select
+import socket
+import ssl
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+from polaris_relay.model.errors import ProtocolError
+from polaris_relay.runtime.encrypted_socket import detach_tls, interrupt_calls, set_kernel_timeout
+from polaris_relay.runtime.framing import create_codecs
+from polaris_relay.transport.frames import Frame, consume_bytes, encode_frame
+from polaris_relay.transport.stream import READ_BUDGET_BYTES, SocketStream, StreamCallbacks
+
+MIN_THREADED_BYTES = 128 * 1024
+_PROGRESS_INTERVAL_S = 0.05
+"""A thread reports the bytes of an incomplete frame at this interval, and leaves a stream that is idle."""
+_MAX_UNDELIVERED_COUNT = 4
+"""A thread that is this many reports ahead of the event loop stops reading, which bounds their memory."""
+
+_executor = ThreadPoolExecutor(4096, "stream")
+"""It starts a thread only if none is idle, so its size follows the number of busy streams."""
+
+
+class DataStream(SocketStream):
+    def __init__(
+        self, connection: ssl.SSLSocket, stream_secret: bytes, callbacks: StreamCallbacks, *, is_dialer: bool
+    ) -> None:
+        """`connection` has just carried `stream_secret`. The stream takes its socket, and ends TLS."""
+        self._encoder, self._decoder = create_codecs(stream_secret, is_dialer=is_dialer)
+        super().__init__(detach_tls(connection), callbacks)
+        self._unsent_frames: deque[Frame] = deque()
+        self._thread_count = 0
+        self._posted_count = self._delivered_count = 0
+        set_kernel_timeout(self._connection, socket.SO_RCVTIMEO, _PROGRESS_INTERVAL_S)
+        self._watch_socket()
+
+    def write_frame(self, frame: Frame) -> None:
+        self._unsent_frames.append(frame)
+        if not self.is_writable:
+            return
+        if len(frame.payload) < MIN_THREADED_BYTES:
+            with contextlib.suppress(OSError):  # The thread repeats the call and reports the error.
+                self._send_frames(socket.MSG_DONTWAIT)
+                if self._poller.poll(0):
+                    return
+        self.is_writable = False
+        self._start_thread(self._send_until_writable, self._finish_sending)
+
+    def close(self) -> None:
+        if self._thread_count:
+            self._is_closed = True
+            self._loop.remove_reader(self._descriptor)
+            interrupt_calls(self._connection)
+        else:
+            super().close()
+
+    def _start_thread(self, run: Callable[[], None], on_finished: Callable[[], None]) -> None:
+        self._thread_count += 1
+        _executor.submit(self._run_thread, run, on_finished)
+
+    def _run_thread(self, run: Callable[[], None], on_finished: Callable[[], None]) -> None:
+        try:
+            run()
+        except Exception as error:  # Any failure ends the stream. The executor would discard it.
+            self._loop.call_soon_threadsafe(self._finish_thread, self._callbacks.on_error, error)
+        else:
+            self._loop.call_soon_threadsafe(self._finish_thread, on_finished)
+
+    def _finish_thread(self, callback: Callable[..., None], *arguments: object) -> None:
+        self._thread_count -= 1
+        if self._is_closed:
+            self.close()
+        else:
+            callback(*arguments)
+
+    def _send_frames(self, flags: int) -> None:
+        while self._unsent or self._unsent_frames:
+            if not self._unsent:
+                self._unsent.extend(map(memoryview, encode_frame(self._unsent_frames[0], self._encoder)))
+                self._unsent_frames.popleft()
+            self._drop_sent_bytes(self._connection.send(self._unsent[0], flags))
+
+    def _send_until_writable(self) -> None:
+        while True:
+            with contextlib.suppress(BlockingIOError):  # See `_watch_socket`.
+                self._send_frames(0)
+            [(_, events)] = self._poller.poll()
+            if events & (select.POLLERR | select.POLLHUP):
+                raise ConnectionError("the stream was reset")
+            if not self._unsent:
+                return
+
+    def _finish_sending(self) -> None:
+        if self._unsent_frames:
+            self._start_thread(self._send_until_writable, self._finish_sending)
+        else:
+            self.is_writable = True
+            self._callbacks.on_writable()
+
+    def _watch_socket(self) -> None:
+        self._loop.add_reader(self._descriptor, self._handle_readable)
+        self._connection.setblocking(True)  # uvloop has just made it non-blocking.
+
+    def _receive_bytes(self, flags: int) -> tuple[int, Frame | None]:
+        """Return the number of bytes read, which is zero if the call would block, and the frame they end."""
+        try:
+            byte_count = self._connection.recv_into(self._decoder.get_buffer(), 0, flags)
+        except BlockingIOError:
+            return 0, None
+        if not byte_count:
+            raise ConnectionError("the peer closed the stream")
+        return byte_count, consume_bytes(self._decoder, byte_count)
+
+    def _read_frames(self) -> tuple[int, list[Frame]]:
+        total_bytes, frames = 0, []
+        while total_bytes < READ_BUDGET_BYTES:
+            byte_count, frame = self._receive_bytes(socket.MSG_DONTWAIT)
+            total_bytes += byte_count
+            if frame:
+                frames.append(frame)
+            if not byte_count:
+                break
+            if len(self._decoder.get_buffer()) >= MIN_THREADED_BYTES:
+                self._loop.remove_reader(self._descriptor)
+                self._start_thread(self._receive_large_frames, self._watch_socket)
+                break
+        return total_bytes, frames
+
+    def _receive_large_frames(self) -> None:
+        """Read until the stream is idle or has delivered a small frame."""
+        unreported_bytes = 0
+        while not self._is_closed:
+            requested_bytes = len(self._decoder.get_buffer())
+            byte_count, frame = self._receive_bytes(socket.MSG_WAITALL)
+            unreported_bytes += byte_count
+            if unreported_bytes and (frame or byte_count < requested_bytes):
+                self._posted_count += 1
+                self._loop.call_soon_threadsafe(
+                    self._deliver_report, unreported_bytes, [frame] if frame else []
+                )
+                unreported_bytes = 0
+            if self._decoder.is_between_frames and (
+                requested_bytes < MIN_THREADED_BYTES
+                or self._posted_count - self._delivered_count >= _MAX_UNDELIVERED_COUNT
+            ):
+                return
+
+    def _deliver_report(self, byte_count: int, frames: list[Frame]) -> None:
+        self._delivered_count += 1
+        if not self._is_closed:
+            try:
+                self._callbacks.on_received(byte_count, frames)
+            except ProtocolError as error:
+                self._callbacks.on_error(error)

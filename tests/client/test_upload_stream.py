@@ -1,0 +1,140 @@
+"""The client's pool against a relay's upload stream server, with a store in memory."""
+
+import asyncio
+import functools
+import os
+
+import msgspec
+import pytest
+from aiohttp import web
+
+from polaris_relay.client.connections import ConnectionPool, Request
+from polaris_relay.model.errors import ConflictError, InvalidInputError, RetryableError
+from polaris_relay.model.upload_messages import UPLOAD_PART_BYTES, UPLOAD_STREAM_PATH, FilePart, FileStart
+from polaris_relay.node import upload_stream
+from polaris_relay.node.upload_stream import UploadStreamServer
+from polaris_relay.runtime.framing import RawFrame
+from polaris_relay.runtime.http import create_error_middleware
+from tests.polling import wait_until
+
+RELAY = "summit-relay-0"
+
+
+class MemoryRelay:
+    def __init__(self):
+        self.parts, self.interrupted_tickets, self.stream_count = {}, [], 0
+        self.server = UploadStreamServer(self.store_file)
+
+    async def start_stream(self, request):
+        self.stream_count += 1
+        return await self.server.start_stream(request)
+
+    async def store_file(self, start, parts):
+        if start.ticket == "conflict":
+            raise ConflictError("other bytes")
+        if start.ticket == "stall":
+            await asyncio.Event().wait()
+        try:
+            self.parts[start.ticket] = [bytes(part) async for part in parts]
+        except ConnectionError as error:
+            self.interrupted_tickets.append(start.ticket)
+            raise RetryableError("interrupted") from error
+
+
+@pytest.fixture
+async def relay(serve_node):
+    relay = MemoryRelay()
+    routes = [
+        web.get(UPLOAD_STREAM_PATH, relay.server.offer_stream),
+        web.post(UPLOAD_STREAM_PATH, relay.start_stream),
+    ]
+    convert_errors = create_error_middleware(400)
+    routes = [
+        web.route(each.method, each.path, functools.partial(convert_errors, handler=each.handler))
+        for each in routes
+    ]
+    await serve_node(RELAY, routes)
+    yield relay
+    await relay.server.close()
+
+
+@pytest.fixture
+async def pool(config):
+    pool = ConnectionPool(config, "ingest")
+    yield pool
+    pool.close()
+
+
+@pytest.fixture
+def upload(pool, tmp_path):
+    async def upload_content(ticket, content, timeout_s=30, size=None):
+        (tmp_path / ticket).write_bytes(content)
+        start = FileStart(ticket, len(content) if size is None else size, "")
+        await pool.upload_file(RELAY, start, tmp_path / ticket, timeout_s)
+
+    return upload_content
+
+
+async def test_files_of_any_size_share_one_stream_and_arrive_in_whole_parts(relay, upload):
+    for size in (0, 1, 320_000, UPLOAD_PART_BYTES, 2 * UPLOAD_PART_BYTES + 1):
+        content = os.urandom(size)
+        await upload(str(size), content)
+        offsets = range(0, size, UPLOAD_PART_BYTES)
+        assert relay.parts[str(size)] == [content[offset : offset + UPLOAD_PART_BYTES] for offset in offsets]
+    assert relay.stream_count == 1
+
+
+async def test_refusal_of_a_large_file_reaches_the_client_with_its_type(relay, upload):
+    with pytest.raises(ConflictError, match=f"{RELAY}: other bytes"):
+        await upload("conflict", bytes(5 * UPLOAD_PART_BYTES))
+    await upload("next", b"content")
+    assert relay.parts == {"next": [b"content"]}
+
+
+async def test_pooled_stream_that_the_relay_closed_is_replaced(relay, pool, upload):
+    await pool.open_upload_stream(RELAY)
+    await relay.server.close()
+    await upload("file", b"content")
+    assert relay.parts == {"file": [b"content"]} and relay.stream_count == 2
+
+
+@pytest.mark.parametrize("size", [1, 16 * UPLOAD_PART_BYTES])
+async def test_relay_that_stops_reading_or_answering_times_out(relay, pool, upload, size):
+    await pool.open_upload_stream(RELAY)
+    with pytest.raises(RetryableError, match="timeout"):
+        await upload("stall", bytes(size), timeout_s=0.2)
+
+
+async def test_file_whose_size_changed_is_not_stored(relay, upload):
+    with pytest.raises(InvalidInputError, match="changed during ingest"):
+        await upload("file", b"content", size=100)
+    assert not relay.parts
+
+
+@pytest.mark.parametrize("last_part", [None, b"", b"too long"], ids=["truncated", "short", "long"])
+async def test_file_with_a_missing_or_wrong_part_is_not_stored(relay, pool, last_part):
+    def send_parts(connection):
+        stream = connection.open_upload_stream(30)
+        start = FileStart("file", UPLOAD_PART_BYTES + 1, "")
+        stream.send_frame(RawFrame(msgspec.msgpack.encode(start), bytes(UPLOAD_PART_BYTES)))
+        if last_part is not None:
+            stream.send_frame(RawFrame(msgspec.msgpack.encode(FilePart()), last_part))
+            with pytest.raises(ConnectionError):
+                stream.receive_frame()
+        connection.close()
+
+    await pool._use_connection(RELAY, send_parts, is_upload=True)
+    await wait_until(lambda: relay.interrupted_tickets)
+    assert not relay.parts
+
+
+async def test_secret_of_another_size_is_refused(relay, pool):
+    with pytest.raises(InvalidInputError, match="invalid stream secret"):
+        await pool.send_request(RELAY, Request("POST", UPLOAD_STREAM_PATH, body=bytes(16)))
+
+
+async def test_number_of_streams_is_limited(relay, pool, monkeypatch):
+    monkeypatch.setattr(upload_stream, "MAX_STREAM_COUNT", 1)
+    await pool.open_upload_stream(RELAY)
+    with pytest.raises(RetryableError, match="too many upload streams"):
+        await pool.send_request(RELAY, Request("GET", UPLOAD_STREAM_PATH))
