@@ -29,3 +29,10 @@ intervals of 20 s. The two changes were not measured separately.
 
 An object that no site can supply leaves the acquisition window for 30 s. The upload plan read the missing files from that window, so
 a camera that ingested the image again was told that nothing was needed. The test of this took 65 s, and 6 s after the fix.
+
+## A copy in memory kept an image unsaved
+
+The audit found nine images that stayed unsaved for 50 s although `base` had space again. They had reached its transit cache while the disk
+was full. Until an image has a batch, a transit copy satisfies the sender, so nothing was sent again. Refusing transit copies would have sent the
+bytes twice, and without end while the disk stays full. The share query, which the ledger repeats until it has a receipt, now writes the
+transit copy to disk if it fits outside the reserve.

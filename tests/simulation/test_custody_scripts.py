@@ -5,6 +5,7 @@ import pytest
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.config import Settings
 from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
+from polaris_relay.model.publication_messages import Accept
 from polaris_relay.testbed.simulation import camera
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
@@ -135,3 +136,18 @@ def test_rollback_to_an_earlier_confirmation_of_a_share_withdraws_the_receipt(is
     assert sequence not in holdings.receipts
     cluster.cut_links()
     cluster.wait_until(lambda: all(map(relay.disk.holds_file, share)), "the refill of the share")
+
+
+def test_image_in_the_transit_cache_is_saved_when_space_returns_although_it_has_no_batch():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.network.add_filter(Accept)
+    relay = cluster.relays["base-relay-0"]
+    relay.disk.capacity_bytes = OBJECT_BYTES
+    submission = cluster.submit_object()
+    cluster.advance_past_failover()
+    assert all(relay._store.get_custody(file).is_complete for file in submission.files.values())
+    assert not submission.is_finished
+    relay.set_disk_full(False)
+    cluster.wait_until(lambda: submission.is_finished, "the saved state", timeout_s=5.0)
+    assert not cluster.checker.published

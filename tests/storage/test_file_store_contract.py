@@ -198,3 +198,13 @@ async def test_deletion_frees_space_and_an_eviction_is_recorded_until_the_refill
 async def test_manifest_without_files_is_claimed_by_the_rule_without_owners(backend):
     await backend.store.confirm_share(replace(MANIFEST, entries=()), True, {ShareRule(): EMPTY_RANGES})
     assert backend.store.claims == ShareClaims(by_rule={ShareRule(): SEQUENCES})
+
+
+async def test_confirmation_writes_a_transit_copy_to_disk_once_there_is_space(backend):
+    await write_samples(backend.store, SAMPLES, Urgency.FRESH)
+    manifest = create_manifest(SAMPLES[4:])
+    assert (await backend.store.confirm_share(manifest, False, {})).held == []
+    await backend.store.delete_files([sample.key for sample in SAMPLES[:2]], EMPTY_SEQUENCES)
+    assert (await backend.store.confirm_share(manifest, False, {})).held == [0]
+    await backend.restart_store()
+    assert await backend.store.confirm_share(manifest, True, {}) == Share([0], [])

@@ -96,7 +96,8 @@ async def test_transit_copy_is_usable_but_never_counts_as_a_copy(open_store, tmp
     chunk, data = sample.create_chunk()
     assert await store.read_chunk(chunk) == data
     assert await list_held_blocks(store, sample) == [0, 1]
-    assert (await store.confirm_share(create_manifest([sample]), False, {})).held == []
+    with fail_system_calls("fdatasync", "fsync"):
+        assert (await store.confirm_share(create_manifest([sample]), False, {})).held == []
 
     custody = await store.write_chunk(*sample.create_chunk(2, 4))
     assert custody.is_complete and custody.is_durable

@@ -19,7 +19,7 @@ from pathlib import Path
 from blake3 import blake3
 from msgspec.structs import replace
 
-from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, Refusal
+from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, Refusal, Urgency
 from polaris_relay.model.durable import convert_os_error, open_descriptor
 from polaris_relay.model.errors import CorruptDataError, RetryableError, StorageFullError
 from polaris_relay.model.identifiers import FileKey
@@ -41,11 +41,12 @@ from polaris_relay.storage.files.manifest_files import read_manifest
 from polaris_relay.storage.files.partial_file import ChunkWrite, PartialFile
 from polaris_relay.storage.files.partial_store import PartialStore
 from polaris_relay.storage.files.transit_cache import TransitCache
-from polaris_relay.storage.space import is_needed_for_alerts
+from polaris_relay.storage.space import get_reserved_bytes, is_needed_for_alerts
 
 logger = logging.getLogger(__name__)
 
 _STORAGE_ERRORS = (OSError, RetryableError, CorruptDataError)
+_BLOCKS_PER_COPY = 64
 _MIN_FILES_PER_LISTING = 32
 """Fewer files are looked up one by one, because their directory may have thousands of entries."""
 
@@ -156,6 +157,25 @@ class ChunkStore:
         if current_path and (is_intact or self.complete.verify_file(file, current_path)):
             return current_path
         return None
+
+    def persist_transit_copy(self, file: FileKey) -> None:
+        """Write a complete transit copy of `file` to disk if it fits outside the reserve. Needs its lock."""
+        transit = self._get_checked_transit(file)
+        if transit is None or not transit.has_all_blocks:
+            return
+        free_bytes, capacity_bytes = self.space.measure_usage()
+        if file.size > free_bytes - get_reserved_bytes(capacity_bytes) or self.complete.find_path(file):
+            return
+        for start_block in range(0, file.block_count, _BLOCKS_PER_COPY):
+            stop_block = min(start_block + _BLOCKS_PER_COPY, file.block_count)
+            chunk = Chunk(file, start_block, stop_block, Urgency.BACKLOG, 0.0)
+            data = None if transit.is_closed else transit.read_chunk(chunk)
+            if (
+                not data
+                or not is_chunk_valid(chunk, data)
+                or self._write_durably(file, [(chunk, data)]).refusal
+            ):
+                return
 
     def delete_file(self, file: FileKey) -> None:
         with self.locks.get_lock(file):

@@ -65,6 +65,7 @@ def _store_manifest(store: ChunkStore, manifest: Manifest) -> StorageFault | Non
 def _check_file(store: ChunkStore, file: FileKey, verify: bool) -> bool:
     """Reconcile the index with the disk for `file`. Returns True if a verification has quarantined it."""
     with store.locks.get_lock(file):
+        store.persist_transit_copy(file)
         indexed_path = store.complete.get_indexed_path(file)
         was_present = verify and indexed_path is not None and indexed_path.exists()
         path = store.complete.find_path(file)

@@ -104,6 +104,8 @@ class MemoryFileStore:
         self.manifests = self.manifests.with_number(manifest.sequence)
         share = Share([], [])
         for index, entry in enumerate(manifest.entries):
+            if not self._disk.is_complete(entry.file) and self.get_custody(entry.file).is_complete:
+                self.write_blocks(entry.file, entry.file.all_blocks, Urgency.BACKLOG)
             if self._disk.is_complete(entry.file):
                 (share.held if not verify or self.verify_file(entry.file) else share.corrupt).append(index)
         held = RangeSet.from_values(share.held)
