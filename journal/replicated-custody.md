@@ -50,3 +50,10 @@ reads the ledger's own batch files. Rot in a passive replica's batch was never f
 
 The store contract suites found two differences between the simulator's stores and the real ones. Its catalog hid objects with a negative
 readout time, and a second write of a batch replaced the commit time.
+
+## A refill blocked the camera
+
+The refill of an evicted image started when free space passed a threshold, whatever the image's size. On a small disk its first chunks pushed
+the space below the threshold, the image left the acquisition window, and its remaining files arrived with no share query. They used space and
+were claimed by nobody, so nothing could be evicted and the camera's next upload waited. A refill now starts only if the threshold holds after
+it, and files that arrive for an evicted image are confirmed. The first change also ends a cycle of eviction and refill that small disks had.

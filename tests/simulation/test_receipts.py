@@ -447,6 +447,7 @@ def test_eviction_survives_the_loss_of_the_ledger_disk():
     site = create_site_with_image(SUMMIT)
     site.fill_disk()
     site.cluster.wait_until(lambda: site.is_evicted() and not site.has_files(), "the eviction")
+    site.relay.disk.capacity_bytes = 3 * OBJECT_BYTES // 2  # Enough for a repair, but not for a refill.
     site.restore_snapshots({site.ledger: None})
     assert site.is_evicted() and not site.has_files()
 

@@ -150,19 +150,23 @@ def test_replicas_that_all_evict_at_once_keep_two_copies_and_agree(monkeypatch):
     monkeypatch.setattr(
         ReplicaMonitor, "is_active", property(lambda self: True, lambda self, value: None), False
     )
-    messages = record_messages(cluster)
     for relay in cluster.relays.values():
         if relay.site in ("summit", "base"):
             relay.disk.capacity_bytes = (
                 sum(file.size for file in relay.disk.blocks if file.object_key.kind == "reference") + 1
             )
+    # Every replica decides before any release arrives.
+    releases = cluster.network.add_filter(ReleaseFiles)
+    cluster.wait_until(
+        lambda: len({envelope.source for _, envelope in releases.withheld}) == 6, "six evictors"
+    )
+    cluster.network.release_filter(releases)
     files = [file for image_files in images.values() for file in image_files]
     cluster.wait_until(
         lambda: all(cluster.checker.find_file_sites(file) == {"main", "archive"} for file in files),
         "evictions",
     )
     cluster.scheduler.advance_clock(1.0)
-    assert len({source for source, _, message in messages if isinstance(message, ReleaseFiles)}) > 2
     for holdings in (*list_holdings(cluster, "summit"), *list_holdings(cluster, "base")):
         assert set(holdings.evicted) == set(images)
 

@@ -11,7 +11,12 @@ from functools import partial, reduce
 from operator import and_
 
 from polaris_relay.ledger.context import LedgerContext
-from polaris_relay.ledger.holdings import BULK_SPACE_MULTIPLE, REFILL_SPACE_MULTIPLE, SiteHoldings
+from polaris_relay.ledger.holdings import (
+    BULK_SPACE_MULTIPLE,
+    EVICTION_SPACE_MULTIPLE,
+    REFILL_SPACE_MULTIPLE,
+    SiteHoldings,
+)
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.losses import LossDetector
@@ -21,7 +26,7 @@ from polaris_relay.ledger.source_selection import SourceSelector
 from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.config import NodeRole
 from polaris_relay.model.custody_messages import FileRequest, Urgency
-from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
 from polaris_relay.model.network import NetworkView
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
@@ -29,6 +34,7 @@ from polaris_relay.model.shares import join_sequences
 
 WINDOW_OBJECTS = 128
 WINDOW_FILES = 6000
+MAX_CONCURRENT_REFILLS = 32
 MAX_UNSAVED_OBJECTS = 64
 """A client may be waiting for this many of the newest objects to be saved."""
 PUSH_GRACE_S = 1.0
@@ -89,6 +95,9 @@ class Acquirer:
         self._topology: object = None
         self._disruption_time = context.start_time
         self._window_inputs: object = None
+        self._stored_keys: dict[ObjectKey, None] = {}
+        """Objects of which a file has arrived since `_confirm_stored_objects` last ran."""
+        self._next_confirmation_time = context.start_time
 
     def list_missing_files(self, sequence: SequenceNumber) -> list[FileKey]:
         """Return the files that the site is known to lack and is trying to obtain."""
@@ -102,7 +111,9 @@ class Acquirer:
         return []
 
     def handle_files_stored(self, files: list[FileKey], now: float) -> None:
-        object_keys = {file.object_key for file in files}
+        object_keys = dict.fromkeys(file.object_key for file in files)
+        if self._is_active:
+            self._stored_keys |= object_keys
         for key in object_keys if self._deferred else ():
             self._deferred -= SequenceSet.from_numbers(self._manifests.list_sequences(key))
         for acquisition in self.acquisitions.values() if self._is_active else ():
@@ -119,9 +130,22 @@ class Acquirer:
             self._deferred, self._deferral_expiry_time = EMPTY_SEQUENCES, now + DEFERRAL_S
         self._follow_topology(view, now)
         self._update_window(now)
+        if now >= self._next_confirmation_time:
+            self._confirm_stored_objects(now)
         for acquisition in self.acquisitions.values() if is_active else ():
             if acquisition.query_time is not None and acquisition.query_time <= now:
                 self._start_cycle(acquisition)
+
+    def _confirm_stored_objects(self, now: float) -> None:
+        """Query the evicted objects that have received files outside the windows, to claim those files."""
+        keys, self._stored_keys, self._next_confirmation_time = self._stored_keys, {}, now + MIN_RETRY_S
+        evicted = self._holdings.evicted
+        for sequence in (
+            sequence for key in keys if evicted for sequence in self._manifests.list_sequences(key)
+        ):
+            is_unclaimed = sequence in evicted and sequence not in self.acquisitions
+            if is_unclaimed and (manifest := self._manifests.get_manifest(sequence)):
+                self._share_queries.start_query(manifest, lambda result, now: None)
 
     def _record_arrivals(self, acquisition: Acquisition, files: list[FileKey], now: float) -> None:
         acquisition.arrived.update(files)
@@ -154,9 +178,9 @@ class Acquirer:
     def _update_window(self, now: float) -> None:
         images, holdings = self._images, self._holdings
         inventories = [self._inventories.get_inventory(site) for site in self._context.config.sites]
-        can_refill = holdings.has_free_space(REFILL_SPACE_MULTIPLE)
+        refills = self._select_refills()
         inputs = (
-            (inventories, self._inventories.reachable_sites, self._topology, can_refill, holdings.receipts),
+            (inventories, self._inventories.reachable_sites, self._topology, refills, holdings.receipts),
             (images.without_local_batch, images.without_known_batch, images.required),
             (list(images.fresh_manifests), self._deferred, len(self.acquisitions)),
         )
@@ -164,8 +188,27 @@ class Acquirer:
             return
         self._window_inputs = inputs
         previous, self.acquisitions = self.acquisitions, {}
-        for urgency, sequences in self._classify_needed(can_refill).items():
+        for urgency, sequences in self._classify_needed(refills).items():
             self._fill_window(urgency, sequences, previous, now)
+
+    def _select_refills(self) -> SequenceSet:
+        """Return the oldest evicted objects that fit, so that a refill never causes the next eviction."""
+        holdings, selected, total_bytes = self._holdings, [], 0
+        for sequence in itertools.islice(holdings.evicted - self._deferred, MAX_CONCURRENT_REFILLS):
+            if (acquisition := self.acquisitions.get(sequence)) and holdings.has_free_space(
+                EVICTION_SPACE_MULTIPLE
+            ):
+                total_bytes += sum(file.size for file in acquisition.missing)
+            elif holdings.has_free_space(REFILL_SPACE_MULTIPLE) and (
+                manifest := self._manifests.get_manifest(sequence)
+            ):
+                total_bytes += manifest.total_bytes
+                if not holdings.has_free_space(REFILL_SPACE_MULTIPLE, total_bytes):
+                    break
+            else:
+                break
+            selected.append(sequence)
+        return SequenceSet.from_numbers(selected)
 
     def _find_postponed(self, held_elsewhere: SequenceSet) -> SequenceSet:
         """Return the objects that can wait for an absent relay, because nothing needs its files now."""
@@ -180,11 +223,10 @@ class Acquirer:
         )
         return (unavailable & held_elsewhere) - join_sequences(urgent)
 
-    def _classify_needed(self, can_refill: bool) -> dict[Urgency, SequenceSet]:
+    def _classify_needed(self, refills: SequenceSet) -> dict[Urgency, SequenceSet]:
         images, holdings = self._images, self._holdings
         needed = self._manifests.sequences - holdings.receipts
-        if not can_refill:
-            needed -= holdings.evicted - images.required
+        needed -= holdings.evicted - images.required - refills
         if not needed:
             return {}
         peers = self._inventories.list_reachable_inventories()

@@ -151,10 +151,11 @@ class SiteHoldings:
         faults = ((relay, fault) for relay, report in self.reports.items() for fault in report.faults)
         return next(((relay, fault) for relay, fault in faults if fault.object_key == key), None)
 
-    def has_free_space(self, reserve_multiple: float) -> bool:
-        """Whether every answering relay has `reserve_multiple` times its reserve free."""
+    def has_free_space(self, reserve_multiple: float, added_bytes: int = 0) -> bool:
+        """Whether each answering relay keeps `reserve_multiple` reserves free if they share `added_bytes`."""
         return all(
-            report.free_bytes >= reserve_multiple * get_reserved_bytes(report.capacity_bytes)
+            report.free_bytes - added_bytes / len(self.reports)
+            >= reserve_multiple * get_reserved_bytes(report.capacity_bytes)
             for report in self.reports.values()
         )
 

@@ -11,7 +11,7 @@ from polaris_relay.storage.catalog import Catalog
 
 MAX_CACHED_ENTRIES = 65_536
 _MIN_ENTRIES_PER_MANIFEST = 2048
-"""At most 32 manifests are cached. An acquisition or a survey holds its own manifest."""
+"""At most 32 manifests are cached. An acquisition or a share query holds its own manifest."""
 
 
 def _count_cache_entries(manifest: Manifest) -> int:

@@ -1,6 +1,7 @@
 """Replicates manifests: the summit pushes each new one, and every ledger requests those that it lacks."""
 
 import itertools
+import math
 
 from polaris_relay.ledger.references.knowledge import find_unmerged_references
 from polaris_relay.ledger.site_state import SiteState
@@ -13,6 +14,8 @@ from polaris_relay.transport.routing import estimate_transfer_s
 
 REQUEST_TIMEOUT_S = 1.0
 """Time without a delivery after which the request goes to the next source."""
+PUSH_GRACE_S = 0.2
+"""Another site's inventory can overtake the push of a new manifest, so a request waits this long for it."""
 _TYPICAL_REPLY_BYTES = 1_000_000
 
 
@@ -23,6 +26,8 @@ class ManifestSync:
         self._requested = EMPTY_SEQUENCES
         self._request_expiry_time = 0.0
         self._timeout_count = 0
+        self._complete_time = -math.inf
+        """When no node last offered an unknown manifest."""
 
     def push_manifest(self, manifest: Manifest, now: float) -> None:
         """Send a manifest that this ledger has sealed to its siblings, and to one ledger of each site."""
@@ -63,14 +68,19 @@ class ManifestSync:
             return
         self._timeout_count = self._timeout_count + 1 if outstanding else 0
         self._requested = EMPTY_SEQUENCES
-        if offers := self._list_offers():
-            source, offered = offers[self._timeout_count % len(offers)]
-            # References come first, because ingest and processing wait for them. Then the newest images.
-            references = offered & (self._state.distributed | find_unmerged_references(self._state))
-            ordered = itertools.chain(reversed(references), reversed(offered))
-            self._requested = SequenceSet.from_numbers(itertools.islice(ordered, MAX_MANIFESTS_PER_REQUEST))
-            self._request_expiry_time = now + REQUEST_TIMEOUT_S
-            self._state.outbox.send(source, ManifestRequest(self._requested))
+        if not (offers := self._list_offers()):
+            self._complete_time = now
+            return
+        source, offered = offers[self._timeout_count % len(offers)]
+        is_remote = self._state.config.nodes[source].site != self._state.site
+        if is_remote and now < self._complete_time + PUSH_GRACE_S:
+            return
+        # References come first, because ingest and processing wait for them. Then the newest images.
+        references = offered & (self._state.distributed | find_unmerged_references(self._state))
+        ordered = itertools.chain(reversed(references), reversed(offered))
+        self._requested = SequenceSet.from_numbers(itertools.islice(ordered, MAX_MANIFESTS_PER_REQUEST))
+        self._request_expiry_time = now + REQUEST_TIMEOUT_S
+        self._state.outbox.send(source, ManifestRequest(self._requested))
 
     def _send_delivery(self, ledger: str, manifest: Manifest, stamp: Stamp | None, now: float) -> None:
         state = self._state

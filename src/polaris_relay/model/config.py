@@ -116,9 +116,6 @@ class ClusterConfig(_Table, frozen=True):
     def list_ledgers(self, site: str) -> list[str]:
         return self.list_nodes(site, NodeRole.LEDGER)
 
-    def get_ledger(self, site: str) -> str:
-        return self.list_nodes(site, NodeRole.LEDGER)[0]
-
     @property
     def processing_sites(self) -> tuple[str, str]:
         return self.get_site(SiteRole.PRIMARY), self.get_site(SiteRole.STANDBY)
