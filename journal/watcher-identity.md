@@ -43,3 +43,10 @@ price is that a night's first exposure takes the directory's name unless `--imag
 Without `--file-count` the watcher cannot know that files are still to come, so it asks the summit how many the reference
 has. A camera with a dead detector would then make every image wait 42 s, so the expected number falls to the largest of the
 last three images.
+
+## Files that come after the image
+
+The first version gave a late detector the image `ID+2`, as release 0.3.0 did. The independent audit rejected that: the
+first image looked whole, and the second had no `parent_image_id`. A table of awaited paths covered only files whose names
+were known in advance. It was replaced by one rule: a late file joins an image if the grouping would have put it there had
+it come in time. `Declaration.adds_files` lets the summit accept the new name, and the usual supplement publishes it.

@@ -26,6 +26,7 @@ class Watch:
         self.directory.mkdir()
         self.journal = WatchJournal(directory / "journal.sqlite")
         self.now, self.pending, self.archive_only_ids = 0.0, None, set()
+        self.declarations = []
         start_time = time.time()
         for module in (planner, scanner):
             monkeypatch.setattr(module, "time", type("Clock", (), {"time": lambda: start_time + self.now}))
@@ -41,6 +42,7 @@ class Watch:
         self.now += duration_s
         images = self.planner.plan_images(self.pending or [], set(), self.now)
         for image in images:
+            self.declarations.append(image.declaration)
             if self.pending is None:
                 self.journal.update_image(image, [], is_saved=True)
             else:
@@ -106,14 +108,22 @@ def test_image_waits_for_a_camera_that_stalls(watch, options):
     assert watch.plan_changes() == {"one": ["a.fits", "b.fits"]}
 
 
-def test_image_with_most_files_goes_before_its_deadline_and_the_last_file_follows(watch):
+@pytest.mark.parametrize(
+    ("reference_names", "expected_names"), [([], "ab"), (["a.fits", "b.fits", "c.fits"], "abc")]
+)
+def test_image_with_most_files_goes_before_its_deadline_and_the_last_file_joins_it(
+    watch, reference_names, expected_names
+):
     for name in "ab":
         watch.write(f"one/{name}.fits")
-    watch.start(file_count=3)
+    watch.start(reference_names, file_count=3)
     assert watch.plan_after(40) == {}
     assert watch.plan_after(5) == {"one": ["a.fits", "b.fits"]}
     watch.write("one/c.fits")
-    assert watch.plan_changes() == {"one+2": ["c.fits"]}
+    assert watch.plan_changes() == {"one": ["c.fits"]}
+    first, second = watch.declarations
+    assert [file.name for file in first.files] == [f"{name}.fits" for name in expected_names]
+    assert (first.adds_files, second.adds_files) == (False, True)
     assert not watch.archive_only_ids
 
 

@@ -84,3 +84,21 @@ def test_watcher_publishes_each_exposure_once_and_archives_each_version(cluster,
     assert read_files(tmp_path / "edited") == {path.name: path.read_bytes()}
     cluster.read_output("fetch", "night", "--output", tmp_path / "first")
     assert read_files(tmp_path / "first")["m%E9t%E9o.txt"] == b"clear"
+
+
+def test_detector_that_the_watcher_did_not_expect_joins_its_image(cluster, tmp_path):
+    (camera_directory := tmp_path / "camera").mkdir()
+    staged_directory = cluster.write_exposure(23)
+    expected_files = read_files(staged_directory)
+    late_path = (staged_directory / "D000.fits.fz").rename(tmp_path / "D000.fits.fz")
+    shutil.move(staged_directory, camera_directory / "short")
+    with cluster.start_command("ingest", "--watch", camera_directory, "--settle", "0", "--json") as watcher:
+        assert json.loads(watcher.stdout.readline())["file_count"] == len(expected_files) - 1
+        cluster.wait_for_archive("short")
+        shutil.move(late_path, camera_directory / "short")
+        assert json.loads(watcher.stdout.readline())["file_count"] == len(expected_files)
+    supplement = cluster.wait_for_archive("short+supp1")
+    assert supplement["parent_image_id"] == "short"
+    assert {alert["detector"] for alert in supplement["alerts"]} == {"D000"}
+    cluster.read_output("fetch", "short", "--output", tmp_path / "fetched")
+    assert read_files(tmp_path / "fetched") == expected_files

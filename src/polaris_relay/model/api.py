@@ -62,6 +62,8 @@ class Declaration(msgspec.Struct, frozen=True):
 
     Only such a client may continue the upload of another `camera_id`.
     """
+    adds_files: bool = False
+    """`files` join an existing image whose camera did not know their names when it declared the image."""
 
 
 class Abandonment(msgspec.Struct, frozen=True):

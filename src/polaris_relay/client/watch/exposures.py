@@ -92,12 +92,9 @@ def _group_simultaneous_files(
 
 def _has_distinct_detectors(images: dict[WatchedFile, HeaderIdentity], paired_names: Collection[str]) -> bool:
     """Whether headers, or file names in `paired_names`, give each file another detector."""
-    detectors = {
-        (identity.detector_names, file.path.name if file.path.name in paired_names else None)
-        for file, identity in images.items()
-        if any(identity.detector_names) or file.path.name in paired_names
-    }
-    return len(detectors) == len(images)
+    detectors = {identity.detector_names for identity in images.values() if any(identity.detector_names)}
+    names = {file.path.name for file in images if file.path.name in paired_names}
+    return len(images) in (len(detectors), len(names))
 
 
 def _find_owner(sidecar: Path, exposures: list[ExposureFiles]) -> ExposureFiles | None:

@@ -12,23 +12,22 @@ from pathlib import Path
 import msgspec
 
 from polaris_relay.client.journal import IngestJournal
-from polaris_relay.client.watch.identity import PixelIdentity
+from polaris_relay.client.watch.identity import HeaderIdentity, PixelIdentity, get_stem_path
 from polaris_relay.model.api import Declaration
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS saved_files (fingerprint BLOB PRIMARY KEY) WITHOUT ROWID;
-CREATE TABLE IF NOT EXISTS watched_images (
-    image_id TEXT PRIMARY KEY, source BLOB, time_cards TEXT, file_count INTEGER, pending BLOB);
-CREATE INDEX IF NOT EXISTS watched_images_by_source ON watched_images (source);
+CREATE TABLE IF NOT EXISTS watch_submissions (
+    submission_id TEXT PRIMARY KEY, image_id TEXT, source BLOB, time_cards TEXT, file_count INTEGER,
+    is_processed INTEGER, pending BLOB);
+CREATE INDEX IF NOT EXISTS watch_submissions_by_source ON watch_submissions (source);
+CREATE INDEX IF NOT EXISTS watch_submissions_by_image ON watch_submissions (image_id);
 CREATE TABLE IF NOT EXISTS watched_fits_files (
-    fingerprint BLOB PRIMARY KEY, image_id TEXT, stem_path BLOB, inode_key BLOB, time_cards TEXT,
-    pixel_digest BLOB, is_tile_compressed INTEGER) WITHOUT ROWID;
+    fingerprint BLOB PRIMARY KEY, submission_id TEXT, stem_path BLOB, inode_key BLOB, record BLOB);
+CREATE INDEX IF NOT EXISTS watched_fits_files_by_submission ON watched_fits_files (submission_id);
 CREATE INDEX IF NOT EXISTS watched_fits_files_by_path ON watched_fits_files (stem_path);
 CREATE INDEX IF NOT EXISTS watched_fits_files_by_inode ON watched_fits_files (inode_key);
-CREATE TABLE IF NOT EXISTS awaited_files (
-    path BLOB, time_cards TEXT, image BLOB, PRIMARY KEY (path, time_cards));
 """
-_UPDATE_PENDING = "UPDATE watched_images SET pending = ? WHERE image_id = ?"
 
 
 class PendingFile(msgspec.Struct, frozen=True):
@@ -39,8 +38,9 @@ class PendingFile(msgspec.Struct, frozen=True):
 
 
 class PendingImage(msgspec.Struct):
-    """An image that has an ID and is not yet saved."""
+    """One submission, of a whole image or of its late files, that is not yet saved."""
 
+    submission_id: str
     declaration: Declaration
     files: list[PendingFile]
 
@@ -51,9 +51,13 @@ class PendingImage(msgspec.Struct):
 
 class FitsRecord(msgspec.Struct, frozen=True):
     fingerprint: bytes
-    stem_path: bytes
-    time_cards: str
+    path: bytes
+    header: HeaderIdentity
     pixels: PixelIdentity
+
+    @property
+    def stem_path(self) -> bytes:
+        return get_stem_path(Path(os.fsdecode(self.path)))
 
     def has_same_exposure(self, other: "FitsRecord") -> bool:
         """Whether `other` is this file under another name, or after a header edit or a compression.
@@ -64,15 +68,25 @@ class FitsRecord(msgspec.Struct, frozen=True):
             return True
         if self.pixels.is_tile_compressed == other.pixels.is_tile_compressed:
             return self.stem_path == other.stem_path and self.pixels.digest == other.pixels.digest
-        return self.stem_path == other.stem_path and self.time_cards == other.time_cards
+        return self.stem_path == other.stem_path and self.header.time_cards == other.header.time_cards
 
 
-def _insert_records(database: sqlite3.Connection, image_id: str, records: list[FitsRecord]) -> None:
+class SubmittedImage(msgspec.Struct):
+    image_id: str
+    submission_ids: set[str]
+    file_count: int
+    records: list[FitsRecord]
+
+
+def _insert_records(database: sqlite3.Connection, submission_id: str, records: list[FitsRecord]) -> None:
     for record in records:
-        pixels = record.pixels
-        keys = (record.fingerprint, image_id, record.stem_path, pixels.inode_key)
-        values = (record.time_cards, pixels.digest, pixels.is_tile_compressed)
-        database.execute("REPLACE INTO watched_fits_files VALUES (?, ?, ?, ?, ?, ?, ?)", keys + values)
+        keys = (record.fingerprint, submission_id, record.stem_path, record.pixels.inode_key)
+        row = (*keys, msgspec.msgpack.encode(record))
+        database.execute("REPLACE INTO watched_fits_files VALUES (?, ?, ?, ?, ?)", row)
+
+
+def _decode_record(encoded: bytes) -> FitsRecord:
+    return msgspec.msgpack.decode(encoded, type=FitsRecord)
 
 
 class WatchJournal(IngestJournal):
@@ -89,70 +103,55 @@ class WatchJournal(IngestJournal):
     def find_unused_id(self, base_id: str) -> str:
         """Return the first of `base_id`, `base_id`+2, `base_id`+3... that no watched image has had."""
         candidates = itertools.chain([base_id], (f"{base_id}+{number}" for number in itertools.count(2)))
-        query = "SELECT 1 FROM watched_images WHERE image_id = ?"
+        query = "SELECT 1 FROM watch_submissions WHERE image_id = ?"
         with self._open_transaction() as database:
             return next(item for item in candidates if not database.execute(query, (item,)).fetchall())
 
-    def count_files(self, source: Path) -> dict[str, int]:
-        """Return the number of files that have come from `source`, by the time cards of their exposure."""
-        query = "SELECT time_cards, sum(file_count) FROM watched_images WHERE source = ? GROUP BY time_cards"
+    def find_nearest_image(self, source: Path, time_cards: str) -> SubmittedImage | None:
+        """Return the processed image from `source` that has `time_cards`, or else the latest."""
+        image_query = (
+            "SELECT image_id FROM watch_submissions WHERE source = ? AND is_processed "
+            "ORDER BY time_cards = ? DESC, rowid DESC LIMIT 1"
+        )
+        count_query = "SELECT submission_id, file_count FROM watch_submissions WHERE image_id = ?"
+        record_query = (
+            "SELECT record FROM watched_fits_files NATURAL JOIN watch_submissions WHERE image_id = ?"
+        )
         with self._open_transaction() as database:
-            return dict(database.execute(query, (os.fsencode(source),)))
+            if (row := database.execute(image_query, (os.fsencode(source), time_cards)).fetchone()) is None:
+                return None
+            file_counts = dict(database.execute(count_query, row))
+            records = [_decode_record(encoded) for (encoded,) in database.execute(record_query, row)]
+        return SubmittedImage(row[0], set(file_counts), sum(file_counts.values()), records)
 
     def list_versions(self, record: FitsRecord) -> list[tuple[str, FitsRecord]]:
-        """Return the image ID and the record of each earlier version of the file `record`."""
-        query = "SELECT * FROM watched_fits_files WHERE stem_path = ? OR inode_key = ?"
+        """Return the submission ID and the record of each earlier version of the file `record`."""
+        query = "SELECT submission_id, record FROM watched_fits_files WHERE stem_path = ? OR inode_key = ?"
         with self._open_transaction() as database:
             rows = database.execute(query, (record.stem_path, record.pixels.inode_key)).fetchall()
-        candidates = [
-            (image_id, FitsRecord(fingerprint, path, time, PixelIdentity(digest, bool(is_tiled), inode_key)))
-            for fingerprint, image_id, path, inode_key, time, digest, is_tiled in rows
+        candidates = [(submission_id, _decode_record(encoded)) for submission_id, encoded in rows]
+        return [
+            (submission_id, other) for submission_id, other in candidates if other.has_same_exposure(record)
         ]
-        return [(image_id, other) for image_id, other in candidates if other.has_same_exposure(record)]
 
     def add_image(
-        self,
-        image: PendingImage,
-        source: Path,
-        time_cards: str,
-        records: list[FitsRecord],
-        awaited_files: list[tuple[PendingFile, str]],
+        self, image: PendingImage, source: Path, time_cards: str, records: list[FitsRecord]
     ) -> None:
-        """`awaited_files` are declared and still incomplete. Each comes with its time cards."""
-        encode = msgspec.msgpack.encode
-        row = (image.image_id, os.fsencode(source), time_cards, len(image.files), encode(image))
+        is_processed = any(file.is_image for file in image.declaration.files)
+        keys = (image.submission_id, image.image_id, os.fsencode(source), time_cards)
+        row = (*keys, len(image.files), is_processed, msgspec.msgpack.encode(image))
         with self._open_transaction() as database:
-            database.execute("INSERT INTO watched_images VALUES (?, ?, ?, ?, ?)", row)
-            _insert_records(database, image.image_id, records)
-            for file, file_time_cards in awaited_files:
-                awaited = (file.path, file_time_cards, encode(PendingImage(image.declaration, [file])))
-                database.execute("REPLACE INTO awaited_files VALUES (?, ?, ?)", awaited)
+            database.execute("INSERT INTO watch_submissions VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+            _insert_records(database, image.submission_id, records)
 
-    def find_awaiting_image(self, path: Path, time_cards: str) -> PendingImage | None:
-        """Return the image that declared the file at `path` while it was incomplete, with only that file."""
-        query = "SELECT image FROM awaited_files WHERE path = ? AND time_cards = ?"
+    def add_saved_alias(self, record: FitsRecord) -> None:
+        """Record another name of a saved file. It belongs to no submission."""
         with self._open_transaction() as database:
-            row = database.execute(query, (os.fsencode(path), time_cards)).fetchone()
-        return msgspec.msgpack.decode(row[0], type=PendingImage) if row else None
-
-    def reopen_image(self, image: PendingImage, records: list[FitsRecord]) -> None:
-        """Make a saved image pending again. Its files, which `records` describe, were awaited."""
-        with self._open_transaction() as database:
-            _insert_records(database, image.image_id, records)
-            database.executemany(
-                "DELETE FROM awaited_files WHERE path = ? AND time_cards = ?",
-                [(file.path, record.time_cards) for file, record in zip(image.files, records, strict=True)],
-            )
-            database.execute(_UPDATE_PENDING, (msgspec.msgpack.encode(image), image.image_id))
-
-    def add_saved_alias(self, image_id: str, record: FitsRecord) -> None:
-        """Record another name of a file that is saved in `image_id`."""
-        with self._open_transaction() as database:
-            _insert_records(database, image_id, [record])
+            _insert_records(database, "", [record])
             database.execute("REPLACE INTO saved_files VALUES (?)", (record.fingerprint,))
 
     def list_pending_images(self, directory: Path) -> list[PendingImage]:
-        query = "SELECT source, pending FROM watched_images WHERE pending IS NOT NULL"
+        query = "SELECT source, pending FROM watch_submissions WHERE pending IS NOT NULL"
         with self._open_transaction() as database:
             rows = database.execute(query).fetchall()
         return [
@@ -173,4 +172,5 @@ class WatchJournal(IngestJournal):
                 [(file.fingerprint,) for file in image.files if is_saved],
             )
             pending = None if is_saved else msgspec.msgpack.encode(image)
-            database.execute(_UPDATE_PENDING, (pending, image.image_id))
+            query = "UPDATE watch_submissions SET pending = ? WHERE submission_id = ?"
+            database.execute(query, (pending, image.submission_id))

@@ -4,6 +4,7 @@ Invariants:
 - The pixels of an exposure are submitted for processing once. A later version of a FITS file, after a
   header edit or a compression, is archived without processing. Another name of the same file is skipped.
 - An exposure with fewer files than expected waits for the others as long as its deadline allows.
+  Those that come later still join its image.
 """
 
 import collections
@@ -28,13 +29,18 @@ from polaris_relay.client.watch.exposures import (
 from polaris_relay.client.watch.file_names import create_image_id, link_files, name_files
 from polaris_relay.client.watch.identity import (
     HeaderIdentity,
-    get_stem_path,
     read_header_identity,
     read_pixel_identity,
 )
-from polaris_relay.client.watch.journal import FitsRecord, PendingFile, PendingImage, WatchJournal
+from polaris_relay.client.watch.journal import (
+    FitsRecord,
+    PendingFile,
+    PendingImage,
+    SubmittedImage,
+    WatchJournal,
+)
 from polaris_relay.client.watch.scanner import DirectoryScanner, FileState, WatchedFile
-from polaris_relay.model.api import Declaration
+from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -48,6 +54,7 @@ DEADLINE_FRACTION = 0.7
 RETRY_DELAY_S = 15.0
 _RECENT_EXPOSURE_COUNT = 3
 _HASH_THREAD_COUNT = 4
+_TRUNCATED_SUFFIX = "+truncated"
 _REFERENCE_CACHE_S = 10.0
 _PROBE_KEY = ObjectKey(ObjectKind.IMAGE, "watched-file")
 
@@ -104,32 +111,18 @@ class ImagePlanner:
             if file.fingerprint not in taken and file.fingerprint not in self._retry_times
         ]
         inspections = self._inspect_files(files, now)
-        pending_ids = {image.image_id for image in pending}
+        pending_ids = {image.submission_id for image in pending}
+        unheld_ids = pending_ids.difference(held_ids)
         sources: dict[tuple[str, bool], dict[WatchedFile, _Inspection]] = {}
-        reopened: dict[str, tuple[PendingImage, list[FitsRecord]]] = {}
-        for file, is_version in self._select_files(inspections, pending_ids, held_ids):
-            header, record = inspections[file].header, inspections[file].record
-            awaiting = header and self._journal.find_awaiting_image(file.path, header.time_cards)
-            if awaiting and file.state is not FileState.TRUNCATED:
-                if record and awaiting.image_id not in pending_ids:
-                    empty_image = PendingImage(awaiting.declaration, [])
-                    image, records = reopened.setdefault(awaiting.image_id, (empty_image, []))
-                    image.files.append(
-                        msgspec.structs.replace(awaiting.files[0], fingerprint=file.fingerprint)
-                    )
-                    records.append(record)
-                continue
+        for file, is_version in self._select_files(inspections, pending_ids, unheld_ids):
             source = find_source(file.path.relative_to(self._directory), self._id_pattern)
             # The ID and name of a truncated file stay free for a writer that resumes.
-            suffix = "+truncated" if file.state is FileState.TRUNCATED else ""
+            suffix = _TRUNCATED_SUFFIX if file.state is FileState.TRUNCATED else ""
             sources.setdefault((source + suffix, is_version), {})[file] = inspections[file]
         images: list[PendingImage] = []
-        for image, records in reopened.values():
-            self._journal.reopen_image(image, records)
-            images.append(image)
         for (source, is_version), members in sources.items():
             try:
-                for image in self._plan_source(source, members, is_version, now):
+                for image in self._plan_source(source, members, is_version, unheld_ids, now):
                     images.append(image)
             except RetryableError as error:
                 logger.warning("cannot ingest %s: %s; retrying", source, error)
@@ -158,12 +151,10 @@ class ImagePlanner:
         if header is None or file.state is not FileState.COMPLETE:
             return _Inspection(header, None)
         pixels = read_pixel_identity(file.path)
-        return _Inspection(
-            header, FitsRecord(file.fingerprint, get_stem_path(file.path), header.time_cards, pixels)
-        )
+        return _Inspection(header, FitsRecord(file.fingerprint, os.fsencode(file.path), header, pixels))
 
     def _select_files(
-        self, inspections: dict[WatchedFile, _Inspection], pending_ids: set[str], held_ids: Collection[str]
+        self, inspections: dict[WatchedFile, _Inspection], pending_ids: set[str], unheld_ids: set[str]
     ) -> Iterator[tuple[WatchedFile, bool]]:
         """Yield each file that can be planned now, and whether it is a later version of a submitted file."""
         selected_keys: set[bytes] = set()
@@ -176,34 +167,62 @@ class ImagePlanner:
                 continue  # It is compared with the selected file once that is in the journal.
             versions = self._journal.list_versions(record)
             alias_ids = {item for item, other in versions if other.pixels.inode_key in keys}
-            if saved_ids := alias_ids - pending_ids:
-                self._journal.add_saved_alias(min(saved_ids), record)
+            if alias_ids - pending_ids:
+                self._journal.add_saved_alias(record)
             # An earlier version that fails to reach the summit leaves its place to this one.
-            elif not alias_ids and all(item in held_ids or item not in pending_ids for item, _ in versions):
+            elif not alias_ids and unheld_ids.isdisjoint(item for item, _ in versions):
                 selected_keys |= keys
                 yield file, bool(versions)
 
     def _plan_source(
-        self, source: str, members: dict[WatchedFile, _Inspection], is_version: bool, now: float
+        self,
+        source: str,
+        members: dict[WatchedFile, _Inspection],
+        is_version: bool,
+        unheld_ids: set[str],
+        now: float,
     ) -> Iterator[PendingImage]:
         if not any(file.is_final for file in members):
             return
         source_path = self._directory / source
-        submitted_counts = self._journal.count_files(source_path)
         identities = {file: inspection.header for file, inspection in members.items()}
         exposures = split_exposures(identities, self._get_reference_files)
         has_siblings = sum(bool(item.images) for item in exposures) > 1
+        is_new = not is_version and not source.endswith(_TRUNCATED_SUFFIX)
         for exposure in exposures:
-            submitted_count = submitted_counts.get(exposure.time_cards, 0)
-            is_exempt = is_version or source.endswith("+truncated")
-            if not self._is_ready(exposure, None if is_exempt else submitted_count, now):
+            nearest = self._journal.find_nearest_image(source_path, exposure.time_cards)
+            parent = nearest if nearest and is_new and self._can_join(exposure, nearest) else None
+            submitted_count = parent.file_count if parent else 0
+            if parent and parent.submission_ids & unheld_ids:
                 continue
+            if not self._is_ready(exposure, submitted_count if is_new else None, now):
+                continue
+            is_one_of_many = has_siblings or bool(exposure.images and nearest)
             is_in_directory = exposure.files[0].path.parent != self._directory
-            is_one_of_many = has_siblings or bool(
-                exposure.images and submitted_counts.keys() - {exposure.time_cards}
+            name = name_exposure(exposure, self._directory) if is_in_directory and is_one_of_many else ""
+            image_id = (
+                parent.image_id if parent else self._journal.find_unused_id(create_image_id(name or source))
             )
-            name = name_exposure(exposure, self._directory) if is_in_directory and is_one_of_many else source
-            yield self._add_image(name, source_path, exposure, members, is_version)
+            image = self._create_image(image_id, exposure, is_version, adds_files=parent is not None)
+            records = [record for file in exposure.images if (record := members[file].record)]
+            self._journal.add_image(image, source_path, exposure.time_cards, records)
+            yield image
+
+    def _can_join(self, exposure: ExposureFiles, image: SubmittedImage) -> bool:
+        """Whether `exposure` would have been a part of `image` if its files had arrived in time."""
+        earlier = {
+            WatchedFile(Path(os.fsdecode(record.path)), record.fingerprint, 0.0, 0.0): record.header
+            for record in image.records
+        }
+        earlier_names = {file.path.name for file in earlier}
+        if (
+            not earlier
+            or not exposure.images
+            or any(file.path.name in earlier_names for file in exposure.files)
+        ):
+            return False
+        reference_names = self._get_reference_files(next(iter(exposure.images)))
+        return len(split_exposures({**earlier, **exposure.images}, lambda _: reference_names)) == 1
 
     def _get_reference_files(self, file: WatchedFile) -> Collection[str]:
         if file.path.parent == self._directory and self._options.image_id_pattern == ".+":
@@ -221,51 +240,58 @@ class ImagePlanner:
             return False
         missing_count = len(exposure.images) - image_count
         wait_s = DEADLINE_FRACTION * self._config.cluster.deadline_s
-        if submitted_count is not None and self._options.file_count > 1:
-            missing_count = max(missing_count, self._options.file_count - submitted_count - len(final_files))
-            if missing_count >= submitted_count + len(final_files):
+        if submitted_count is not None:
+            sidecar_count = len(final_files) - image_count
+            present_count = submitted_count + image_count
+            missing_count = max(missing_count, self._count_expected_images(exposure) - present_count)
+            if self._options.file_count > 1 and missing_count >= present_count + sidecar_count:
                 wait_s = self._config.cluster.seal_timeout_s
-        elif submitted_count is not None and image_count and self._options.settle_s > 0:
-            reference_count = len(self._get_reference_files(next(iter(exposure.images))))
-            expected_count = min(reference_count, max(self._recent_file_counts, default=reference_count))
-            missing_count = max(missing_count, expected_count - submitted_count - image_count)
         if missing_count <= 0 and len(final_files) == len(exposure.files):
             return True
         age_s = time.time() - min(file.readout_time for file in final_files)
         is_quiet = now - max(file.change_monotonic for file in final_files) > QUIET_PERIOD_S
         return is_quiet and (missing_count <= 0 or age_s > wait_s)
 
+    def _count_expected_images(self, exposure: ExposureFiles) -> int:
+        if self._options.file_count > 1:
+            return self._options.file_count - sum(file.is_final for file in exposure.sidecars)
+        if not exposure.images or self._options.settle_s == 0:
+            return 0
+        reference_count = len(self._get_reference_files(next(iter(exposure.images))))
+        return min(reference_count, max(self._recent_file_counts, default=reference_count))
+
     def _declare_files(self, key: ObjectKey, files: list[WatchedFile], readout_time: float) -> Declaration:
         with link_files(name_files([file.path for file in files], self._directory)) as paths:
             return self._describe_files(key, paths, readout_time=readout_time)
 
-    def _add_image(
-        self,
-        name: str,
-        source_path: Path,
-        exposure: ExposureFiles,
-        members: dict[WatchedFile, _Inspection],
-        is_version: bool,
+    def _create_image(
+        self, image_id: str, exposure: ExposureFiles, is_version: bool, *, adds_files: bool
     ) -> PendingImage:
+        """Declare the complete files, and the missing detectors whose file names are known."""
         files = [
             file for file in exposure.files if file.is_final or (file in exposure.images and not is_version)
         ]
-        key = ObjectKey(ObjectKind.IMAGE, self._journal.find_unused_id(create_image_id(name)))
-        declaration = self._declare_files(key, files, min(file.readout_time for file in files))
-        declaration = msgspec.structs.replace(declaration, camera_id=secrets.token_hex(16))
-        if is_version:
-            archived = [msgspec.structs.replace(file, is_image=False) for file in declaration.files]
-            declaration = msgspec.structs.replace(declaration, files=archived)
-        elif exposure.images and not declaration.exposure.is_calibration:
-            self._recent_file_counts.append(sum(file.is_image for file in declaration.files))
-        pending_files = {
-            file: PendingFile(declared.name, os.fsencode(file.path), file.fingerprint)
+        readout_time = min(file.readout_time for file in files)
+        declaration = self._declare_files(ObjectKey(ObjectKind.IMAGE, image_id), files, readout_time)
+        pending_files = [
+            PendingFile(declared.name, os.fsencode(file.path), file.fingerprint)
             for declared, file in zip(declaration.files, files, strict=True)
-        }
-        image = PendingImage(declaration, [pending_files[file] for file in files if file.is_final])
-        records = [record for file in files if (record := members[file].record)]
-        awaited = [
-            (pending_files[file], exposure.images[file].time_cards) for file in files if not file.is_final
+            if file.is_final
         ]
-        self._journal.add_image(image, source_path, exposure.time_cards, records, awaited)
-        return image
+        declared_files = declaration.files
+        has_complete_image = any(file.state is FileState.COMPLETE for file in exposure.images)
+        if is_version:
+            declared_files = [msgspec.structs.replace(file, is_image=False) for file in declared_files]
+        elif has_complete_image and not adds_files and not declaration.exposure.is_calibration:
+            names = {file.path.name for file in exposure.images}
+            reference_names = set(self._get_reference_files(next(iter(exposure.images))))
+            if names < reference_names and len(names) < self._count_expected_images(exposure):
+                declared_files = declared_files + [
+                    DeclaredFile(name) for name in sorted(reference_names - names)
+                ]
+            self._recent_file_counts.append(len(names))
+        submission_id = secrets.token_hex(16)
+        declaration = msgspec.structs.replace(
+            declaration, files=declared_files, camera_id=submission_id, adds_files=adds_files
+        )
+        return PendingImage(submission_id, declaration, pending_files)

@@ -61,7 +61,9 @@ class DirectoryWatcher:
         self._options = options
         self._describe_files = describe_files
         self._journal = WatchJournal(client.journal.path)
-        self._pending = {item.image_id: item for item in self._journal.list_pending_images(self._directory)}
+        self._pending = {
+            item.submission_id: item for item in self._journal.list_pending_images(self._directory)
+        }
         self._held_ids: set[str] = set()
         self._unsaved_images: asyncio.Queue[PendingImage] = asyncio.Queue()
         self._retry_delays_s: dict[str, float] = {}
@@ -87,7 +89,7 @@ class DirectoryWatcher:
         async def upload_image(image: PendingImage) -> None:
             with self._retry_on_error(image, upload_queue.append):
                 if status := await self._submit_image(image, Milestone.HELD):
-                    self._held_ids.add(image.image_id)
+                    self._held_ids.add(image.submission_id)
                     on_held(status)
                 self._unsaved_images.put_nowait(image)
 
@@ -97,7 +99,7 @@ class DirectoryWatcher:
             while True:
                 pending, held_ids = list(self._pending.values()), set(self._held_ids)
                 images = await asyncio.to_thread(planner.plan_images, pending, held_ids, time.monotonic())
-                self._pending |= {image.image_id: image for image in images}
+                self._pending |= {image.submission_id: image for image in images}
                 upload_queue += images
                 upload_queue.sort(key=_get_upload_order)
                 while upload_queue and len(uploads) < _MAX_CONCURRENT_IMAGES:
@@ -113,17 +115,17 @@ class DirectoryWatcher:
                 if image.files:
                     await self._submit_image(image, Milestone.SAVED)
                 await asyncio.to_thread(self._journal.update_image, image, [], is_saved=True)
-                self._held_ids.discard(image.image_id)
-                self._retry_delays_s.pop(image.image_id, None)
-                del self._pending[image.image_id]
+                self._held_ids.discard(image.submission_id)
+                self._retry_delays_s.pop(image.submission_id, None)
+                del self._pending[image.submission_id]
 
     @contextlib.contextmanager
     def _retry_on_error(self, image: PendingImage, enqueue: Callable[[PendingImage], None]) -> Iterator[None]:
         try:
             yield
         except _IMAGE_ERRORS as error:
-            delay_s = self._retry_delays_s.get(image.image_id, _MIN_RETRY_DELAY_S)
-            self._retry_delays_s[image.image_id] = min(2 * delay_s, RETRY_DELAY_S)
+            delay_s = self._retry_delays_s.get(image.submission_id, _MIN_RETRY_DELAY_S)
+            self._retry_delays_s[image.submission_id] = min(2 * delay_s, RETRY_DELAY_S)
             message = "cannot ingest image %s: %s; retrying in %g s"
             logger.error(message, image.image_id, error, delay_s, extra={"image_id": image.image_id})
             asyncio.get_running_loop().call_later(delay_s, enqueue, image)
@@ -145,7 +147,9 @@ class DirectoryWatcher:
                 if names:
                     status = await self._client.wait_for_milestone(key, milestone, timeout_s=math.inf)
         if removed_files := [file for file in image.files if file.name not in names]:
-            kept = PendingImage(image.declaration, [file for file in image.files if file.name in names])
+            kept = PendingImage(
+                image.submission_id, image.declaration, [file for file in image.files if file.name in names]
+            )
             await asyncio.to_thread(self._journal.update_image, kept, removed_files, is_saved=False)
             image.files = kept.files
         return status if names else None

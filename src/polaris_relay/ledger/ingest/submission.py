@@ -89,7 +89,7 @@ def list_absent_names(contents: ObjectContents, submission: Submission | None) -
 def check_repetition(declaration: Declaration, earlier: Submission, contents: ObjectContents) -> None:
     """Raise ConflictError unless `declaration` describes the same object as `earlier`, or a part of it."""
     key, absent_names = declaration.object_key, contents.absent_names
-    for file in declaration.files:
+    for file in () if declaration.adds_files else declaration.files:
         if file.name not in earlier.assignments and file.name not in absent_names:
             raise ConflictError(f"{key} already exists with other files: it has no file {file.name!r}")
     if declaration.reference_id not in (None, earlier.reference_id) and not earlier.exposure.is_calibration:

@@ -13,11 +13,12 @@ def list_late_entries(
     attempted: Mapping[str, FileEntry],
     detectors: Mapping[str, str],
 ) -> list[FileEntry]:
-    """Return an entry with a unique detector name for each science file that `committed` lists as missing.
+    """Return an entry with a unique detector name for each science file that came after `committed`.
 
     `manifests` are those that agree with `committed`. `detectors` names the files that they leave unnamed.
     """
-    missing_names = set(committed.missing_files) - attempted.keys()
+    added_names = {entry.file.name for item in manifests if item.is_supplement for entry in item.entries}
+    missing_names = added_names.union(committed.missing_files) - attempted.keys()
     used_names = {entry.detector for entry in attempted.values()}
     late_entries = []
     for manifest in manifests:

@@ -135,7 +135,9 @@ class SupplementSealer:
         ):
             return False
         parent, coverage = family.batches[0].manifest, Coverage(family.batches)
-        if parent.exposure.is_calibration or set(parent.missing_files) <= coverage.attempted.keys():
+        manifests = state.manifests.list_manifests(parent.object_key)
+        names = {entry.file.name for manifest in manifests for entry in manifest.entries}
+        if parent.exposure.is_calibration or names <= coverage.attempted.keys():
             return True
         self._check_preconditions(now)
         entries = self._list_late_entries(parent, coverage, {})
