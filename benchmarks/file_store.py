@@ -18,7 +18,6 @@ from cpu_time import read_cpu_time
 
 from polaris_relay.model.custody_messages import Chunk, ChunkData, Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
-from polaris_relay.node.store_process import run_store_process
 from polaris_relay.storage.file_store import FileStore
 from polaris_relay.storage.files.digests import compute_block_digests
 
@@ -51,8 +50,8 @@ async def write_chunks(store: FileStore, pending: Iterator[tuple[Chunk, ChunkDat
 
 
 async def measure_burst(directory: Path, chunks: list[tuple[Chunk, ChunkData]]) -> tuple[float, float]:
-    """Return the elapsed time, and the CPU time of both processes, until every file is durable."""
-    async with run_store_process("benchmark", directory, None) as store:
+    """Return the elapsed time, and the CPU time, until every file is durable."""
+    async with await FileStore.open(directory) as store:
         pending = iter(chunks)
         start_time, start_cpu_s = time.perf_counter(), read_cpu_time(os.getpid())
         await asyncio.gather(*(write_chunks(store, pending) for _ in range(CONCURRENT_CHUNKS)))
@@ -79,8 +78,8 @@ def main() -> None:
             with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
                 elapsed_s, cpu_s = uvloop.run(measure_burst(Path(directory), chunks))
             print(f"{chunk_kb=} {elapsed_s=:.3f} {cpu_s=:.2f} mb_per_s={total_mb / elapsed_s:.0f}")
-    store_peak_rss_mib = resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss // 1024
-    print(f"{store_peak_rss_mib=} load_average={os.getloadavg()[0]:.1f}")
+    peak_rss_mib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024
+    print(f"{peak_rss_mib=} load_average={os.getloadavg()[0]:.1f}")
 
 
 if __name__ == "__main__":

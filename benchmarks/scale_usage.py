@@ -14,25 +14,14 @@ from polaris_relay.testbed.network.conditions import DIRECTIONS
 BACKUP_LINK = "base-main-backup"
 
 
-def list_process_directories(cluster: LocalCluster, node_name: str) -> list[Path]:
-    """Return the /proc entries of the node and of its store process, without workers."""
-    pid = cluster.get_pid(node_name)
-    children = (
-        Path("/proc", child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-    )
-    stores = [child for child in children if "store_process" in (child / "cmdline").read_text()]
-    return [Path(f"/proc/{pid}"), *stores]
-
-
 def read_cpu_seconds(cluster: LocalCluster, node_name: str) -> float:
-    lines = ((directory / "stat").read_text() for directory in list_process_directories(cluster, node_name))
-    ticks = (int(value) for line in lines for value in line.rpartition(")")[2].split()[11:13])
-    return sum(ticks) / os.sysconf("SC_CLK_TCK")
+    fields = Path(f"/proc/{cluster.get_pid(node_name)}/stat").read_text().rpartition(")")[2].split()
+    return sum(map(int, fields[11:13])) / os.sysconf("SC_CLK_TCK")
 
 
 def read_peak_mib(cluster: LocalCluster, node_name: str) -> float:
-    texts = ((directory / "status").read_text() for directory in list_process_directories(cluster, node_name))
-    return sum(map(int, re.findall(r"VmHWM:\s+(\d+)", "".join(texts)))) / 1024
+    status = Path(f"/proc/{cluster.get_pid(node_name)}/status").read_text()
+    return sum(map(int, re.findall(r"VmHWM:\s+(\d+)", status))) / 1024
 
 
 def print_by_role(cluster: LocalCluster, label: str, get_value: Callable[[str], float]) -> None:

@@ -21,9 +21,9 @@ from polaris_relay.client.journal import IngestJournal
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.node.store_process import run_store_process
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.catalog import SqliteCatalog
+from polaris_relay.storage.file_store import FileStore
 from polaris_relay.storage.files import complete_files
 from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.file_index import FileIndex
@@ -51,7 +51,7 @@ def expected(release, tmp_path):
 async def test_relays_hold_every_file_and_block_without_a_repair(expected, tmp_path):
     contents, partial_blocks = {}, []
     for name in ("base-relay-0", "base-relay-1"):
-        async with run_store_process(name, tmp_path / "data" / name, None) as store:
+        async with await FileStore.open(tmp_path / "data" / name) as store:
             assert len(store.manifests) == 4
             for manifest in [await store.get_manifest(sequence) for sequence in store.manifests]:
                 for file in (entry.file for entry in manifest.entries):

@@ -1,29 +1,23 @@
-import socket
+import asyncio
 import threading
 
 import pytest
 
 from polaris_relay.storage import file_store
 from polaris_relay.storage.file_store import FileStore
-from polaris_relay.storage.process import client
-from polaris_relay.storage.process.server import serve_store
+from polaris_relay.storage.thread_pools import ThreadPools
 
 
 @pytest.fixture
 async def open_store(tmp_path, monkeypatch):
-    """Returns a function that opens a FileStore, after closing the previous one.
-
-    The server runs in this process, so that a test can patch its system calls and constants.
-    """
+    """Returns a function that opens a FileStore, after closing the previous one."""
     monkeypatch.setattr(file_store, "MAINTENANCE_INTERVAL_S", 0.02)
     stores = []
 
     async def reopen_store(directory=tmp_path, capacity_bytes=None):
         if stores:
             await stores.pop().close()
-        control, server_end = socket.socketpair()
-        threading.Thread(target=serve_store, args=(server_end,), daemon=True).start()
-        stores.append(await FileStore.open(control, directory, capacity_bytes))
+        stores.append(await FileStore.open(directory, capacity_bytes))
         return stores[0]
 
     yield reopen_store
@@ -31,14 +25,34 @@ async def open_store(tmp_path, monkeypatch):
         await store.close()
 
 
+class CallRecorder(list):
+    """The (function name, arguments) of each call to a store, in the order in which the calls start."""
+
+    def __init__(self):
+        self.may_run = threading.Event()
+        self.may_run.set()
+
+    async def gather_queued(self, *coroutines):
+        """Like `asyncio.gather`, but no call finishes before every coroutine has submitted its call."""
+        self.may_run.clear()
+        results = asyncio.gather(*coroutines)
+        await asyncio.sleep(0)
+        self.may_run.set()
+        return await results
+
+
 @pytest.fixture
 def started_calls(monkeypatch):
-    """The (method name, arguments) of each call to a store, in the order in which the calls start."""
-    calls, encode_message = [], client.encode_message
+    calls, start_call, run_call = CallRecorder(), ThreadPools._start_call, ThreadPools._run_call
 
-    def record_call(message, memory):
-        calls.append(message)
-        return encode_message(message, memory)
+    def record_call(pools, pool, call):
+        calls.append((call.function.__name__, call.arguments))
+        start_call(pools, pool, call)
 
-    monkeypatch.setattr(client, "encode_message", record_call)
+    def run_call_when_allowed(pools, call):
+        calls.may_run.wait()
+        run_call(pools, call)
+
+    monkeypatch.setattr(ThreadPools, "_start_call", record_call)
+    monkeypatch.setattr(ThreadPools, "_run_call", run_call_when_allowed)
     return calls

@@ -191,13 +191,15 @@ async def test_query_of_many_files_finds_each_state_after_a_restart(open_store, 
     assert store.counters["lost_files"] == 1
 
 
-async def test_queued_chunks_share_a_sync_and_only_the_corrupt_one_is_refused(open_store, monkeypatch):
+async def test_queued_chunks_share_a_sync_and_only_the_corrupt_one_is_refused(
+    open_store, started_calls, monkeypatch
+):
     store, sample = await open_store(), SampleFile(size=60 * BLOCK_BYTES)
     writes = [sample.create_chunk(index, index + 1) for index in range(60)]
     writes[40] = (writes[40][0], replace(writes[40][1], payload=bytes(BLOCK_BYTES)))
     sync_file = Mock(wraps=os.fsync)
     monkeypatch.setattr(os, "fdatasync", sync_file, raising=False)
-    custodies = await asyncio.gather(*(store.write_chunk(*write) for write in writes))
+    custodies = await started_calls.gather_queued(*(store.write_chunk(*write) for write in writes))
     assert 0 < sync_file.call_count < 20
     assert [index for index, custody in enumerate(custodies) if custody.refusal] == [40]
     assert [index for index, custody in enumerate(custodies) if index not in custody.blocks] == [40]

@@ -1,6 +1,5 @@
 """The order in which queued writes and queries start when every thread of their pool is busy."""
 
-import asyncio
 import itertools
 
 from msgspec.structs import replace
@@ -24,8 +23,8 @@ def create_writes(image_id, urgency, age_s):
         yield replace(chunk, file=file, age_s=age_s + index / 10), data
 
 
-async def write_concurrently(store, writes):
-    custodies = await asyncio.gather(*itertools.starmap(store.write_chunk, writes))
+async def write_concurrently(store, writes, started_calls):
+    custodies = await started_calls.gather_queued(*itertools.starmap(store.write_chunk, writes))
     assert all(custody.is_complete for custody in custodies)
 
 
@@ -35,7 +34,9 @@ def list_image_order(chunks):
 
 async def test_queued_fresh_chunks_start_oldest_image_first(open_store, started_calls):
     old_writes = list(create_writes("old", Urgency.FRESH, 50.0))
-    await write_concurrently(await open_store(), [*create_writes("new", Urgency.FRESH, 0.0), *old_writes])
+    await write_concurrently(
+        await open_store(), [*create_writes("new", Urgency.FRESH, 0.0), *old_writes], started_calls
+    )
     assert list_image_order(list_started_chunks(started_calls)) == ["new", "old", "new"]
     expected_chunks = [chunk for chunk, _ in old_writes]
     assert [
@@ -45,7 +46,7 @@ async def test_queued_fresh_chunks_start_oldest_image_first(open_store, started_
 
 async def test_bulk_writes_start_after_queued_fresh_writes(open_store, started_calls):
     writes = [*create_writes("fresh", Urgency.FRESH, 0.0), *create_writes("backlog", Urgency.BACKLOG, 100.0)]
-    await write_concurrently(await open_store(), writes)
+    await write_concurrently(await open_store(), writes, started_calls)
     assert list_image_order(list_started_chunks(started_calls)) == ["fresh", "backlog"]
 
 
@@ -54,10 +55,10 @@ async def test_queued_queries_start_in_ascending_order(open_store, started_calls
     samples, manifest = await store_image(store)
     started_calls.clear()
     later_queries = [store.get_custody([samples[0].key], order=3.0) for _ in range(FILE_COUNT)]
-    await asyncio.gather(
+    await started_calls.gather_queued(
         *later_queries,
         store.confirm_share(manifest, False, {}, order=2.0),
         store.get_custody([samples[1].key], order=1.0),
     )
-    subjects = [arguments[0] for _, arguments in started_calls if arguments]
+    subjects = [arguments[name == "confirm_share"] for name, arguments in started_calls if arguments]
     assert subjects.index([samples[1].key]) + 1 == subjects.index(manifest) < FILE_COUNT

@@ -1,6 +1,6 @@
 """The relay process.
 
-The workers and the store take longest to become ready, so their processes start before this process imports
+The workers and the store take longest to become ready, so they start before this process has imported
 the transport and the HTTP server (journal/site-recovery.md).
 """
 
@@ -12,9 +12,9 @@ from pathlib import Path
 
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.node.allocator import retain_freed_buffers
-from polaris_relay.node.store_process import run_store_process
 from polaris_relay.pipeline.pool import WorkerPool
 from polaris_relay.runtime.host import get_core_count
+from polaris_relay.storage.file_store import FileStore
 
 
 async def run_relay(config: ClusterConfig, node_name: str) -> None:
@@ -31,7 +31,7 @@ async def run_relay(config: ClusterConfig, node_name: str) -> None:
             asyncio.to_thread(importlib.import_module, "polaris_relay.node.relay_server")
         )
         store = await stack.enter_async_context(
-            run_store_process(node_name, Path(node.data_directory), capacity_bytes)
+            await FileStore.open(Path(node.data_directory), capacity_bytes)
         )
         relay_server = await import_task
         gc.freeze()  # Excludes these imports from collections too, as `start_periodic_collection` does.

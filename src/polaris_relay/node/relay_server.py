@@ -15,7 +15,7 @@ from polaris_relay.storage.file_store import FileStore
 async def serve_relay(
     config: ClusterConfig, node_name: str, store: FileStore, pool: WorkerPool | None
 ) -> None:
-    """Serve until cancelled. Raises RuntimeError, in an ExceptionGroup, if the store process exits."""
+    """Serve until cancelled."""
     async with asyncio.TaskGroup() as tasks, contextlib.AsyncExitStack() as stack:
         driver = RelayDriver(config, node_name, store, pool, tasks)
         await driver.mesh.start()
@@ -34,5 +34,4 @@ async def serve_relay(
             list_channels=driver.mesh.get_channel_statuses,
         )
         await stack.enter_async_context(serve_application(app, config, node_name))
-        await store.wait_until_stopped()
-        raise RuntimeError("the store process exited")
+        await asyncio.Event().wait()

@@ -1,115 +1,132 @@
-"""The asyncio interface to a relay's files. Each operation is one call to a thread of the store process.
+"""The asyncio interface to a relay's files. Each operation is one call in a thread of the store's pools.
 
 A cancelled call may still take effect. Calls that wait for a thread start in ascending `order`.
 """
 
 import asyncio
 import contextlib
-import itertools
-import socket
+import fcntl
 import time
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
-from typing import TypeVar, TypeVarTuple
 
-from msgspec.structs import replace
+from cachetools import FIFOCache
 
 from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, Refusal, Urgency
+from polaris_relay.model.durable import create_directory, open_descriptor
 from polaris_relay.model.errors import CorruptDataError, PolarisError, RetryableError
-from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
+from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import Share, ShareClaims, ShareRule, StorageFault
 from polaris_relay.runtime.tasks import TaskSet
-from polaris_relay.storage.files.disk_space import DiskSpace
+from polaris_relay.storage.files import shares
+from polaris_relay.storage.files.chunk_store import ChunkStore
+from polaris_relay.storage.files.digests import Buffer
 from polaris_relay.storage.files.forwarding_cache import ForwardingCache
-from polaris_relay.storage.process.channel import PoolName
-from polaris_relay.storage.process.client import StoreClient
-from polaris_relay.storage.process.group_writer import GroupWriter
-from polaris_relay.storage.process.server import StoreOperations, share_payload
+from polaris_relay.storage.files.maintenance import Maintenance
+from polaris_relay.storage.files.small_files import SmallFileWriter
+from polaris_relay.storage.files.upload import Upload
+from polaris_relay.storage.reserve import SpaceReserve
+from polaris_relay.storage.space import is_needed_for_alerts
+from polaris_relay.storage.thread_pools import PoolName, ThreadPools
 
 MAINTENANCE_INTERVAL_S = 1.0
-_CLOSE_POLL_INTERVAL_S = 0.005
-_UPLOAD_PART_BYTES = 32 * BLOCK_BYTES
-_MAX_PATHS_PER_CALL = 32
+_RESERVE_BYTES = 4 * 1024**2
+_MAX_TRACKED_READOUTS = 256
 _PATH_LOOKUP_ORDER = -1.0
 """Below the default `order`, so that a pipeline run does not wait for queued chunk reads."""
-
-T = TypeVar("T")
-Arguments = TypeVarTuple("Arguments")
 
 
 class FileStore:
     """Unless stated otherwise, a method raises RetryableError (or StorageFullError) on an I/O error."""
 
-    def __init__(self, client: StoreClient, directory: Path, capacity_bytes: int | None) -> None:
-        """Use `open`."""
-        self._client = client
-        self._space = DiskSpace(directory, capacity_bytes, lambda: client.used_bytes)
-        self._writer = GroupWriter(client)
+    def __init__(self, pools: ThreadPools, directory: Path, capacity_bytes: int | None) -> None:
+        """Use `open`. This blocks, also while another store has `directory` open."""
+        with contextlib.ExitStack() as resources:
+            create_directory(directory)
+            fcntl.flock(resources.enter_context(open_descriptor(directory)), fcntl.LOCK_EX)
+            reserve = SpaceReserve(directory, _RESERVE_BYTES)
+            reserve.maintain()
+            self._store = resources.enter_context(contextlib.closing(ChunkStore(directory, capacity_bytes)))
+            self._maintenance = Maintenance(self._store, reserve)
+            self._resources = resources.pop_all()
+        self._pools = pools
+        self._small_files = SmallFileWriter(self._store)
         self._cache = ForwardingCache()
-        self._upload_ids = itertools.count()
+        self._readouts: FIFOCache[ObjectKey, float] = FIFOCache(_MAX_TRACKED_READOUTS)
         self._tasks = TaskSet(is_essential=True)
-        self._tasks.start_task(self._run_maintenance())
 
     @classmethod
-    async def open(cls, control: socket.socket, directory: Path, capacity_bytes: int | None) -> "FileStore":
-        """Open or create the store, with `serve_store` at the other end of `control`.
-
-        `capacity_bytes` limits its files; None means the file system's space.
-        """
-        client = StoreClient(control)
+    async def open(cls, directory: Path, capacity_bytes: int | None = None) -> "FileStore":
+        """Open or create the store. `capacity_bytes` limits its files; None means the file system's space."""
+        pools = ThreadPools()
         try:
-            await client.open_channels()
-            await client.submit_call(
-                PoolName.QUERY, StoreOperations.open_store, directory, capacity_bytes
-            ).result
+            store = await pools.submit_call(PoolName.QUERY, cls, pools, directory, capacity_bytes)
         except BaseException:
-            client.disconnect()
+            pools.stop()
             raise
-        return cls(client, directory, capacity_bytes)
+        store._tasks.start_task(store._run_maintenance())
+        return store
+
+    async def __aenter__(self) -> "FileStore":
+        return self
+
+    async def __aexit__(self, *exception_details: object) -> None:
+        await self.close()
 
     async def close(self) -> None:
+        """Wait for the running calls, and fail the others."""
         await self._tasks.close()
-        while self._client.has_running_calls:
-            await asyncio.sleep(_CLOSE_POLL_INTERVAL_S)
-        if not self._client.is_stopped.is_set():
-            await self._run_in_pool(PoolName.QUERY, StoreOperations.close_store)
-            self._client.disconnect()
-
-    async def wait_until_stopped(self) -> None:
-        """Return when the store is closed or its process has exited."""
-        await self._client.is_stopped.wait()
+        self._pools.stop()
+        await asyncio.to_thread(self._pools.join_threads)
+        await asyncio.to_thread(self._resources.close)
 
     @property
     def manifests(self) -> SequenceSet:
-        return self._client.manifests
+        return self._store.index.summary.manifests
 
     @property
     def claims(self) -> ShareClaims:
         """The shares that were confirmed, and of whose object no file has been lost since."""
-        return self._client.claims
+        return self._store.index.summary.claims
 
     @property
     def faults(self) -> tuple[StorageFault, ...]:
-        return self._client.faults
+        return self._store.faults.list_faults()
 
     @property
     def free_bytes(self) -> int:
-        return self._space.measure_usage().free_bytes
+        return self._store.space.measure_usage().free_bytes
 
     @property
     def capacity_bytes(self) -> int:
-        return self._space.measure_usage().capacity_bytes
+        return self._store.space.measure_usage().capacity_bytes
 
     @property
     def counters(self) -> dict[str, int]:
-        return self._client.counters
+        return self._store.counters.values.copy()
 
     async def write_chunk(self, chunk: Chunk, data: ChunkData) -> FileCustody:
-        """Verify and store `chunk`, and return every block now held. A failure is a refusal, not an error."""
-        custody = await self._writer.write_chunk(chunk, data)
+        """Verify and store `chunk`, and return every block now held. A failure is a refusal, not an error.
+
+        The queued chunks of a file share one sync, as do single-block files that alerts do not depend on.
+        Queued fresh chunks are written oldest image first.
+        """
+        pool, order = PoolName.BULK_WRITE, 0.0
+        if chunk.urgency is Urgency.FRESH:
+            pool = PoolName.URGENT_WRITE
+            order = self._readouts.setdefault(chunk.file.object_key, time.monotonic() - chunk.age_s)
+        is_small = chunk.file.block_count == 1 and not is_needed_for_alerts(chunk.urgency)
+        custody = await self._pools.submit_item(
+            pool,
+            self._small_files.write_files if is_small else self._store.write_chunks,
+            (chunk, data),
+            batch_key=(None if is_small else chunk.file, chunk.urgency),
+            payload_bytes=chunk.size,
+            order=order,
+        )
         if custody.refusal is Refusal.CHECKSUM_MISMATCH:
             self._cache.remove_files({chunk.file})
         return custody
@@ -119,35 +136,33 @@ class FileStore:
         if custody.is_durable and custody.refusal is None:
             self._cache.add_chunk(chunk, data, time.monotonic())
 
-    async def write_file(self, file: FileKey, body: AsyncIterator[bytes | bytearray | memoryview]) -> None:
-        """Store `body` durably as `file`.
+    async def write_file(self, file: FileKey, parts: AsyncIterator[Buffer]) -> None:
+        """Store `parts` durably as `file`. Each part is written while the next one arrives.
 
-        Raises CorruptDataError if its size or digest differs. Other bytes under its name are kept too.
+        Raises CorruptDataError if their size or digest differs. Other bytes under the name are kept too.
         """
-        upload_id = next(self._upload_ids)
-        last_write = None
-        pool = PoolName.URGENT_WRITE
-        buffer, received_bytes = bytearray(), 0
+        upload, pool = Upload(self._store, file), PoolName.URGENT_WRITE
+        last_part: Buffer = b""
+        last_call: asyncio.Future[None] | None = None
+        received_bytes = 0
         try:
-            async for part in body:
+            async for part in parts:
                 received_bytes += len(part)
                 if received_bytes > file.size:
                     raise CorruptDataError(f"body is longer than declared: file={file} size={file.size}")
-                buffer += part
-                if len(buffer) >= _UPLOAD_PART_BYTES and received_bytes < file.size:
-                    size = len(buffer) - len(buffer) % BLOCK_BYTES
-                    blocks = share_payload(memoryview(buffer)[:size])
-                    last_write = self._run_in_pool(
-                        pool, StoreOperations.write_upload_part, upload_id, file, blocks
-                    )
-                    await asyncio.shield(last_write)
-                    buffer = buffer[size:]
-            await self._run_in_pool(
-                pool, StoreOperations.finish_upload, upload_id, file, share_payload(buffer)
-            )
+                if last_call is not None:
+                    await asyncio.shield(last_call)
+                if received_bytes < file.size:
+                    last_call = self._pools.submit_call(pool, upload.write_part, part)
+                elif part:
+                    last_part = part
+            if last_call is not None:
+                await asyncio.shield(last_call)
+            last_call = self._pools.submit_call(pool, upload.finish_file, last_part)
+            await asyncio.shield(last_call)
         except BaseException:
-            if last_write is not None:
-                await asyncio.shield(self._abort_upload(upload_id, last_write))
+            if last_call is not None:
+                await asyncio.shield(self._abort_upload(upload, last_call))
             raise
 
     async def read_chunk(self, chunk: Chunk) -> ChunkData | None:
@@ -158,14 +173,14 @@ class FileStore:
         if data := self._cache.take_chunk(chunk):
             return data
         pool = PoolName.URGENT_READ if chunk.urgency is Urgency.FRESH else PoolName.BULK_READ
-        return await self._run_in_pool(pool, StoreOperations.read_chunk, replace(chunk, forwarding=None))
+        return await self._pools.submit_call(pool, self._store.read_chunk, chunk)
 
     async def get_custody(
         self, files: Iterable[FileKey], accepts_transit: bool = True, *, order: float = 0.0
     ) -> list[FileCustody]:
         """Return each file's durable blocks or, with `accepts_transit`, its transit copy if that has more."""
-        return await self._run_in_pool(
-            PoolName.QUERY, StoreOperations.get_custody, list(files), accepts_transit, order=order
+        return await self._pools.submit_call(
+            PoolName.QUERY, self._store.get_custody, list(files), accepts_transit, order=order
         )
 
     async def get_path(self, file: FileKey) -> Path | None:
@@ -173,18 +188,14 @@ class FileStore:
 
         Look-ups that wait for a thread share one call.
         """
-        return await self._client.call_in_batch(
-            PoolName.URGENT_READ,
-            StoreOperations.get_paths,
-            file,
-            max_item_count=_MAX_PATHS_PER_CALL,
-            order=_PATH_LOOKUP_ORDER,
+        return await self._pools.submit_item(
+            PoolName.URGENT_READ, self._store.get_paths, file, order=_PATH_LOOKUP_ORDER
         )
 
     async def verify_file(self, file: FileKey) -> bool:
         """Read `file` from the device. Returns False if it is absent, quarantined, or lost corrupt blocks."""
         self._cache.remove_files({file})
-        return await self._run_in_pool(PoolName.VERIFICATION, StoreOperations.verify_file, file)
+        return await self._pools.submit_call(PoolName.VERIFICATION, self._store.verify_file, file)
 
     async def confirm_share(
         self, manifest: Manifest, verify: bool, candidates: dict[ShareRule, RangeSet], *, order: float = 0.0
@@ -195,37 +206,28 @@ class FileStore:
         as a fault: a file with one is not held, and nothing is claimed if the manifest has one.
         """
         pool = PoolName.VERIFICATION if verify else PoolName.QUERY
-        return await self._run_in_pool(
-            pool, StoreOperations.confirm_share, manifest, verify, candidates, order=order
+        return await self._pools.submit_call(
+            pool, shares.confirm_share, self._store, manifest, verify, candidates, order=order
         )
 
     async def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
-        return await self._run_in_pool(PoolName.QUERY, StoreOperations.get_manifest, sequence)
+        return await self._pools.submit_call(PoolName.QUERY, shares.get_manifest, self._store, sequence)
 
     async def delete_files(self, files: Iterable[FileKey], evicted: SequenceSet = EMPTY_SEQUENCES) -> None:
         """Record the manifests `evicted`, and delete every copy of exactly `files`. Works on a full disk."""
         files = list(files)
         self._cache.remove_files(set(files))
-        await self._run_in_pool(PoolName.QUERY, StoreOperations.delete_files, files, evicted)
+        await self._pools.submit_call(PoolName.QUERY, shares.delete_files, self._store, files, evicted)
 
-    def _run_in_pool(
-        self,
-        pool: PoolName,
-        method: Callable[[StoreOperations, *Arguments], T],
-        *arguments: *Arguments,
-        order: float = 0.0,
-    ) -> "asyncio.Future[T]":
-        return self._client.submit_call(pool, method, *arguments, order=order).result
-
-    async def _abort_upload(self, upload_id: int, last_write: "asyncio.Future[None]") -> None:
+    async def _abort_upload(self, upload: Upload, last_call: "asyncio.Future[None]") -> None:
         with contextlib.suppress(PolarisError):
-            await last_write
-        await self._run_in_pool(PoolName.URGENT_WRITE, StoreOperations.abort_upload, upload_id)
+            await last_call
+        with contextlib.suppress(PolarisError):  # The next start deletes the temporary file.
+            await self._pools.submit_call(PoolName.URGENT_WRITE, upload.close)
 
     async def _run_maintenance(self) -> None:
-        while not self._client.is_stopped.is_set():
+        while True:
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
-            self._client.release_idle_memory()
             self._cache.remove_expired_blocks(time.monotonic())
             with contextlib.suppress(RetryableError):
-                await self._run_in_pool(PoolName.QUERY, StoreOperations.run_maintenance)
+                await self._pools.submit_call(PoolName.QUERY, self._maintenance.run_cycle)

@@ -122,7 +122,10 @@ class ChunkStore:
                 self._report_failure(error, chunk.file)
                 return None
 
-    def get_path(self, file: FileKey) -> Path | None:
+    def get_paths(self, files: list[FileKey]) -> list[Path | None]:
+        return list(map(self._get_path, files))
+
+    def _get_path(self, file: FileKey) -> Path | None:
         with self.locks.get_lock(file):
             try:
                 if path := self.complete.find_path(file):

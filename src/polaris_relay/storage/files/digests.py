@@ -40,21 +40,26 @@ class FileDigests(NamedTuple):
 
 
 class FileHasher:
-    """Computes FileDigests from consecutive parts. Every part but the last must be whole blocks."""
+    """Computes FileDigests from consecutive parts of any size."""
 
     def __init__(self) -> None:
         self._size = 0
         self._hasher = blake3()
         self._block_digests = bytearray()
+        self._incomplete_block = b""
 
     def add_part(self, part: Buffer) -> None:
-        if part:
-            self._size += len(part)
-            self._hasher.update(part)
-            self._block_digests += compute_block_digests(part)
+        self._size += len(part)
+        self._hasher.update(part)
+        view = memoryview(self._incomplete_block + part if self._incomplete_block else part)
+        if whole_bytes := len(view) - len(view) % BLOCK_BYTES:
+            self._block_digests += compute_block_digests(view[:whole_bytes])
+        self._incomplete_block = bytes(view[whole_bytes:])
 
     def get_digests(self) -> FileDigests:
-        block_digests = bytes(self._block_digests) or compute_block_digests(b"")
+        block_digests = bytes(self._block_digests)
+        if self._incomplete_block or not self._size:
+            block_digests += compute_block_digests(self._incomplete_block)
         return FileDigests(self._size, self._hasher.digest(), block_digests)
 
 

@@ -1,4 +1,4 @@
-"""Chunks that have just become durable, kept so that forwarding them needs no call to the store process.
+"""Chunks that have just become durable, kept so that forwarding them needs no read of the file.
 
 A block leaves the cache when it is read, so the cache is almost empty while the next hop keeps up.
 

@@ -43,8 +43,7 @@ class Upload:
         self._resources.close()
 
     def write_part(self, part: Buffer) -> None:
-        """Append `part`, which is whole blocks unless it is the last."""
-        if self._offset == 0 and self._store.is_upload_needed(self._file):
+        if self._offset == 0 and self._descriptor is None and self._store.is_upload_needed(self._file):
             self._descriptor = self._create_file()
         self._hasher.add_part(part)
         if self._descriptor is not None:

@@ -1,1 +1,0 @@
-"""Calls from a relay's event loop to the process that runs its file store."""

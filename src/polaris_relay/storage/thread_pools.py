@@ -1,0 +1,204 @@
+"""The threads that run a file store's blocking calls for the event loop.
+
+A thread that finishes a call starts the next one itself, so a busy event loop leaves no thread idle.
+
+Invariants:
+- The calls of a pool start in ascending `order`, then in the order in which they were made.
+- No bulk write starts while an urgent write is queued.
+- No item waits for its batch to fill, so batches form only while every thread of their pool is busy.
+"""
+
+import asyncio
+import enum
+import heapq
+import itertools
+import threading
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass, field
+from queue import SimpleQueue
+from typing import Any, TypeVar, TypeVarTuple
+
+from polaris_relay.model.durable import convert_os_error
+from polaris_relay.model.errors import PolarisError, RetryableError
+
+MAX_BATCH_ITEMS = 64
+MAX_BATCH_BYTES = 4 * 1024**2
+_CLOSED_MESSAGE = "the file store is closed"
+
+T = TypeVar("T")
+Item = TypeVar("Item")
+Arguments = TypeVarTuple("Arguments")
+
+
+class PoolName(enum.Enum):
+    """Each pool has its own threads, so that none queues behind the syncs or long reads of another."""
+
+    URGENT_WRITE = enum.auto()
+    URGENT_READ = enum.auto()
+    BULK_WRITE = enum.auto()
+    BULK_READ = enum.auto()
+    QUERY = enum.auto()
+    VERIFICATION = enum.auto()
+
+
+THREAD_COUNTS = {
+    PoolName.URGENT_WRITE: 8,
+    PoolName.URGENT_READ: 4,
+    PoolName.BULK_WRITE: 8,
+    PoolName.BULK_READ: 4,
+    PoolName.QUERY: 8,
+    PoolName.VERIFICATION: 4,
+}
+
+
+@dataclass(eq=False, slots=True)
+class Call:
+    function: Callable[..., Any]
+    arguments: tuple[Any, ...]
+    """The only argument of a batch is the list of its items."""
+    futures: list["asyncio.Future[Any]"]
+    """A batch has one future for each item."""
+    batch_key: Hashable = None
+    payload_bytes: int = 0
+
+    def set_results(self, results: list[Any]) -> None:
+        for future, result in zip(self.futures, results, strict=True):
+            if not future.cancelled():
+                future.set_result(result)
+
+    def set_error(self, error: Exception) -> None:
+        for future in self.futures:
+            if not future.cancelled():
+                future.set_exception(error)
+
+
+@dataclass
+class _Pool:
+    idle_count: int
+    queued_calls: list[tuple[float, int, Call]] = field(default_factory=list)
+    """A heap of (order, arrival index, call)."""
+    started_calls: SimpleQueue[Call | None] = field(default_factory=SimpleQueue)
+    """Calls for which a thread is reserved. None ends one thread."""
+
+
+class ThreadPools:
+    """Methods run on the event loop. An OSError of a call is raised as a RetryableError."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._mutex = threading.Lock()
+        self._pools = {name: _Pool(count) for name, count in THREAD_COUNTS.items()}
+        self._open_batches: dict[Hashable, Call] = {}
+        self._arrival_indexes = itertools.count()
+        self._is_closed = False
+        self._threads = [
+            threading.Thread(target=self._run_thread, args=(pool,), name=name.name.lower(), daemon=True)
+            for name, pool in self._pools.items()
+            for _ in range(pool.idle_count)
+        ]
+        for thread in self._threads:
+            thread.start()
+
+    def submit_call(
+        self, name: PoolName, function: Callable[[*Arguments], T], *arguments: *Arguments, order: float = 0.0
+    ) -> "asyncio.Future[T]":
+        """Queue a call. Cancelling its future prevents the call only until it starts."""
+        future: asyncio.Future[T] = self._loop.create_future()
+        with self._mutex:
+            self._queue_call(name, Call(function, arguments, [future]), order)
+        return future
+
+    def submit_item(
+        self,
+        name: PoolName,
+        function: Callable[[list[Item]], list[T]],
+        item: Item,
+        *,
+        batch_key: Hashable = None,
+        payload_bytes: int = 0,
+        order: float,
+    ) -> "asyncio.Future[T]":
+        """Add `item` to a queued call of `function` with the same `batch_key`, or queue a new call.
+
+        The first item of a batch sets its `order`.
+        """
+        key = (function, batch_key)
+        future: asyncio.Future[T] = self._loop.create_future()
+        with self._mutex:
+            call = self._open_batches.get(key)
+            if (
+                call is None
+                or len(call.futures) >= MAX_BATCH_ITEMS
+                or call.payload_bytes + payload_bytes > MAX_BATCH_BYTES
+            ):
+                self._queue_call(name, Call(function, ([item],), [future], key, payload_bytes), order)
+            else:
+                call.arguments[0].append(item)
+                call.futures.append(future)
+                call.payload_bytes += payload_bytes
+        return future
+
+    def stop(self) -> None:
+        """Fail the queued calls, and end each thread after its current call."""
+        with self._mutex:
+            self._is_closed = True
+            self._open_batches.clear()
+            for name, pool in self._pools.items():
+                while pool.queued_calls:
+                    pool.queued_calls.pop()[-1].set_error(RetryableError(_CLOSED_MESSAGE))
+                for _ in range(THREAD_COUNTS[name]):
+                    pool.started_calls.put(None)
+
+    def join_threads(self) -> None:
+        """Block until the running calls have returned. It follows `stop`, outside the event loop."""
+        for thread in self._threads:
+            thread.join()
+
+    def _queue_call(self, name: PoolName, call: Call, order: float) -> None:
+        if self._is_closed:
+            raise RetryableError(_CLOSED_MESSAGE)
+        if call.batch_key is not None:
+            self._open_batches[call.batch_key] = call
+        heapq.heappush(self._pools[name].queued_calls, (order, next(self._arrival_indexes), call))
+        self._start_calls(self._pools[name])
+
+    def _start_calls(self, pool: _Pool) -> None:
+        """Start the calls that a new call or a newly idle thread of `pool` allows."""
+        bulk_pool = self._pools[PoolName.BULK_WRITE]
+        if pool is not bulk_pool:
+            self._fill_pool(pool)
+        if not self._pools[PoolName.URGENT_WRITE].queued_calls:
+            self._fill_pool(bulk_pool)
+
+    def _fill_pool(self, pool: _Pool) -> None:
+        while pool.queued_calls and pool.idle_count:
+            call = heapq.heappop(pool.queued_calls)[-1]
+            if self._open_batches.get(call.batch_key) is call:
+                del self._open_batches[call.batch_key]
+            if not all(future.cancelled() for future in call.futures):
+                self._start_call(pool, call)
+
+    def _start_call(self, pool: _Pool, call: Call) -> None:
+        pool.idle_count -= 1
+        pool.started_calls.put(call)
+
+    def _run_thread(self, pool: _Pool) -> None:
+        while call := pool.started_calls.get():
+            self._run_call(call)
+            del call  # An idle thread references no payload.
+            with self._mutex:
+                pool.idle_count += 1
+                self._start_calls(pool)
+
+    def _run_call(self, call: Call) -> None:
+        try:
+            result = call.function(*call.arguments)
+        except OSError as error:
+            converted = convert_os_error(error, f"files ({call.function.__name__})")
+            self._loop.call_soon_threadsafe(call.set_error, converted)
+        except Exception as error:
+            self._loop.call_soon_threadsafe(call.set_error, error)
+            if not isinstance(error, PolarisError):
+                raise  # The store's state is unknown, and `threading.excepthook` ends a node.
+        else:
+            self._loop.call_soon_threadsafe(call.set_results, [result] if call.batch_key is None else result)
