@@ -57,3 +57,10 @@ The refill of an evicted image started when free space passed a threshold, whate
 the space below the threshold, the image left the acquisition window, and its remaining files arrived with no share query. They used space and
 were claimed by nobody, so nothing could be evicted and the camera's next upload waited. A refill now starts only if the threshold holds after
 it, and files that arrive for an evicted image are confirmed. The first change also ends a cycle of eviction and refill that small disks had.
+
+## A reference with one copy
+
+In two of about 5,000 schedules, a host at `base` died with the only local copy of a reference file, the summit had lost its own, and the ocean
+was cut, so no alerts came. A reference counted as distributed with one copy, and the second followed as a move, which waited for every relay:
+with a dead host it was never made. Making two copies a condition of the receipt would have withdrawn every reference's receipt at each relay
+restart. Instead only the distribution of a new reference waits for the second copy, and copies are made among the relays that answer.

@@ -194,3 +194,32 @@ def test_replica_that_resumes_after_a_long_pause_deletes_nothing(monkeypatch, de
     cluster.scheduler.advance_clock(5.0)
     assert all(map(relay.disk.holds_file, files)) and cluster.checker.eviction_count == 0
     assert all(sequence in holdings.receipts for holdings in list_holdings(cluster, "summit"))
+
+
+def count_copies(cluster, site, submission):
+    disks = [relay.disk for relay in cluster.relays.values() if relay.site == site and relay.is_running]
+    return [sum(disk.holds_file(file) for disk in disks) for file in submission.files.values()]
+
+
+@pytest.mark.parametrize("dead_relay", [None, "base-relay-0"])
+def test_reference_is_distributed_only_when_two_relays_of_each_processing_site_have_it(dead_relay):
+    cluster = create_cluster(relay_count=3)
+    if dead_relay:
+        cluster.relays[dead_relay].crash_process()
+        cluster.scheduler.advance_clock(3.0)
+    submission = cluster.submit_object(ObjectKind.REFERENCE)
+    state = cluster.ledgers[SUMMIT].machine.state
+    cluster.wait_until(lambda: len(state.distributed) == 2, "the distribution", timeout_s=5.0)
+    assert min(count_copies(cluster, "base", submission) + count_copies(cluster, "main", submission)) == 2
+
+
+def test_site_copies_its_references_again_when_it_gives_up_a_relay():
+    cluster = create_cluster(relay_count=3, relay_replacement_timeout_s=3.0)
+    (reference,) = cluster.camera.submissions
+    next(
+        relay for relay in cluster.relays.values() if relay.site == "base" and relay.disk.blocks
+    ).crash_process()
+    assert min(count_copies(cluster, "base", reference)) == 1
+    cluster.wait_until(
+        lambda: count_copies(cluster, "base", reference) == [2, 2], "second copies", timeout_s=10.0
+    )

@@ -77,7 +77,7 @@ class Custodian:
         self.acquirer.handle_tick(state.view, now, is_active=state.replicas.is_active)
         self._evictor.handle_tick(now)
         if state.replicas.is_active:
-            self._rebalancer.handle_tick(now)
+            self._rebalancer.handle_tick(state.inventories.get_inventory(state.site).under_replicated, now)
             self._scrubber.handle_tick(now)
         else:
             self._scrubber.scrub_batch(now)

@@ -17,6 +17,7 @@ from polaris_relay.model.custody_messages import EvictionNotice, RelayReport, Re
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import FileEntry, Manifest
 from polaris_relay.model.network import NetworkView
+from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import NO_CLAIMS, ShareClaims, StorageFault, join_sequences
 from polaris_relay.storage.space import get_reserved_bytes
@@ -145,6 +146,24 @@ class SiteHoldings:
         if not claims or not all(relay_claims.has_share(manifest.sequence) for relay_claims in claims):
             return []
         return self._calculator.list_unclaimed_entries(manifest)
+
+    def assign_shares(self, manifest: Manifest) -> dict[str, RangeSet]:
+        """Return the share that each answering relay should hold."""
+        placement, site = self._context.placement, self._context.site
+        return placement.assign_shares(
+            site, manifest, tuple(placement.list_relays(site)), self.absent_relays
+        )[1]
+
+    def find_under_replicated(self, references: SequenceSet) -> SequenceSet:
+        """Return those of `references` that are held, and of which an answering relay lacks its own copy."""
+        found = []
+        for manifest in filter(
+            None, map(self._manifests.get_manifest, references and references & self.receipts)
+        ):
+            claimed = self._calculator.list_shares(manifest)
+            if any(share - claimed[relay] for relay, share in self.assign_shares(manifest).items()):
+                found.append(manifest.sequence)
+        return SequenceSet.from_numbers(found)
 
     def find_fault(self, key: ObjectKey) -> tuple[str, StorageFault] | None:
         """Return a relay that has a storage error for the object, and that error."""

@@ -4,6 +4,7 @@ Invariants:
 - A relay releases a file only after the file's owners have read their copies from disk again.
 - A ledger releases files only if every relay has replied with that ledger's own layout. Two replicas whose
   configurations differ therefore cannot each delete the copy that the other relies on.
+- While a relay is absent, only references are copied, and nothing is released.
 """
 
 import itertools
@@ -18,7 +19,7 @@ from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.custody_messages import FileRequest, ReleaseFiles, Urgency
 from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.ranges import RangeSet
-from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 
 WINDOW_OBJECTS = 16
 QUERY_INTERVAL_S = 0.5
@@ -43,13 +44,24 @@ class Rebalancer:
         self._layout = tuple(context.placement.list_relays(context.site))
         self._running: set[SequenceNumber] = set()
         self._next_query_time = 0.0
+        self._absent_relays: tuple[str, ...] = ()
+        self._copied = EMPTY_SEQUENCES
+        """References that have all the copies that are possible without `_absent_relays`."""
 
-    def handle_tick(self, now: float) -> None:
-        if now < self._next_query_time or not self._holdings.has_all_relays:
+    def handle_tick(self, under_replicated: SequenceSet, now: float) -> None:
+        """`under_replicated` are new references, whose second copies do not wait for an absent relay."""
+        if now < self._next_query_time:
             return
         self._next_query_time = now + QUERY_INTERVAL_S
-        misplaced = self._holdings.misplaced - self._images.without_local_batch
-        ordered = itertools.chain(misplaced & self._manifests.references, misplaced)
+        holdings, misplaced = self._holdings, EMPTY_SEQUENCES
+        if holdings.absent_relays != self._absent_relays:
+            self._absent_relays, self._copied = holdings.absent_relays, EMPTY_SEQUENCES
+        if holdings.has_all_relays:
+            misplaced = holdings.misplaced - self._images.without_local_batch
+        elif holdings.is_settled and self._context.site in self._context.config.processing_sites:
+            self._copied &= holdings.receipts
+            misplaced = (holdings.misplaced & self._manifests.references) - self._copied
+        ordered = itertools.chain(under_replicated, misplaced & self._manifests.references, misplaced)
         for sequence in itertools.islice(ordered, WINDOW_OBJECTS):
             if sequence not in self._running and (manifest := self._manifests.get_manifest(sequence)):
                 self._running.add(sequence)
@@ -60,9 +72,11 @@ class Rebalancer:
         self._running.discard(manifest.sequence)
         if any(reply.report.layout != self._layout for reply in result.replies.values()):
             return
-        _, assigned = self._context.placement.assign_shares(self._context.site, manifest, self._layout, ())
+        assigned = self._holdings.assign_shares(manifest)
         if not all(set(indexes) <= set(shares.get(relay, ())) for relay, indexes in assigned.items()):
             self._request_copies(result, assigned, now)
+        elif not self._holdings.has_all_relays:
+            self._copied = self._copied.with_number(manifest.sequence)
         elif is_verified:
             self._release_surplus(result, assigned)
         elif manifest.sequence in self._holdings.misplaced:

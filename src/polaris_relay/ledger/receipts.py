@@ -91,15 +91,22 @@ class ReceiptCalculator:
 
     def list_unclaimed_entries(self, manifest: Manifest) -> list[FileEntry]:
         unclaimed = RangeSet.from_range(0, len(manifest.entries))
+        for share in self.list_shares(manifest).values():
+            unclaimed -= share
+        return [manifest.entries[index] for index in unclaimed]
+
+    def list_shares(self, manifest: Manifest) -> dict[str, RangeSet]:
+        """Return the indexes of the entries that each relay claims."""
+        claimed: dict[str, RangeSet] = {}
         shares_by_rule: dict[ShareRule, dict[str, RangeSet]] = {}
         for relay, claims in self._claims.items():
-            unclaimed -= claims.itemized.get(manifest.sequence, EMPTY_RANGES)
+            claimed[relay] = claims.itemized.get(manifest.sequence, EMPTY_RANGES)
             for rule in claims.list_rules(manifest.sequence)[:1]:
                 if rule not in shares_by_rule:
                     _, shares = self._placement.assign_shares(self._site, manifest, rule.layout, rule.absent)
                     shares_by_rule[rule] = shares
-                unclaimed -= shares_by_rule[rule].get(relay, EMPTY_RANGES)
-        return [manifest.entries[index] for index in unclaimed]
+                claimed[relay] = shares_by_rule[rule].get(relay, EMPTY_RANGES)
+        return claimed
 
     def find_placed(self) -> SequenceSet:
         """Return the objects of which each relay holds exactly the share that the configuration assigns."""

@@ -18,7 +18,7 @@ from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.custody_messages import Inventory
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.network import NetworkView, Outbox
-from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.storage.batch_store import BatchStore
@@ -111,11 +111,22 @@ class SiteState:
             pipeline_ids=tuple(sorted(pipeline_ids)),
             has_all_relays=self.holdings.is_settled,
             lost=self.losses.lost,
+            under_replicated=self._find_under_replicated(),
             is_full=not self.holdings.has_free_space(BULK_SPACE_MULTIPLE),
             references=self.manifests.references,
             has_reference_history=has_reference_history,
         )
         self.inventories.publish_inventory(inventory, self._list_inventory_recipients(), now)
+
+    def _find_under_replicated(self) -> SequenceSet:
+        """A relay that cannot take its copy must not keep a new reference from being used."""
+        holdings = self.holdings
+        is_blocked = not holdings.has_free_space(1.0) or any(
+            report.faults for report in holdings.reports.values()
+        )
+        if self.site not in self.config.processing_sites or is_blocked:
+            return EMPTY_SEQUENCES
+        return holdings.find_under_replicated(self.manifests.references - self.distributed)
 
     def _list_inventory_recipients(self) -> list[str]:
         """A dead replica is left out, because it would be sent the whole inventory with every heartbeat."""

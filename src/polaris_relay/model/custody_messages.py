@@ -248,6 +248,8 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     """The manifests that add or retire a reference."""
     has_reference_history: bool | None = None
     """The ledger knows every distributed reference. None from a ledger of release 0.3.0."""
+    under_replicated: SequenceSet = EMPTY_SEQUENCES
+    """New references that have a receipt, and of which a file still waits for its second copy."""
     lost: SequenceSet = EMPTY_SEQUENCES
     """Objects that lack a file which the site has searched for at every neighbor."""
 

@@ -134,5 +134,6 @@ class ReferenceKnowledge:
             timeout_s = _OUTAGE_TIMEOUT_MULTIPLE * state.config.cluster.link_timeout_s
             is_alone = state.role is SiteRole.STANDBY and now > self._primary_contact_time + timeout_s
             sites = [state.site] if is_alone else state.config.processing_sites
-            receipts = (state.inventories.get_inventory(site).receipts for site in sites)
+            inventories = map(state.inventories.get_inventory, sites)
+            receipts = (inventory.receipts - inventory.under_replicated for inventory in inventories)
             state.sets["distributed"] |= reduce(and_, receipts, pending)
