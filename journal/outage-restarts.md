@@ -52,3 +52,15 @@ steps of the ledgers. Only an image that is sealed within that round trip of a c
 
 If the whole summit restarts in an outage, no witness survives, and its backlog waits for main. A resubmission without a
 token waits too while base is unrecovered. In both cases the reachable nodes cannot exclude an earlier commit with main.
+
+## Ledgers that start seconds apart
+
+The promise audit found six new images that waited 77 s after a power cut of the summit and base in an outage. Our tests had
+started all ledgers at once. The first summit ledger issued tokens that named no sibling, so the summit could not vote. It
+had not heard from base either, so it withheld the outage flag, and then released the manifests when it knew one base ledger.
+
+A configuration with three ledgers now implies support for the flag, and a release without it waits for a majority at a
+processing site. For the token we looked for a rule that needs no wait. Letting a token's only summit replica be its sole
+witness fails: a resubmission has no token, so two siblings could release it without that replica. With one host running,
+no witness can survive a fault. The ledger therefore withholds tokens for at most 20 s, which is within the ingest client's
+retries, and then takes the pixels anyway.

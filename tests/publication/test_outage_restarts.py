@@ -3,6 +3,7 @@
 import msgspec
 import pytest
 
+from polaris_relay.client.ingest import FAILURE_TIMEOUT_S
 from polaris_relay.model.custody_messages import ManifestDelivery
 from polaris_relay.model.network import Envelope
 from polaris_relay.model.publication_messages import Accept, Ballot, Prepare, Register, VoterHeartbeat
@@ -62,6 +63,52 @@ def test_image_sealed_just_after_a_silent_cut_counts_as_unsent():
     cluster.restart_ledger(SUMMIT)
     cluster.network.filters.remove(blackhole)
     wait_for_batches(cluster)
+
+
+@pytest.mark.parametrize(
+    "late_ledgers",
+    [
+        ("summit-ledger-1", "summit-ledger-2"),
+        ("base-ledger-1", "base-ledger-2"),
+        ("summit-ledger", "summit-ledger-1", BASE, "base-ledger-2"),
+    ],
+)
+def test_new_image_commits_when_ledgers_start_seconds_apart_after_a_power_cut(late_ledgers):
+    cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3, relay_count=3)
+    cluster.cut_links(*OCEAN_LINKS, "public-internet")
+    processes = [*cluster.list_site_processes("summit"), *cluster.list_site_processes("base")]
+    for process in processes:
+        process.crash_process()
+    cluster.advance_past_failover()
+    for process in processes:
+        cluster.scheduler.call_later(8.0 if process.name in late_ledgers else 0.0, process.start_process)
+    cluster.scheduler.advance_clock(0.01)
+    cluster.submit_object()
+    wait_for_batches(cluster)
+
+
+def test_release_to_the_archive_waits_for_a_single_base_ledger_that_is_starting():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    for process in (*cluster.list_site_processes("main"), cluster.ledgers[BASE], cluster.ledgers[SUMMIT]):
+        process.crash_process()
+    cluster.ledgers[SUMMIT].start_process()
+    cluster.advance_past_failover()
+    submit_images(cluster, 1)
+    cluster.ledgers[BASE].start_process()
+    wait_for_batches(cluster)
+
+
+def test_only_running_summit_ledger_takes_images_after_a_bounded_wait():
+    cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3)
+    cluster.cut_links(*OCEAN_LINKS)
+    for ledger in cluster.config.list_ledgers("summit")[1:]:
+        cluster.ledgers[ledger].crash_process()
+    cluster.advance_past_failover()
+    submission = cluster.submit_object()
+    disk = cluster.relays["summit-relay-0"].disk
+    cluster.wait_until(
+        lambda: all(map(disk.holds_file, submission.files.values())), "the upload", FAILURE_TIMEOUT_S
+    )
 
 
 def test_stamp_survives_a_restart_so_that_an_image_commits_without_the_summit():

@@ -190,6 +190,12 @@ class Publisher:
         """Return the opaque token that an ingest client journals before it first submits an image."""
         return self._releaser.create_token() if self._releaser else self.replicas.incarnation
 
+    def issue_incarnation_token(self, now: float) -> bytes:
+        """Return a token for a client. Raises RetryableError while the summit's siblings are starting."""
+        if self._releaser:
+            self._releaser.check_token_readiness(now)
+        return self.create_incarnation_token()
+
     def is_token_issuer(self, incarnation_token: bytes | None) -> bool:
         """Return whether this very process created `incarnation_token`."""
         return (incarnation_token or b"").startswith(self.replicas.incarnation)

@@ -18,6 +18,7 @@ import dataclasses
 import math
 
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.manifest import Manifest, Stamp
 from polaris_relay.model.network import Envelope, Outbox
 from polaris_relay.model.publication_messages import (
@@ -41,6 +42,8 @@ _RETRY_INTERVAL_S = 0.25
 _RELAY_POLL_INTERVAL_S = 0.5
 _EXTENSION_TIMEOUT_S = 0.5
 """How long a manifest that could already leave waits for the replies that would extend its stamp."""
+_MAJORITY_TIMEOUT_S = 20.0
+"""How long a token or a release waits for ledgers that are starting. An ingest client retries for longer."""
 
 
 @dataclasses.dataclass
@@ -71,6 +74,8 @@ class ManifestReleaser:
         self._unprobed: dict[str, tuple[Manifest, float]] = {}
         """By image ID, each manifest that waits for the reply to a probe, and when its wait began."""
         self._probe_time = -math.inf
+        self._token_deadline: float | None = None
+        """Until when tokens are withheld. None while a token would name enough voters."""
         self._pending: dict[str, _Release] = {}
         self._released_ids: set[str] = set()
         self._new_releases: list[Manifest] = []
@@ -83,6 +88,18 @@ class ManifestReleaser:
             flags |= TokenFlag.NAMES_ALL_RELAYS
             incarnations += self._relay_incarnations.values()
         return encode_token(self._replicas.incarnation, flags, incarnations)
+
+    def check_token_readiness(self, now: float) -> None:
+        """Raise RetryableError for a while if an image with a new token could not commit in this outage.
+
+        After a power cut, the summit votes only through two replicas that the image's token names.
+        """
+        self._update_token_deadline(now)
+        if self._token_deadline is not None and now < self._token_deadline:
+            raise RetryableError(
+                f"{self._replicas.node_name} hears neither a sibling nor the primary site, and waits for "
+                f"remaining_s={self._token_deadline - now:.0f}"
+            )
 
     def request_release(self, manifest: Manifest, now: float) -> bool:
         """Return whether `manifest` may leave now. If not, `take_releases` returns it once it may."""
@@ -131,6 +148,7 @@ class ManifestReleaser:
                 self._advance_pending([release], now)
 
     def handle_tick(self, now: float) -> None:
+        self._update_token_deadline(now)
         if not self._replicas.siblings and now >= self._poll_time:
             self._poll_time = now + _RELAY_POLL_INTERVAL_S
             for relay in self._witnesses:
@@ -138,6 +156,13 @@ class ManifestReleaser:
         if self._unprobed and now >= self._probe_time:
             self._send_probes(now)
         self._advance_pending(list(self._pending.values()), now)
+
+    def _update_token_deadline(self, now: float) -> None:
+        sites = self._replicas.site, self._config.get_site(SiteRole.PRIMARY)
+        if any(map(self._replicas.has_majority, sites)):
+            self._token_deadline = None
+        elif self._token_deadline is None:
+            self._token_deadline = now + _MAJORITY_TIMEOUT_S
 
     def _list_remote_ledgers(self) -> list[str]:
         sites = (site for site in self._config.sites if site != self._replicas.site)
@@ -158,7 +183,15 @@ class ManifestReleaser:
             self._outbox.send(ledger, ContactProbe(now))
 
     def _handle_contact(self, probe_time: float, now: float) -> None:
-        ready_ids = [image_id for image_id, (_, time) in self._unprobed.items() if time <= probe_time]
+        """Start the releases that the probe followed, unless their extension would name no proposer yet."""
+        has_proposer = any(map(self._replicas.has_majority, self._config.processing_sites))
+
+        def is_ready(image_id: str, start_time: float) -> bool:
+            needs_proposer = not has_flag(self._acceptor.get_stamp(image_id), TokenFlag.OUTAGE)
+            is_waiting = needs_proposer and not has_proposer and now < start_time + _MAJORITY_TIMEOUT_S
+            return start_time <= probe_time and not is_waiting
+
+        ready_ids = [image_id for image_id, (_, time) in self._unprobed.items() if is_ready(image_id, time)]
         manifests = [self._unprobed.pop(image_id)[0] for image_id in ready_ids]
         self._advance_pending([self._start_release(manifest, now) for manifest in manifests], now)
         if manifests and self._unprobed:
@@ -172,10 +205,14 @@ class ManifestReleaser:
         return self._pending[image_id]
 
     def _is_outage(self) -> bool:
-        """A standby ledger of release 0.3 would commit an image with an outage token without the summit."""
+        """A standby ledger of release 0.3 would commit an image with an outage token without the summit.
+
+        That release refuses a configuration in which any site has three ledgers.
+        """
         primary_site, standby_site = self._config.processing_sites
         heartbeats = map(self._replicas.get_heartbeat, self._config.list_ledgers(standby_site))
         is_supported = any(heartbeat and heartbeat.is_active for heartbeat in heartbeats)
+        is_supported |= any(len(self._config.list_ledgers(site)) > 1 for site in self._config.sites)
         return is_supported and not self._replicas.has_majority(primary_site)
 
     def _list_voter_incarnations(self) -> dict[str, bytes]:

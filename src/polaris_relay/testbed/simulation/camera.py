@@ -90,8 +90,11 @@ class SimulatedCamera:
     def _send_request(self, ledger: LedgerProcess, submission: Submission) -> None:
         core = ledger.machine
         if submission.is_first:
+            try:
+                submission.token = core.publisher.issue_incarnation_token(self._scheduler.now)
+            except RetryableError:
+                return
             submission.is_first = False
-            submission.token = core.publisher.create_incarnation_token()
         self._scheduler.trace_event("camera submits", submission.key, "to", ledger.name)
         exposure = Exposure(WALL_CLOCK_ORIGIN + self._scheduler.now)
         if not isinstance(core, LedgerCore):
