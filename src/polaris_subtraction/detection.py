@@ -17,6 +17,7 @@ from polaris_relay.pipeline.plugin import Detections, Image, Parameters, accept_
 from polaris_subtraction.background import compute_median, subtract_background
 from polaris_subtraction.border import fit_border_sources, get_border_noise_factor
 from polaris_subtraction.difference import Difference, subtract_images
+from polaris_subtraction.masked_sources import fit_masked_sources
 from polaris_subtraction.matching import Match, Vector
 from polaris_subtraction.peaks import find_peaks
 from polaris_subtraction.registration import register_and_match
@@ -94,6 +95,24 @@ def _is_blank(difference: Difference) -> bool:
     return bool(template.max() - np.median(template) <= _BLANK_SIGMA * difference.expected_noise)
 
 
+def _describe_small_changes(
+    difference: Difference, match: Match, peaks: Column, noise: float, settings: _Settings
+) -> str | None:
+    """Name the peaks that half of `min_relative_change` would report. `peaks` has rows x, y, score, limit."""
+    if peaks.size == 0:
+        return None
+    x, y, scores, limits = np.ascontiguousarray(peaks)
+    residuals = predict_residuals(difference, match, x, y, scores, noise, settings.min_relative_change / 2)
+    is_change = np.abs(scores) > np.hypot(limits, residuals)
+    if not is_change.any():
+        return None
+    column, row = peaks[:2, np.argmax(np.abs(scores) * is_change)] + difference.origin
+    return (
+        f"changes of known sources below min_relative_change={settings.min_relative_change:g} have no alert: "
+        f"count={is_change.sum()}, the largest at x={column:.1f} y={row:.1f}"
+    )
+
+
 def _create_detections(
     difference: Difference, match: Match, x: Column, y: Column, fluxes: Column, errors: Column
 ) -> Detections:
@@ -101,6 +120,10 @@ def _create_detections(
     fitted_x, factors_x = fit_border_sources(difference.score, x, y, *variances_x)
     fitted_y, factors_y = fit_border_sources(difference.score.T, y, x, *variances_y)
     factors, (left, top) = factors_x * factors_y, difference.origin
+    if difference.is_undefined is not None:
+        variances = float(match.psf_variance.mean()), float(difference.filter_variance.mean())
+        dx, dy, mask_factors = fit_masked_sources(difference.is_undefined, x.copy(), y.copy(), *variances)
+        fitted_x, fitted_y, factors = fitted_x + dx, fitted_y + dy, factors * mask_factors
     return Detections(x=fitted_x + left, y=fitted_y + top, flux=fluxes * factors, flux_error=errors * factors)
 
 
@@ -150,6 +173,9 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     warning = probes.describe_insensitivity(probe_limits, threshold * difference.science_noise)
     if not match.is_measured and is_change.sum() >= _MIN_FIELD_SOURCES and _is_blank(difference):
         warning = f"the reference shows no source, so all {is_change.sum()} sources are reported as changes"
+    is_near_limit = ~is_change & (2 * np.abs(scores) > residuals[: len(x)])
+    near_peaks = np.array([x, y, scores, threshold * noise])[:, is_near_limit]
+    warning = warning or _describe_small_changes(difference, match, near_peaks, cell_noise.min(), settings)
     columns = np.array([x, y, scores * flux_per_score, noise * flux_per_score])
     reliability = rate_peaks(difference, match, x[is_change], y[is_change], scores[is_change])
     detections = replace(

@@ -13,6 +13,9 @@ def detect_changes(science, reference, parameters):
     with log_path.open("a") as log:
         print(os.getpid(), os.getppid(), science.path.name, file=log)
     is_faulty = len(log_path.read_text().splitlines()) <= parameters.get("fault_count", 0)
+    is_faulty |= science.hdu_index >= parameters.get(
+        "first_faulty_hdu", 9999
+    ) and not science.header.get_text("HEALTHY")
     match parameters["fault"] if is_faulty else None:
         case "kill":
             os.kill(os.getpid(), signal.SIGKILL)

@@ -1,6 +1,7 @@
 """Files with several HDUs: which are searched, how they pair, and that each has its own outcome."""
 
 import io
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -8,9 +9,10 @@ import pytest
 from astropy.io import fits
 
 from polaris_relay.client.declaration import create_declaration
+from polaris_relay.ledger.ingest.pairing import assign_files
 from polaris_relay.model.batch import DetectorStatus
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Exposure, FileEntry
 from polaris_relay.pipeline.cutout_format import CutoutPosition
 from polaris_relay.pipeline.detection import run_pipeline
 from polaris_relay.pipeline.inputs import open_file_pair
@@ -66,6 +68,60 @@ def test_planes_and_previews_are_not_searched(tmp_path, names, has_wcs):
     reply = process_files(*write_files(tmp_path, create_planes(SCIENCE[0]), create_planes(REFERENCE[0])))
     assert_detections_match(get_detections(reply), [TRANSIENT])
     assert (reply.result.extension_names, list_failures(reply.result)) == ((), [])
+
+
+def get_skip_reason(result):
+    (reason,) = [item.reason for item in result.problems if item.reason.startswith("not searched")]
+    return reason
+
+
+def create_variance_map(pixels, seed):
+    return (pixels + np.random.default_rng(seed).normal(0, 60, pixels.shape)).astype("f4")
+
+
+@pytest.mark.parametrize("has_wcs", [False, True])
+def test_variance_maps_with_their_own_noise_are_skipped_and_named(tmp_path, has_wcs):
+    def create_hdus(frames, seed):
+        planes = *frames[:2], *(create_variance_map(frame, seed) for frame in frames[:2])
+        return [fits.ImageHDU(plane, fits.Header(TANGENT_WCS if has_wcs else {})) for plane in planes]
+
+    result = process_files(*write_files(tmp_path, create_hdus(SCIENCE, 1), create_hdus(REFERENCE, 2))).result
+    assert (result.extension_names, result.extension_counts) == (("1", "2"), (1, 1))
+    assert "HDU 3 is taken for a plane of HDU 1, because it repeats its sources" in get_skip_reason(result)
+    assert "HDU 4 is taken for a plane of HDU 2" in get_skip_reason(result)
+
+
+@pytest.mark.parametrize("has_names", [False, True])
+def test_ccds_with_one_wcs_are_all_searched_and_their_positions_are_questioned(tmp_path, has_names):
+    def get_cards(index):
+        return {"CRVAL2": -30.0} | ({"EXTNAME": NAMES[index]} if has_names else {})
+
+    hdus = create_ccds(SCIENCE, labels=get_cards), create_ccds(REFERENCE, labels=get_cards)
+    result = process_files(*write_files(tmp_path, *hdus)).result
+    assert result.extension_counts == (1, 1, 1, 1)
+    named = [item.extension for item in result.problems if item.reason.startswith("ra and dec may be wrong")]
+    assert tuple(named) == result.extension_names
+
+
+def test_unlabelled_dead_ccd_is_named_and_the_others_keep_their_reference(tmp_path):
+    science = map(fits.ImageHDU, [SCIENCE[0], observe_sources([], 5), *SCIENCE[2:]])
+    result = process_files(*write_files(tmp_path, science, map(fits.ImageHDU, REFERENCE))).result
+    assert result.extension_counts == (1, 0, 1, 1)
+    assert "HDU 2 is taken for a plane of HDU 1, because it shows no source" in get_skip_reason(result)
+
+
+def test_cutout_index_counts_the_planes_as_stored_batches_do(tmp_path):
+    def create_hdus(frames):
+        planes = {"S1": frames[0], "NOISE": np.sqrt(frames[0]), "MASK": frames[0] * 0, "S2": frames[1]}
+        return [fits.ImageHDU(plane, name=name) for name, plane in planes.items()]
+
+    paths = write_files(tmp_path, create_hdus(SCIENCE), create_hdus(REFERENCE))
+    result = process_files(*paths).result
+    assert (result.extension_names, result.extension_counts) == (("S1", "", "S2"), (1, 0, 1))
+    # Release 0.3.0 searched NOISE and not MASK, so its batches have these three indexes.
+    reply = process_files(*paths, cutout_positions=[CutoutPosition(index, 100, 140) for index in range(3)])
+    for cutouts, expected in zip(reply.cutouts, (SCIENCE[0], np.sqrt(SCIENCE[0]), SCIENCE[1]), strict=True):
+        assert np.array_equal(fits.getdata(io.BytesIO(cutouts.science)), expected[103:178, 63:138])
 
 
 def test_cube_is_refused_and_its_preview_is_not_searched_instead(tmp_path):
@@ -177,3 +233,22 @@ def test_mosaic_file_is_not_named_after_its_first_ccd(tmp_path, ccd_numbers, exp
         ObjectKey(ObjectKind.IMAGE, "mosaic"), write_files(tmp_path, hdus, hdus)[:1]
     )
     assert declaration.files[0].detector == expected
+
+
+@pytest.mark.parametrize("reference_labels", [("1..3", "4..6"), ("1", "4")])
+def test_files_with_several_ccds_are_named_by_their_range_and_pair_with_any_reference(
+    tmp_path, reference_labels
+):
+    paths = write_files(
+        tmp_path,
+        *(
+            create_ccds(SCIENCE, range(3), lambda index, first=first: {"CCDNUM": first + index})
+            for first in (1, 4)
+        ),
+    )
+    declaration = create_declaration(ObjectKey(ObjectKind.IMAGE, "mosaic"), paths)
+    assert [file.detector for file in declaration.files] == ["1..3", "4..6"]
+    key = ObjectKey(ObjectKind.REFERENCE, "stored")
+    entries = [FileEntry(FileKey(key, f"{label}.fits", 1, bytes(32)), 0, label) for label in reference_labels]
+    assignments = assign_files(declaration, SimpleNamespace(entries=entries))
+    assert [assignments[path.name].reference for path in paths] == [entry.file for entry in entries]

@@ -142,3 +142,30 @@ def test_reference_without_sources_is_named(tmp_path):
     reply = process_files(tmp_path / "science.fits", tmp_path / "reference.fits")
     assert len(get_detections(reply)) > 20
     assert any("the reference shows no source" in problem.reason for problem in reply.result.problems)
+
+
+@pytest.mark.parametrize("distance", [0, 1, 2, 4])
+@pytest.mark.parametrize("mask_name", ["edge", "column", "corner"])
+def test_source_beside_a_mask_has_its_whole_flux_and_a_larger_error(tmp_path, mask_name, distance):
+    x, y, flux = source = 100.0, 140.0, 30_000.0
+    is_right, is_above = x + distance < X, y + distance < Y
+    mask = {"edge": is_right, "column": x + distance + 1 == X, "corner": is_right & is_above}[mask_name]
+    science = observe_sources([*STARS, source], 1)
+    (unmasked,) = detect_in_arrays(tmp_path, science, REFERENCE)
+    detections = detect_in_arrays(tmp_path, np.where(mask, np.nan, science), REFERENCE)
+    assert_detections_match(detections, [source], 0.2)
+    assert detections["psfFlux"][0] == pytest.approx(flux, rel=0.05)
+    if distance == 0:
+        assert detections["psfFluxErr"][0] > 1.05 * unmasked["psfFluxErr"]
+
+
+@pytest.mark.parametrize(("change", "alert_count", "reason_count"), [(0, 0, 0), (0.03, 0, 1), (0.1, 1, 0)])
+def test_change_below_the_configured_minimum_is_named(tmp_path, change, alert_count, reason_count):
+    frames = (
+        observe_sources([*STARS, (*TRANSIENT[:2], 3e5 * factor)], seed)
+        for seed, factor in enumerate((1 + change, 1))
+    )
+    result = process_files(*write_pair(tmp_path, *frames)).result
+    reasons = [problem.reason for problem in result.problems if "min_relative_change=0.05" in problem.reason]
+    assert (result.alert_count, len(reasons)) == (alert_count, reason_count)
+    assert all("count=1, the largest at x=100." in reason for reason in reasons)

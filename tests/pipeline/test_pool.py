@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import signal
 import subprocess
@@ -12,11 +13,18 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import pytest
+from astropy.io import fits
 
 from polaris_relay.model.batch import DETECTION_FIELDS, DetectorStatus
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.pipeline.cutout_format import CutoutPosition
-from polaris_relay.pipeline.pool import _MAX_UNUSED_INTERVALS, CorruptInputError, WorkerPool
+from polaris_relay.pipeline.pool import (
+    _MAX_UNUSED_INTERVALS,
+    MAX_ATTEMPTS,
+    MAX_CRASHED_EXTENSIONS,
+    CorruptInputError,
+    WorkerPool,
+)
 from polaris_relay.pipeline.registry import ENTRY_POINT_GROUP, list_pipeline_ids
 from polaris_relay.testbed.site_pipeline import SITE_PIPELINE_ID, install_site_pipeline, register_pipelines
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
@@ -291,3 +299,30 @@ async def test_single_jobs_between_images_do_not_replace_the_workers_of_each_ima
             await run_pair(pool, pairs[0], "logging")
         await asyncio.sleep(0.2)
         assert all(map(is_running, process_ids))
+
+
+def write_mosaic(path, healthy_flags):
+    hdus = [fits.ImageHDU(np.ones((8, 8)), name=f"CCD{index}") for index in range(len(healthy_flags))]
+    for hdu in itertools.compress(hdus, healthy_flags):
+        hdu.header["HEALTHY"] = "yes"
+    fits.HDUList([fits.PrimaryHDU(), *hdus]).writeto(path)
+    return path, path
+
+
+@pytest.mark.parametrize(("fault", "expected_reason"), [("kill", "died"), ("hang", "no result within")])
+async def test_crash_or_timeout_in_an_extension_fails_only_that_extension(tmp_path, fault, expected_reason):
+    parameters = {"log_path": str(tmp_path / "calls"), "fault": fault, "first_faulty_hdu": 1, "timeout_s": 1}
+    async with start_pool(1, {"logging": parameters}) as pool:
+        result = await run_pair(pool, write_mosaic(tmp_path / "mosaic.fits", [1, 0, 1, 0]), "logging")
+    assert (result.status, result.extension_counts) == (DetectorStatus.OK, (1, 0, 1, 0))
+    failures = [problem for problem in result.problems if problem.status is DetectorStatus.FAILED]
+    assert [problem.extension for problem in failures] == ["CCD1", "CCD3"]
+    assert all(expected_reason in problem.reason for problem in failures)
+
+
+async def test_attempts_are_bounded_if_every_extension_crashes(tmp_path):
+    parameters = {"log_path": str(tmp_path / "calls"), "fault": "kill", "first_faulty_hdu": 1}
+    async with start_pool(1, {"logging": parameters}) as pool:
+        result = await run_pair(pool, write_mosaic(tmp_path / "mosaic.fits", [0] * 30), "logging")
+    assert result.status is DetectorStatus.FAILED
+    assert len(read_calls(tmp_path / "calls")) == MAX_ATTEMPTS + MAX_CRASHED_EXTENSIONS

@@ -56,6 +56,17 @@ def test_batch_is_recomputed_if_no_gateway_has_it(monkeypatch):
     assert_restored(cluster, batch)
 
 
+def test_batch_stays_absent_if_a_later_release_recomputes_other_bytes(caplog):
+    """The simulated pipeline gives other alerts at each run, as a corrected `builtin-1` does."""
+    cluster, batch = publish_and_corrupt_batch()
+    erase_gateway(cluster)
+    cluster.cut_links()
+    cluster.scheduler.advance_clock(300)
+    assert any(batch.digest in record.getMessage() for record in caplog.records)
+    assert not any(ledger.batches.sequences for ledger in cluster.ledgers.values())
+    assert not any(gateway.disk.batches for gateway in cluster.gateways.values())
+
+
 def test_other_bytes_from_a_gateway_or_a_nondeterministic_pipeline_are_refused():
     cluster, batch = publish_and_corrupt_batch()
     gateway_batches = cluster.gateways[BASE_GATEWAY].disk.batches

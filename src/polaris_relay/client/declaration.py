@@ -6,22 +6,25 @@ import stat
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
-from polaris_relay.client.fits_files import read_fits_header, read_second_extension_header
+from polaris_relay.client.fits_files import read_extension_headers, read_fits_header
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.fits_header import Header
 from polaris_relay.model.identifiers import MAX_FILE_BYTES, ObjectKey, validate_identifier
 from polaris_relay.model.keywords import (
     COMMON_KEYWORDS,
+    DETECTOR_RANGE_SEPARATOR,
     HeaderLabel,
     KeywordMap,
     find_band,
     find_field,
     list_detector_names,
+    shorten_label,
 )
 from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure
 
@@ -110,23 +113,39 @@ def _find_frame_type(header: Header, _keywords: KeywordMap) -> HeaderLabel:
     return HeaderLabel(next(filter(None, map(header.get_text, _FRAME_TYPE_KEYWORDS)), None))
 
 
-def _drop_first_ccd(path: Path, header: Header, keywords: KeywordMap) -> Header:
-    """Return only the primary header if the extensions of `path` name different detectors."""
-    if header.parent is None or (second := read_second_extension_header(path)) is None:
-        return header
-    names = zip(*(list_detector_names(item, keywords) for item in (header.parent, second)), strict=True)
-    return (
-        Header(header.cards) if any(first and other and first != other for first, other in names) else header
+def _list_mosaic_names(
+    path: Path, header: Header, keywords: KeywordMap, *, is_lone: bool
+) -> list[str | None]:
+    """Like `list_detector_names`, but a name that differs between extensions becomes "FIRST..LAST".
+
+    A lone file needs no name to pair with its reference, so it gets None instead.
+    """
+    names = list_detector_names(header, keywords)
+    primary_names = list_detector_names(Header(header.cards), keywords)
+    if names == primary_names:
+        return names
+    columns = zip(
+        *(list_detector_names(item, keywords) for item in read_extension_headers(path)), strict=True
     )
+    for index, column in enumerate(columns):
+        values = list(dict.fromkeys(filter(None, column)))
+        if primary_names[index] is None and len(values) > 1:
+            names[index] = (
+                None if is_lone else shorten_label(values[0] + DETECTOR_RANGE_SEPARATOR + values[-1])
+            )
+    return names
 
 
 def _find_detectors(headers: dict[Path, Header], keywords: KeywordMap, key: ObjectKey) -> dict[Path, str]:
     """Name each file's detector by the first candidate that distinguishes it from the other files."""
-    if len(headers) == 1:
-        # Among several files, the first CCD's name identifies its file. A whole mosaic must not carry it.
-        headers = {path: _drop_first_ccd(path, header, keywords) for path, header in headers.items()}
+    candidates = {path: list_detector_names(header, keywords) for path, header in headers.items()}
+    list_names = partial(_list_mosaic_names, keywords=keywords, is_lone=len(headers) == 1)
+    # Reading every extension of every file would delay the upload, so the largest file stands for all.
+    largest = max(headers, key=lambda path: path.stat().st_size, default=None)
+    if largest and list_names(largest, headers[largest]) != candidates[largest]:
+        candidates = {path: list_names(path, header) for path, header in headers.items()}
     detectors: dict[Path, str] = {}
-    for names in zip(*(list_detector_names(header, keywords) for header in headers.values()), strict=True):
+    for names in zip(*candidates.values(), strict=True):
         values = {path: name for path, name in zip(headers, names, strict=True) if name}
         counts = Counter([*values.values(), *detectors.values()])
         detectors = {path: value for path, value in values.items() if counts[value] == 1} | detectors

@@ -50,13 +50,13 @@ def read_fits_header(path: Path) -> Header | None:
     return header
 
 
-def read_second_extension_header(path: Path) -> Header | None:
-    """Return the header of the third HDU, or None if the file has none."""
+def read_extension_headers(path: Path) -> Iterator[Header]:
+    """Yield the header of each HDU after the primary one."""
     with contextlib.suppress(*_FORMAT_ERRORS), _open_decompressed(path) as file:
-        for _ in range(2):
-            _skip_hdu(file, b"", requires_padding=True)
-        return _read_header(file, b"")
-    return None
+        _skip_hdu(file, b"", requires_padding=True)
+        while True:
+            yield (header := _read_header(file, b""))
+            file.seek(min(file.tell() + round_up_to_block(header.data_bytes), MAX_FILE_BYTES))
 
 
 def is_truncated(path: Path, *, requires_padding: bool = True) -> bool:

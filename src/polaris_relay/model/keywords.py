@@ -16,6 +16,8 @@ from polaris_relay.model.fits_header import Header, normalize_keyword, parse_num
 
 _MAX_LABEL_LENGTH = 200
 _KEYWORD_PATTERN = re.compile(r"[A-Z0-9_-]+([ .][A-Z0-9_-]+)*")
+DETECTOR_RANGE_SEPARATOR = ".."
+"""Between the first and the last CCD in the detector name of a file with several."""
 _DETECTOR_KEYWORDS = ("DETECTOR", "DETNAME", "CCDNAME", "CCDNUM", "CCDID", "CHIPID")
 _FIELD_KEYWORDS = ("FIELD", "FIELDID", "OBJECT")
 _BAND_KEYWORDS = ("BAND", "FILTBAND")
@@ -106,7 +108,7 @@ def validate_keyword_map(keywords: KeywordMap) -> None:
         raise ConfigError("keywords.time_marks: it describes keywords.time, which is not set")
 
 
-def _shorten_label(text: str | None) -> str | None:
+def shorten_label(text: str | None) -> str | None:
     """Fit a long string into a manifest. The checksum keeps different strings different."""
     if text is None or len(text) <= _MAX_LABEL_LENGTH:
         return text
@@ -115,11 +117,11 @@ def _shorten_label(text: str | None) -> str | None:
 
 def _join_values(header: Header, keywords: Sequence[str]) -> str | None:
     values = [value for keyword in keywords if (value := header.get_text(keyword))]
-    return _shorten_label("_".join(values)) if len(values) == len(keywords) else None
+    return shorten_label("_".join(values)) if len(values) == len(keywords) else None
 
 
 def _find_first_value(header: Header, keywords: Sequence[str]) -> str | None:
-    return _shorten_label(next(filter(None, map(header.get_text, keywords)), None))
+    return shorten_label(next(filter(None, map(header.get_text, keywords)), None))
 
 
 def describe_absent_keywords(key: str, keywords: Sequence[str]) -> str:
@@ -130,7 +132,7 @@ def list_detector_names(header: Header, keywords: KeywordMap) -> list[str | None
     """Return the candidates for the detector's name, best first. Their count depends only on `keywords`."""
     if mapped := list_keywords(keywords.detector):
         return [_join_values(header, mapped)]
-    return [_shorten_label(header.get_text(keyword)) for keyword in _DETECTOR_KEYWORDS]
+    return [shorten_label(header.get_text(keyword)) for keyword in _DETECTOR_KEYWORDS]
 
 
 def find_field(header: Header, keywords: KeywordMap) -> HeaderLabel:
@@ -154,14 +156,14 @@ def _list_filters(header: Header, wheels: Sequence[str]) -> list[str]:
 def find_band(header: Header, keywords: KeywordMap) -> HeaderLabel:
     """Return the band. Several filters are joined by "+", so only that combination's reference matches."""
     if mapped := list_keywords(keywords.band):
-        band = _shorten_label("+".join(_list_filters(header, mapped))) or None
+        band = shorten_label("+".join(_list_filters(header, mapped))) or None
         return HeaderLabel(band, None if band else describe_absent_keywords("band", mapped))
     if band := _find_first_value(header, _BAND_KEYWORDS):
         return HeaderLabel(band)
     present = header.cards.keys() | (header.parent.cards if header.parent else ())
     wheels = sorted(filter(_WHEEL_KEYWORD_PATTERN.fullmatch, present))
     filters = _list_filters(header, wheels)
-    band = _shorten_label("+".join(filters)) or None
+    band = shorten_label("+".join(filters)) or None
     if len(filters) < 2:
         return HeaderLabel(band)
     return HeaderLabel(

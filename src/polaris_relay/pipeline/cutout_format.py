@@ -18,7 +18,7 @@ MAX_CUTOUTS_PER_CALL = 512
 
 class CutoutPosition(msgspec.Struct, frozen=True, array_like=True):
     extension_index: int
-    """Index among the file's science images, as in `DetectorResult.extension_counts`."""
+    """Index among the file's numbered HDUs, as in `DetectorResult.extension_counts`."""
     x: float
     y: float
 

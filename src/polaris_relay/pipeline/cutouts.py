@@ -33,7 +33,7 @@ def _create_wcs_cards(world: NDArray[np.float64]) -> dict[str, CardValue]:
 
 
 def _cut_extension(files: FilePair, extension_index: int, centers: NDArray[np.float64]) -> list[Cutouts]:
-    science, reference = files.read_images(extension_index)
+    science, reference = files.read_numbered_images(extension_index)
     height, width = science.pixels.shape
     is_inside = ((centers >= -_RADIUS) & (centers < (width + _RADIUS, height + _RADIUS))).all(axis=1)
     if not is_inside.all():
@@ -61,10 +61,6 @@ def compute_cutouts(files: FilePair, positions: Sequence[CutoutPosition]) -> lis
     """Return the cutouts of each of `positions`, decoding each extension once."""
     cutouts: dict[int, Cutouts] = {}
     for extension_index in sorted({position.extension_index for position in positions}):
-        if not 0 <= extension_index < files.extension_count:
-            raise InvalidInputError(
-                f"invalid {extension_index=}: the file has {files.extension_count} images"
-            )
         indexes = [index for index, item in enumerate(positions) if item.extension_index == extension_index]
         centers = np.rint([(float(positions[index].x), float(positions[index].y)) for index in indexes])
         cutouts.update(zip(indexes, _cut_extension(files, extension_index, centers), strict=True))

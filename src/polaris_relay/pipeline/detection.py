@@ -2,8 +2,8 @@
 
 import dataclasses
 import logging
-from collections.abc import Callable
-from functools import partial
+from collections.abc import Callable, Mapping
+from functools import cache, partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +13,8 @@ from polaris_relay.model.batch import DETECTION_FIELDS, DetectorResult, Detector
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.model.keywords import find_band
 from polaris_relay.pipeline.builtin import register_reference
+from polaris_relay.pipeline.extensions import find_copied_wcs
+from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
 from polaris_relay.pipeline.fits.calibration import calibrate_sources
 from polaris_relay.pipeline.fits.exposure_time import ExposureTime, read_exposure_time
 from polaris_relay.pipeline.inputs import FilePair, NoReferenceExtensionError
@@ -117,12 +119,21 @@ def _isolate_exceptions(process: Callable[[], tuple[Rows, tuple[str, ...]]]) -> 
 
 
 def _process_extensions(
-    files: FilePair, pipeline: Pipeline, parameters: Parameters
+    files: FilePair,
+    pipeline: Pipeline,
+    parameters: Parameters,
+    failed_extensions: Mapping[int, str],
+    report_extension: Callable[[int], None] | None,
 ) -> tuple[Rows, int, list[Problem]]:
     """Return the most significant rows, the count of all rows, and the problems. Raises if all fail."""
     rows, total_count = np.zeros(0, _ROW_FIELDS), 0
     problems: list[Problem] = []
     for index, name in enumerate(files.extension_names):
+        if index in failed_extensions:
+            problems.append(Problem(DetectorStatus.FAILED, failed_extensions[index], name))
+            continue
+        if report_extension and files.extension_count > 1:
+            report_extension(index)
         process = partial(_process_extension, files, index, pipeline, parameters)
         try:
             added, reasons = _isolate_exceptions(process) if files.extension_count > 1 else process()
@@ -172,13 +183,57 @@ def _read_file_band(files: FilePair) -> tuple[str | None, list[Problem]]:
     return image_band, [Problem(DetectorStatus.OK, reason)]
 
 
-def run_pipeline(files: FilePair, pipeline: Pipeline, parameters: Parameters) -> DetectorResult:
-    rows, total_count, problems = _process_extensions(files, pipeline, parameters)
+def _list_skipped_hdus(files: FilePair) -> list[Problem]:
+    if not (reasons := files.science.skip_reasons):
+        return []
+    text = "; ".join(f"HDU {index} {reason}" for index, reason in reasons.items())
+    return [Problem(DetectorStatus.OK, f"not searched: HDU {list(reasons)}. {text}"[:_MAX_REASON_LENGTH])]
+
+
+def _list_copied_wcs(files: FilePair, rows: Rows) -> list[Problem]:
+    """Name each extension whose alerts have positions from a WCS that another CCD has too."""
+    problems = []
+    find_copies = cache(find_copied_wcs)
+    for index in np.unique(rows["extension_index"][np.isfinite(rows["ra"])]).tolist():
+        science, reference = files.get_file_images(index)
+        has_reference_wcs = np.isfinite(compute_sky_positions(*reference, np.zeros((1, 2)))).all()
+        file, hdu = reference if has_reference_wcs else science
+        if (other_index := find_copies(file).get(hdu.index)) is not None:
+            reason = (
+                f"ra and dec may be wrong: HDUs {hdu.index} and {other_index} of the "
+                f"{'reference' if has_reference_wcs else 'science'} file have one WCS and other sources"
+            )
+            problems.append(Problem(DetectorStatus.OK, reason, files.extension_names[index]))
+    return problems
+
+
+def _count_by_number(files: FilePair, rows: Rows) -> tuple[tuple[int, ...], tuple[str, ...]]:
+    """Return `extension_counts` and `extension_names`, which follow the file's `numbered_hdus`."""
+    numbers = [files.science.numbers[hdu.index] for hdu in files.science.science_hdus]
+    if numbers == [0] and not files.is_mosaic:
+        return (), ()
+    counts = np.bincount(np.array(numbers)[rows["extension_index"]], minlength=numbers[-1] + 1).tolist()
+    names = dict(zip(numbers, files.extension_names, strict=True)) if files.is_mosaic else {}
+    return tuple(counts), tuple(names.get(number, "") for number in range(len(counts) if names else 0))
+
+
+def run_pipeline(
+    files: FilePair,
+    pipeline: Pipeline,
+    parameters: Parameters,
+    failed_extensions: Mapping[int, str] = {},
+    report_extension: Callable[[int], None] | None = None,
+) -> DetectorResult:
+    """`failed_extensions` are skipped with their reasons. `report_extension` precedes each of a mosaic."""
+    rows, total_count, problems = _process_extensions(
+        files, pipeline, parameters, failed_extensions, report_extension
+    )
     is_truncated = total_count > len(rows)
-    counts = np.bincount(rows["extension_index"], minlength=files.extension_count).tolist()
+    counts, names = _count_by_number(files, rows)
     band, band_problems = _read_file_band(files)
     time, time_problems = _read_file_time(files)
-    problems += time_problems + band_problems
+    problems += time_problems + band_problems + _list_skipped_hdus(files)
+    problems += _list_copied_wcs(files, rows) if files.is_mosaic else []
     return DetectorResult(
         detector=files.task.detector,
         status=DetectorStatus.TRUNCATED if is_truncated else DetectorStatus.OK,
@@ -186,8 +241,8 @@ def run_pipeline(files: FilePair, pipeline: Pipeline, parameters: Parameters) ->
         midpoint_mjd_tai=time.midpoint_mjd_tai,
         band=band,
         detections=rows[[name for name, _ in DETECTION_FIELDS]].astype(DETECTION_FIELDS).tobytes(),
-        extension_counts=tuple(counts) if files.is_mosaic else (),
-        extension_names=tuple(files.extension_names) if files.is_mosaic else (),
+        extension_counts=counts,
+        extension_names=names,
         columns=tuple(
             pack_column(name, rows[name]) for name in _COLUMN_NAMES if not np.isnan(rows[name]).all()
         ),

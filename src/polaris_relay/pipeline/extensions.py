@@ -8,11 +8,8 @@ from collections import Counter
 from collections.abc import Callable, Hashable
 from typing import TYPE_CHECKING
 
-import numpy as np
-from numpy.typing import NDArray
-
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.pipeline.planes import find_plane_evidence
 
 if TYPE_CHECKING:
     from polaris_relay.pipeline.fits.reader import FitsFile, Hdu
@@ -21,19 +18,38 @@ _AUXILIARY_NAME = re.compile(
     r"(.*[_. -])?(ERR|ERRS|ERROR|SIGMA|RMS|NOISE|UNCERT|UNCERTAINTY|STAT|VAR|VARIANCE|IVAR|INVVAR|WHT"
     r"|WGT|WEIGHT|DQ|QUAL|QUALITY|DQMASK|MASK|MSK|BPM|FLAGS?|THUMB|THUMBNAIL|PREVIEW)([_. \d-].*)?"
 )
+_UNNUMBERED_NAME = re.compile(
+    r"(.*[_. -])?(ERR|ERROR|SIGMA|RMS|UNCERT|VAR|VARIANCE|IVAR|INVVAR|WHT|WGT|WEIGHT|DQ|MASK|MSK|BPM|FLAGS?)"
+    r"([_. \d-].*)?"
+)
+"""Part of the batch format; see `list_numbered_hdus`."""
 _ROLE_KEYWORDS = ("EXTNAME", "EXTTYPE", "HDUCLAS2")
 _DETECTOR_KEYWORDS = ("CCDNAME", "CCDNUM", "CCDID", "CHIPID", "DETECTOR", "AMPNAME", "AMPID", "DETSEC")
 _POINTING_KEYWORDS = ("CRVAL1", "CRVAL2", "CRPIX1", "CRPIX2")
 _MAX_PREVIEW_SHARE = 0.25
 """Of the pixels of the file's largest image."""
-_SAMPLE_ROW_COUNT = 64
-_MIN_NOISY_SHARE = 0.25
-"""A sky image differs from the next pixel at least this often. A mask or a constant map does not."""
-_MIN_DERIVED_CORRELATION = 0.5
+_MATRIX_KEYWORDS = ("CD1_1", "CD1_2", "PC1_1", "PC1_2", "CDELT1", "CDELT2", "CROTA2")
+_MAX_COMPARED_IMAGES = 64
 
 
 def list_image_hdus(hdus: list[Hdu]) -> list[Hdu]:
     return [hdu for hdu in hdus if len(hdu.axes) >= 2 and math.prod(hdu.axes) > 0]
+
+
+def list_numbered_hdus(hdus: list[Hdu]) -> list[Hdu]:
+    """Return the images in the order in which a batch's `extension_counts` and cutout requests count them.
+
+    Stored batches depend on this order, so it must never change, whichever of the images are searched.
+    """
+    images = list_image_hdus(hdus)
+    frames = [hdu for hdu in images if math.prod(hdu.axes) == math.prod(hdu.axes[:2])]
+    first = (
+        [hdu for hdu in frames if hdu.name[0] == "SCI"]
+        or [hdu for hdu in frames if not _UNNUMBERED_NAME.fullmatch(hdu.name[0])]
+        or frames
+    )
+    first_indexes = {hdu.index for hdu in first}
+    return first + [hdu for hdu in images if hdu.index not in first_indexes]
 
 
 def _get_pointing(hdu: Hdu) -> tuple[float | None, ...] | None:
@@ -54,31 +70,39 @@ def _is_labelled_as_another_detector(hdu: Hdu, other: Hdu) -> bool:
     return any(first and second and first != second for first, second in labels)
 
 
-def _sample_noise_signs(pixels: Pixels) -> NDArray[np.float32]:
-    """Return the sign of the step to the next pixel in some rows. A monotonic function keeps or flips it."""
-    return np.asarray(np.nan_to_num(np.sign(np.diff(pixels[:: max(len(pixels) // _SAMPLE_ROW_COUNT, 1)]))))
-
-
-def _has_no_noise_of_its_own(file: FitsFile, hdu: Hdu, image: Hdu) -> bool:
-    """Test whether `hdu` lacks the noise of `image`, like a mask, or repeats it, like a variance map."""
+def _compare_pixels(file: FitsFile, hdu: Hdu, image: Hdu) -> str | None:
+    """Return why `hdu` shows no other sky than `image`, or None."""
+    if hdu.axes[:2] != image.axes[:2]:
+        return None
     try:
-        signs, image_signs = (_sample_noise_signs(file.read_image(item).pixels) for item in (hdu, image))
+        return find_plane_evidence(file.summarize_image(hdu), file.summarize_image(image))
     except InvalidInputError:
-        return False  # The extension is selected, and then fails with this error.
-    noisy_count = int(np.count_nonzero(signs))
-    if np.count_nonzero(image_signs) <= _MIN_NOISY_SHARE * signs.size:
-        return False
-    correlation = abs(float((signs * image_signs).sum())) / max(noisy_count, 1)
-    return bool(noisy_count < _MIN_NOISY_SHARE * signs.size or correlation > _MIN_DERIVED_CORRELATION)
+        return None  # The extension is selected, and then fails with this error.
 
 
-def _is_plane_of(file: FitsFile, hdu: Hdu, image: Hdu) -> bool:
-    """Test whether `hdu` describes the pixels of `image`, and so shows no other part of the sky."""
-    if hdu.axes[:2] != image.axes[:2] or _is_labelled_as_another_detector(hdu, image):
-        return False
-    if pointing := _get_pointing(hdu):
-        return pointing == _get_pointing(image)
-    return _get_pointing(image) is not None or _has_no_noise_of_its_own(file, hdu, image)
+def _describe_plane(file: FitsFile, hdu: Hdu, images: list[Hdu]) -> str | None:
+    """Return why `hdu` is taken for a plane of one of `images`, or None."""
+    for image in reversed(images[-_MAX_COMPARED_IMAGES:]):
+        if _get_pointing(hdu) not in (None, _get_pointing(image)):
+            continue
+        if not _is_labelled_as_another_detector(hdu, image) and (
+            evidence := _compare_pixels(file, hdu, image)
+        ):
+            return f"is taken for a plane of HDU {image.index}, because it {evidence}"
+    return None
+
+
+def find_copied_wcs(file: FitsFile) -> dict[int, int]:
+    """Map the index of each searched HDU to that of another which has the same WCS and shows other sky."""
+    copies: dict[int, int] = {}
+    by_wcs: dict[Hashable, Hdu] = {}
+    for hdu in file.science_hdus:
+        wcs = tuple(map(file.get_header(hdu).get_number, _POINTING_KEYWORDS + _MATRIX_KEYWORDS))
+        first = by_wcs.setdefault(wcs, hdu)
+        if any(wcs[:2]) and first is not hdu and _compare_pixels(file, hdu, first) is None:
+            copies[hdu.index] = first.index
+            copies.setdefault(first.index, hdu.index)
+    return copies
 
 
 def _is_preview_of(hdu: Hdu, image: Hdu) -> bool:
@@ -86,16 +110,16 @@ def _is_preview_of(hdu: Hdu, image: Hdu) -> bool:
     return is_small and not _is_labelled_as_another_detector(hdu, image)
 
 
-def select_science_hdus(file: FitsFile) -> list[Hdu]:
-    """Return one HDU for each detector of `file`, without the planes and previews that accompany it."""
+def select_science_hdus(file: FitsFile) -> tuple[list[Hdu], dict[int, str]]:
+    """Return one HDU for each detector, and by index the reason for each HDU that is skipped on a guess."""
     images = list_image_hdus(file.hdus)
     if not images:
         axes = [hdu.axes[:4] for hdu in file.hdus[:4]]
         raise InvalidInputError(f"no two-dimensional image, or a truncated FITS file: HDU axes={axes}")
     if len(images) == 1:
-        return images
+        return images, {}
     if declared := [hdu for hdu in images if hdu.name[0] == "SCI"]:
-        return declared
+        return declared, {}
     candidates = [
         hdu
         for hdu in images
@@ -105,14 +129,15 @@ def select_science_hdus(file: FitsFile) -> list[Hdu]:
     ] or images
     largest = max(candidates, key=lambda hdu: math.prod(hdu.axes[:2]))
     selected: list[Hdu] = []
-    by_pointing: dict[Hashable, Hdu] = {}
+    skip_reasons: dict[int, str] = {}
     for hdu in candidates:
-        # A plane has the WCS of its image, or follows it.
-        image = by_pointing.get(_get_pointing(hdu), selected[-1] if selected else None)
-        if not (_is_preview_of(hdu, largest) or (image and _is_plane_of(file, hdu, image))):
+        if _is_preview_of(hdu, largest):
+            skip_reasons[hdu.index] = f"is taken for a preview of the larger HDU {largest.index}"
+        elif reason := _describe_plane(file, hdu, selected):
+            skip_reasons[hdu.index] = reason
+        else:
             selected.append(hdu)
-            by_pointing[_get_pointing(hdu)] = hdu
-    return selected
+    return selected, skip_reasons
 
 
 def list_extension_names(hdus: list[Hdu]) -> list[str]:

@@ -72,6 +72,13 @@ def _compute_center_direction(file: FitsFile, hdu: Hdu) -> NDArray[np.float64]:
     return np.array([np.cos(dec) * np.cos(ra), np.cos(dec) * np.sin(ra), np.sin(dec)])
 
 
+def _pair_by_number(science: FitsFile, reference: FitsFile, hdu: Hdu) -> Hdu | None:
+    """Return the reference's only HDU with the name of `hdu`, else the one with its number."""
+    named = [other for other in reference.numbered_hdus if other.name == hdu.name and hdu.name[0]]
+    number = science.numbers[hdu.index]
+    return next(iter(named if len(named) == 1 else reference.numbered_hdus[number:]), None)
+
+
 def _pair_extensions(science: FitsFile, reference: FitsFile) -> Sequence[Hdu | None]:
     """Return the reference's HDU for each science HDU: by label, else by order, else by position."""
     hdus, candidates = science.science_hdus, reference.science_hdus
@@ -79,6 +86,10 @@ def _pair_extensions(science: FitsFile, reference: FitsFile) -> Sequence[Hdu | N
         return candidates
     if pairs := pair_by_label(science, reference):
         return pairs
+    # A guess from the pixels can skip an HDU in only one file, for example a dead CCD.
+    shapes, reference_shapes = ([hdu.axes for hdu in file.numbered_hdus] for file in (science, reference))
+    if (science.skip_reasons or reference.skip_reasons) and shapes == reference_shapes:
+        return [_pair_by_number(science, reference, hdu) for hdu in hdus]
     if len(candidates) in (1, len(hdus)):
         return candidates * (len(hdus) // len(candidates))
     directions = np.array([_compute_center_direction(reference, hdu) for hdu in candidates])
@@ -130,6 +141,20 @@ class FilePair:
                 f"{reference_image.pixels[0, 0]:g}"
             )
         return science_image, reference_image
+
+    def read_numbered_images(self, number: int) -> tuple[Image, Image]:
+        """Like `read_images`, for any of `numbered_hdus`: a stored batch may have alerts in a skipped HDU."""
+        hdus = self.science.numbered_hdus
+        if not 0 <= number < len(hdus):
+            raise InvalidInputError(f"invalid extension_index={number}: the file has {len(hdus)} images")
+        if hdus[number] in self.science.science_hdus:
+            return self.read_images(self.science.science_hdus.index(hdus[number]))
+        if (reference_hdu := _pair_by_number(self.science, self.reference, hdus[number])) is None:
+            raise NoReferenceExtensionError(f"the reference has no image for extension_index={number}")
+        return (
+            _read_image(self.task.science, self.science, hdus[number]),
+            _read_image(self.task.reference, self.reference, reference_hdu),
+        )
 
     @cached_property
     def _is_reference_blank(self) -> bool:

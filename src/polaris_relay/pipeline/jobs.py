@@ -2,6 +2,7 @@
 
 A worker sends its process ID when it is ready, and then one reply for each job. An integer from the relay is
 a number of bytes to prefault, and has no reply. A string is the ID of a pipeline to import, and has a reply.
+Before each extension of a mosaic, a worker sends the index of that extension.
 """
 
 import enum
@@ -39,6 +40,8 @@ class Job(msgspec.Struct, frozen=True, array_like=True):
     cutout_positions: list[CutoutPosition] | None = None
     """None runs the pipeline."""
     keywords: KeywordMap = COMMON_KEYWORDS
+    failed_extensions: dict[int, str] = {}
+    """By index, the reason for each extension that crashed an earlier attempt and is not run again."""
 
 
 class FailureKind(enum.Enum):
@@ -58,6 +61,8 @@ class Reply(msgspec.Struct, frozen=True, array_like=True):
     corrupt_file: FileKey | None = None
     failure: FailureKind | None = None
     reason: str = ""
+    extension_index: int | None = None
+    """With a failure, the extension of a mosaic that the worker had started last."""
 
 
 def encode_frame(message: Job | Reply | int | str) -> bytearray:

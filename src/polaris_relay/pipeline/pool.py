@@ -15,6 +15,8 @@ import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
+import msgspec
+
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
@@ -29,6 +31,8 @@ from polaris_relay.runtime.tasks import TaskSet
 __all__ = ["CorruptInputError", "WorkerPool"]
 
 MAX_ATTEMPTS = 3
+MAX_CRASHED_EXTENSIONS = 8
+"""Bounds the delay of a batch by a pipeline that crashes or hangs in every extension of a mosaic."""
 TIMEOUT_PARAMETER = "timeout_s"
 """Key of a pipeline's parameter table that sets the time limit of one attempt. The plug-in never sees it."""
 _BASE_TIMEOUT_S = 15
@@ -259,16 +263,22 @@ class WorkerPool:
         return interval_count >= _MAX_UNUSED_INTERVALS and unused_s >= _MIN_UNUSED_S
 
     async def _run_with_retries(self, worker: WorkerProcess, job: Job) -> Reply:
+        """After MAX_ATTEMPTS, each crash inside an extension fails that extension, and the rest run again."""
         file = job.task.science
         default_timeout_s = _BASE_TIMEOUT_S + file.size // _BYTES_PER_EXTRA_SECOND
         timeout_s = self._timeouts_s.get(job.task.pipeline_id, default_timeout_s)
-        for attempt in range(1, MAX_ATTEMPTS + 1):
-            reply = await _run_attempt(worker, job, timeout_s)
-            if reply.failure is not FailureKind.CRASH:
-                return reply
+        attempt = 0
+        while (reply := await _run_attempt(worker, job, timeout_s)).failure is FailureKind.CRASH:
+            attempt = min(attempt + 1, MAX_ATTEMPTS)
             reason = f"attempt {attempt} of {MAX_ATTEMPTS} failed on {file.name}: {reply.reason}"
             logger.warning("pipeline %s", reason, extra={"image_id": file.object_key.object_id})
-        return Reply(failure=FailureKind.CRASH, reason=reason)
+            if attempt < MAX_ATTEMPTS:
+                continue
+            if reply.extension_index is None or len(job.failed_extensions) == MAX_CRASHED_EXTENSIONS:
+                return Reply(failure=FailureKind.CRASH, reason=reason)
+            failed_extensions = job.failed_extensions | {reply.extension_index: reason}
+            job = msgspec.structs.replace(job, failed_extensions=failed_extensions)
+        return reply
 
 
 async def _run_attempt(worker: WorkerProcess, job: Job, timeout_s: float) -> Reply:

@@ -40,6 +40,8 @@ _WORKER_ENVIRONMENT = {
     "MALLOC_TRIM_THRESHOLD_": str(512 * 1024**2),
 }
 
+_reply_decoder: msgspec.msgpack.Decoder[Reply | int] = msgspec.msgpack.Decoder(Reply | int)
+
 
 class ForkServer:
     """Starts pipeline.fork_server on demand, and again after it has died."""
@@ -157,14 +159,21 @@ class WorkerProcess:
         return True
 
     async def run_job(self, job: Job | str, timeout_s: float, min_cpu_s: float) -> Reply:
-        """A worker that got less than `min_cpu_s` within `timeout_s` is STARVED, unless it sleeps."""
+        """A worker that got less than `min_cpu_s` within `timeout_s` is STARVED, unless it sleeps.
+
+        Both limits start again with each extension of a mosaic.
+        """
         reader, writer = await self.connect()
         start_cpu_s, _ = _read_process_usage(self._process_id)
-        failure = FailureKind.CRASH
+        failure, extension_index = FailureKind.CRASH, None
         try:
-            async with asyncio.timeout(timeout_s):
+            async with asyncio.timeout(timeout_s) as timeout:
                 writer.write(encode_frame(job))
-                return msgspec.msgpack.decode(await _read_frame(reader), type=Reply)
+                while isinstance(message := _reply_decoder.decode(await _read_frame(reader)), int):
+                    extension_index = message
+                    start_cpu_s, _ = _read_process_usage(self._process_id)
+                    timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
+                return msgspec.structs.replace(message, extension_index=extension_index)
         except TimeoutError:
             reason = f"no result within timeout_s={timeout_s:g}"
             cpu_s, is_delayed = _read_process_usage(self._process_id)
@@ -178,4 +187,4 @@ class WorkerProcess:
         # Replacing the worker now kills one that hangs. If that fails, the next job tries again.
         with contextlib.suppress(RetryableError):
             await self.connect()
-        return Reply(failure=failure, reason=reason)
+        return Reply(failure=failure, reason=reason, extension_index=extension_index)

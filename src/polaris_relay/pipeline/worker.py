@@ -8,6 +8,7 @@ import mmap
 import os
 import select
 import socket
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -33,13 +34,16 @@ def _describe_failure(failure: FailureKind, reason: str) -> Reply:
     return Reply(failure=failure, reason=reason[:_MAX_REASON_LENGTH])
 
 
-def run_job(job: Job) -> Reply:
+def run_job(job: Job, report_extension: Callable[[int], None] | None = None) -> Reply:
     try:
         paths = Path(job.science_path), Path(job.reference_path)
         with open_file_pair(job.task, *paths, job.keywords) as files, np.errstate(all="ignore"):
             if job.cutout_positions is not None:
                 return Reply(cutouts=compute_cutouts(files, job.cutout_positions))
-            return Reply(result=run_pipeline(files, _get_pipeline(job.task.pipeline_id), job.parameters))
+            pipeline = _get_pipeline(job.task.pipeline_id)
+            return Reply(
+                result=run_pipeline(files, pipeline, job.parameters, job.failed_extensions, report_extension)
+            )
     except CorruptInputError as error:
         return Reply(corrupt_file=error.file)
     except InvalidInputError as error:
@@ -79,7 +83,8 @@ def serve_jobs(connection: socket.socket) -> None:
     while prefix := connection.recv(FRAME_LENGTH.size, socket.MSG_WAITALL):
         request = _request_decoder.decode(connection.recv(FRAME_LENGTH.unpack(prefix)[0], socket.MSG_WAITALL))
         if isinstance(request, Job):
-            connection.sendall(encode_frame(run_job(request)))
+            reply = run_job(request, lambda index: connection.sendall(encode_frame(index)))
+            connection.sendall(encode_frame(reply))
         elif isinstance(request, str):
             connection.sendall(encode_frame(_import_pipeline(request)))
         else:

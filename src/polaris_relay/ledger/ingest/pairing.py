@@ -9,6 +9,7 @@ import msgspec
 
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.keywords import DETECTOR_RANGE_SEPARATOR
 from polaris_relay.model.manifest import FileEntry, Manifest
 
 _PLACEMENT_OFFSET_COUNT = 1024
@@ -26,6 +27,11 @@ class Assignment(msgspec.Struct, frozen=True, array_like=True):
         return FileEntry(file, self.placement_index, self.detector, self.reference)
 
 
+def _get_first_ccd(detector: str) -> str:
+    """A stored reference may name a file with several CCDs by its first CCD alone."""
+    return detector.partition(DETECTOR_RANGE_SEPARATOR)[0]
+
+
 class _ReferenceIndex:
     """Pairs by detector header, else by file name; a lone image pairs with a lone reference image."""
 
@@ -33,13 +39,19 @@ class _ReferenceIndex:
         entries = [entry for entry in reference.entries if entry.detector is not None] if reference else []
         self.files = {entry.file for entry in entries}
         self._by_detector = {entry.detector: entry for entry in entries}
+        self._by_first_ccd = {_get_first_ccd(entry.detector or ""): entry for entry in entries}
         self._by_name = {entry.file.name: entry for entry in entries}
         self._lone_entry = entries[0] if is_lone_image and len(entries) == 1 else None
 
     def find_entry(self, detector: str | None, file_name: str) -> FileEntry | None:
         if detector is None:
             return None
-        return self._by_detector.get(detector) or self._by_name.get(file_name) or self._lone_entry
+        return (
+            self._by_detector.get(detector)
+            or self._by_name.get(file_name)
+            or self._by_first_ccd.get(_get_first_ccd(detector))
+            or self._lone_entry
+        )
 
 
 def assign_files(declaration: Declaration, reference: Manifest | None) -> dict[str, Assignment]:

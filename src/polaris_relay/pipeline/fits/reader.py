@@ -19,9 +19,10 @@ from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.file_compression import is_compressed, open_decompressor
 from polaris_relay.model.fits_header import Header, parse_header, round_up_to_block
 from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
-from polaris_relay.pipeline.extensions import select_science_hdus
+from polaris_relay.pipeline.extensions import list_numbered_hdus, select_science_hdus
 from polaris_relay.pipeline.fits import rice
 from polaris_relay.pipeline.fits.world_coordinates import CelestialWcs, read_celestial_wcs
+from polaris_relay.pipeline.planes import PixelSummary, summarize_pixels
 from polaris_relay.pipeline.plugin import Image, Pixels
 
 MAX_IMAGE_PIXELS = 2**27
@@ -138,7 +139,12 @@ class FitsFile:
         self.keywords = keywords
         self.hdus = _list_hdus(data)
         self._wcs_by_index: dict[int, CelestialWcs] = {}
-        self.science_hdus = select_science_hdus(self)
+        self._summaries: dict[int, PixelSummary] = {}
+        self.numbered_hdus = list_numbered_hdus(self.hdus)
+        self.numbers = {hdu.index: number for number, hdu in enumerate(self.numbered_hdus)}
+        """By HDU index, the position in `numbered_hdus`."""
+        selected, self.skip_reasons = select_science_hdus(self)
+        self.science_hdus = sorted(selected, key=lambda hdu: self.numbers[hdu.index])
 
     @cached_property
     def astropy_hdus(self) -> Any:
@@ -176,6 +182,11 @@ class FitsFile:
         return Image(
             pixels.reshape(height, width), _get_saturation(hdu, header), header, self._path, hdu.index
         )
+
+    def summarize_image(self, hdu: Hdu) -> PixelSummary:
+        if hdu.index not in self._summaries:
+            self._summaries[hdu.index] = summarize_pixels(self.read_image(hdu).pixels)
+        return self._summaries[hdu.index]
 
     def _decode_with_astropy(self, hdu: Hdu) -> Pixels:
         try:
