@@ -73,6 +73,12 @@ def main() -> None:
         help="with 3, each site has three hosts, and one of them dies for good",
     )
     parser.add_argument(
+        "--host-replacement-s",
+        type=float,
+        default=0.0,
+        help="time after which an operator starts an empty host in place of a dead one (default: never)",
+    )
+    parser.add_argument(
         "--drain-timeout-s",
         type=float,
         default=DRAIN_TIMEOUT_S,

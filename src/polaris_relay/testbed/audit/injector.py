@@ -3,7 +3,7 @@
 Invariants:
 - The state of a node or link follows from the set of active faults, so the end of one never undoes another.
 - A disk loss starts only when the site of the previous one has recovered, as the fault model requires.
-- A host's death is a disk loss from which its ledger never recovers, so no other ledger loses its disk later.
+- A host's death is a disk loss from which its ledger may never recover, so no other ledger loses its disk later.
 """
 
 import asyncio
@@ -59,6 +59,7 @@ class FaultInjector:
         self._fill_tasks: dict[str, asyncio.Task[None]] = {}
         self._disk_loss_lock = asyncio.Lock()
         self._disk_loss_site: str | None = None
+        self._has_host_died = False
         self._bit_rot_lock = asyncio.Lock()
 
     async def inject_fault(self, fault: Fault) -> None:
@@ -72,7 +73,10 @@ class FaultInjector:
                         await self._inject_disk_loss(replace(fault, nodes=nodes), rng)
             case FaultKind.HOST_DEATH:
                 async with self._disk_loss_lock:
+                    self._has_host_died = True
                     await self._inject_disk_loss(fault, rng)
+                if fault.duration_s:
+                    await self._replace_host(fault)
             case FaultKind.CORRUPT_CATALOG | FaultKind.DELETED_CATALOG:
                 async with self._record_fault(fault):
                     for name in fault.nodes:
@@ -84,9 +88,14 @@ class FaultInjector:
                     await asyncio.sleep(fault.duration_s)
 
     def _may_lose_disk(self, node_name: str) -> bool:
-        dead_nodes = self._inspector.dead_nodes
         is_ledger = self._config.nodes[node_name].role is NodeRole.LEDGER
-        return node_name not in dead_nodes and not (is_ledger and dead_nodes)
+        return node_name not in self._inspector.dead_nodes and not (is_ledger and self._has_host_died)
+
+    async def _replace_host(self, fault: Fault) -> None:
+        await asyncio.sleep(fault.duration_s)
+        self._inspector.dead_nodes.difference_update(fault.nodes)
+        await self._update_targets(fault)
+        self._on_progress(f"REPLACED {fault}")
 
     def has_fault(self, node_name: str, *kinds: FaultKind) -> bool:
         return any(fault.kind in kinds and node_name in fault.nodes for fault in self._active_faults)

@@ -56,6 +56,8 @@ class AuditOptions(NamedTuple):
     cadence_s: float
     standin_interval: int = STANDIN_INTERVAL
     ledgers_per_site: int = 1
+    host_replacement_s: float = 0.0
+    """Time after which an empty host replaces a dead one. With 0, none does."""
     drain_timeout_s: float = DRAIN_TIMEOUT_S
     python_path: str = sys.executable
     """The interpreter of the nodes, the client libraries and the commands."""
@@ -165,7 +167,8 @@ class _AuditRun:
         costly_period = start_s + _COSTLY_START_SHARE * duration_s, _COSTLY_DURATION_S
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._subscribers.send_costly_requests(*costly_period))
-            for fault in draw_faults(self._cluster.config, options.seed, options.fault_count, duration_s):
+            config, replacement_s = self._cluster.config, options.host_replacement_s
+            for fault in draw_faults(config, options.seed, options.fault_count, duration_s, replacement_s):
                 tasks.create_task(
                     self._injector.inject_fault(replace(fault, start_s=start_s + fault.start_s))
                 )

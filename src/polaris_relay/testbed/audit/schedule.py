@@ -45,7 +45,10 @@ class FaultKind(enum.StrEnum):
     OCEAN_OUTAGE = enum.auto()
     """Once in each run, and longer than the deadline. A reference is added meanwhile."""
     HOST_DEATH = enum.auto()
-    """Once at each site with three ledgers. A ledger, a relay and a gateway never return."""
+    """Once at each site with three ledgers. A ledger, a relay and a gateway never return.
+
+    Unless `duration_s` is 0, an operator then starts empty nodes under their names.
+    """
 
 
 _KIND_WEIGHTS = {
@@ -88,7 +91,9 @@ class Fault(msgspec.Struct, frozen=True, omit_defaults=True):
         return f"{self.kind}{f'({amount})' if amount else ''} {' '.join(targets)}"
 
 
-def draw_faults(config: ClusterConfig, seed: int, fault_count: int, duration_s: float) -> list[Fault]:
+def draw_faults(
+    config: ClusterConfig, seed: int, fault_count: int, duration_s: float, host_replacement_s: float = 0
+) -> list[Fault]:
     rng = random.Random(seed)
     kinds = [kind for kind, weight in _KIND_WEIGHTS.items() for _ in range(weight)]
     rng.shuffle(kinds)
@@ -101,7 +106,9 @@ def draw_faults(config: ClusterConfig, seed: int, fault_count: int, duration_s: 
     for site in config.sites:
         if len(hosts := _list_hosts(config, site)) > 1:
             start_s = duration_s * rng.uniform(*_HOST_DEATH_PERIOD)
-            faults.append(Fault(FaultKind.HOST_DEATH, start_s, 0, seed, nodes=rng.choice(hosts)))
+            faults.append(
+                Fault(FaultKind.HOST_DEATH, start_s, host_replacement_s, seed, nodes=rng.choice(hosts))
+            )
     return sorted(faults, key=lambda fault: fault.start_s)
 
 
