@@ -3,7 +3,7 @@
 Invariants:
 - The state of a node or link follows from the set of active faults, so the end of one never undoes another.
 - A disk loss starts only when the site of the previous one has recovered, as the fault model requires.
-- A host's death is a disk loss from which its ledger may never recover, so no other ledger loses its disk later.
+- A host's death is a disk loss that may never end, so no ledger loses its disk after it.
 """
 
 import asyncio

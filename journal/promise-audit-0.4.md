@@ -1,0 +1,72 @@
+# The promise audit of release 0.4
+
+## Problem
+
+The audit of 0.3.0 passed while a stress test got "saved" for 63 of 189 files. It could not see that. It submitted every
+image whole through one Python client, so nothing stalled or died. It took the detectors of a batch from the manifest, which
+the product writes. It also excused an image from P4 if its path was down at any instant of its first 60 s, and under 220
+faults in 500 s that is almost every slow image.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+| --- | --- | --- |
+| What is an image? | The manifest, or the camera's files | The camera's files, less those that it abandons. The watcher abandons files by itself, so for its images a reply may omit exactly the files that it lists as abandoned. They must still arrive in the end. |
+| Where do alerts come from? | The stored batch, or a subscriber's stream | The JSON stream. The stored batch only names the reference and the detectors with zero alerts. |
+| How is another release audited? | Copy the audit into its checkout, or name its interpreter | `--python`. One script, `client_program.py`, calls the client libraries and the separate pipeline run in that interpreter. Only the status requests and the event stream readers use the audit's own code. |
+| When is an image late? | 60 s of unbroken path from readout; any unbroken 60 s; 60 s of path in total | The total. The first two almost never apply under dense faults. A healthy image needs about 2 s, so 60 s leaves room for many detections of a failure. |
+| How does a signal hit a half-finished upload? | A timer, or the summit's disk | The appearance of the image's directory at the summit. Disturbed images have 36 files, because a client sends 6 nearly at once. |
+| May a ledger lose its disk after a host has died? | | No. That loss may never end, so a second one could exceed the fault budget of the commit. |
+
+Wrong guesses:
+
+- The costly subscriber first ran for 35% of a run. In 200 s that is 70 s, outages covered part of it, and 0.3.0 passed P4
+  with delays of 46 s although its gateways answered none of 560 requests. It now runs for 100 s.
+- "Missing" first counted as a false reason when the camera abandoned a file after only 4 s. That was the audit's mistake.
+
+## Results
+
+All runs shared 32 cores with other tests, at load averages of 57 to 88 unless a row says otherwise. They used network
+namespaces with an MTU of 1500, and ext4 images on a RAM disk. They are shorter than the default of 500 images, and allowed 70 to
+150 s instead of 300 s for the final repair. No failed run was repeated on unchanged code.
+
+RESULTS_TABLE
+
+### Faults found
+
+FAULTS_TABLE
+
+## The stress scenarios
+
+Each ran once, with default settings and one ledger a site. The first five rows ran on 9e1525d, and the others on da6e48a.
+
+| Scenario | Expected | Got |
+| --- | --- | --- |
+| The summit ledger restarts during a multi-host upload | 189 files, all alerts | 189 files and 9,869 alerts after 3.5 s |
+| It pauses for 5 s instead | The same | 189 files and 9,869 alerts after 8.0 s |
+| The camera stalls for 33 s, or the summit's relays for 40 s | One batch with every alert | One batch of 9,934 alerts each, after 35 s and 46 s |
+| The summit is rolled back | Pixels stored, right reference | Held at once while isolated; both batches use the new reference |
+| Two cameras send one ID | One whole submission wins | One winner and one conflict in each of 5 races |
+| A readout host has not uploaded | Not saved | Not saved after 100 s: "partial: 3 declared files have not arrived" |
+| A watched camera stalls for 15 s | One image | One image of 6 files and 60 alerts, with and without `--file-count` |
+| A reference is added during an ocean outage | Base publishes with it | 59 alerts from `base` within 0.8 s, by field and by ID |
+| The summit ledger restarts with an unsent backlog | The backlog commits | All 20 within 16 s of readout. On 9e1525d, 6 of 20 still waited for `main`. |
+| `main` is destroyed, and the base ledger restarts or is emptied | They commit when base returns | All 53 did. One more image, submitted with `--resubmit`, waited for `main`. |
+| A nested filter twice a second | No effect on others | 24 of 24 batches within 1.6 s, and no worker restart |
+| `alertId IN` with 500 values, twice a second | No effect on others | The slowest of 200 status requests took 49 ms |
+| Stalled uploads are killed | The relay keeps running | No crash |
+| One path returns a storage error | `verify` exits 1, the rest is scrubbed | Status names the path, other bit rot is repaired, exit status 1 |
+| The archive is full | Back-off | 0 MB in each of four intervals of 20 s |
+| Eight bias frames precede a science image | It goes first | Held after 1.6 s (0.9 s alone), before every bias frame |
+| A subscriber reads at 30 kB/s | The library reports it late | `late` is false at 20, 34 and 48 s, and true at 62, 76, 89 and 103 s |
+
+## The simulator
+
+Its checker already judged "saved" by the declared files and each detector's alerts exactly once, under camera stalls and
+client deaths. It had no deadline: every fault ended at once, and convergence could take 180 s. It now requires every
+detector's alerts at both processing sites within 60 s of the end of the faults. In a quarter of the schedules it cuts the
+ocean first, and requires a new image at `base` within 60 s.
+
+Seeds 0 to 239 passed. In their 58 lasting outages, 31 older images had no batch at `base` about 20 s into the outage.
+The simulator counts these as `stranded_images` and does not fail, because after a disk loss or a resubmission the commit
+protocol has to wait. By the promise they are late.
