@@ -4,9 +4,9 @@ import pytest
 
 from polaris_relay.model.publication_messages import Accept
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
-from polaris_relay.testbed.simulation.cluster import Scope
-from polaris_relay.testbed.simulation.deadline import check_deadline
-from tests.publication.recording import BASE_GATEWAY, RecordingCluster
+from polaris_relay.testbed.simulation.cluster import BASE, SUMMIT, Scope
+from polaris_relay.testbed.simulation.deadline import check_deadline, is_reference_unknown_at_base
+from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
 
 
 @pytest.fixture
@@ -34,4 +34,21 @@ def test_image_is_late_until_its_last_detector_has_alerts(cluster):
 def test_image_is_late_if_a_gateway_lacks_its_batch(cluster):
     cluster.network.add_filter(destination=BASE_GATEWAY)
     with pytest.raises(PromiseViolationError, match=f"P4: {BASE_GATEWAY} lacks the batch"):
+        check_deadline(cluster, [cluster.submit_object()], ["base"])
+
+
+@pytest.mark.parametrize("is_summit_restarted", [False, True])
+@pytest.mark.parametrize("lost_nodes", [[BASE], [BASE, "base-relay-0"]])
+def test_only_an_unknown_reference_excuses_a_new_image(cluster, lost_nodes, is_summit_restarted):
+    cluster.cut_links("public-internet", *OCEAN_LINKS)
+    for name in lost_nodes:
+        cluster.processes[name].replace_disk(None)
+    if is_summit_restarted:
+        cluster.restart_ledger(SUMMIT)
+    for name in lost_nodes:
+        cluster.processes[name].start_process()
+    cluster.scheduler.advance_clock(10.0)
+    is_excused = is_reference_unknown_at_base(cluster)
+    assert is_excused == (is_summit_restarted and len(lost_nodes) == 2)
+    if not is_excused:
         check_deadline(cluster, [cluster.submit_object()], ["base"])

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 
+from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.model.config import Settings
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.testbed.simulation.camera import Submission
@@ -25,6 +26,25 @@ def find_missing_alerts(cluster: SimulatedCluster, submission: Submission, site:
         for holder in cluster.list_batch_holders():
             if holder.site == site and not holder.batches.find_header(batch_id):
                 yield f"{holder.name} lacks the batch of {batch_id}"
+
+
+def is_reference_unknown_at_base(cluster: SimulatedCluster) -> bool:
+    """Whether every disk of `base` was lost, and neither it nor the summit knows which reference is newest.
+
+    A missing reference may delay a batch. Publishing with a replaced one would be a wrong answer.
+    """
+    has_lost_disks = all(
+        process.has_lost_disk
+        for process in cluster.list_site_processes("base")
+        if process.name not in cluster.gateways
+    )
+    ledgers = (ledger for ledger in cluster.ledgers.values() if ledger.site in ("summit", "base"))
+    inventories = (
+        ledger.machine.state.inventories.get_inventory(ledger.site)
+        for ledger in ledgers
+        if ledger.is_running and isinstance(ledger.machine, LedgerCore)
+    )
+    return has_lost_disks and not any(inventory.has_reference_history for inventory in inventories)
 
 
 def check_deadline(cluster: SimulatedCluster, submissions: list[Submission], sites: Iterable[str]) -> None:

@@ -13,7 +13,11 @@ from polaris_relay.model.config import Settings
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
 from polaris_relay.testbed.simulation.cluster import Scope, SimulatedCluster, SimulationOptions
-from polaris_relay.testbed.simulation.deadline import check_deadline, find_missing_alerts
+from polaris_relay.testbed.simulation.deadline import (
+    check_deadline,
+    find_missing_alerts,
+    is_reference_unknown_at_base,
+)
 from polaris_relay.testbed.simulation.faults import FaultInjector
 from polaris_relay.testbed.simulation.network import MessageFaults
 from polaris_relay.testbed.simulation.receipt_monitor import ReceiptMonitor
@@ -96,7 +100,11 @@ def _check_deadline_during_outage(cluster: SimulatedCluster, injector: FaultInje
     earlier_submissions = list(cluster.camera.submissions)
     injector.isolate_sites(["summit", "base"])
     cluster.scheduler.advance_clock(_SETTLING_TIME_S)
-    check_deadline(cluster, [cluster.submit_object()], ["base"])
+    submission = cluster.submit_object()
+    if is_reference_unknown_at_base(cluster):
+        injector.counts["outage_without_reference"] += 1
+    else:
+        check_deadline(cluster, [submission], ["base"])
     cluster.scheduler.advance_clock(_SETTLING_TIME_S)
     injector.counts["lasting_outage"] += 1
     injector.counts["stranded_images"] += sum(
