@@ -78,6 +78,10 @@ class SubscriberLoad:
         )
         return all(await asyncio.gather(*calls))
 
+    async def count_handshakes(self) -> int:
+        calls = (channel.call_method(LoadWorker.count_handshakes) for channel in self._channels)
+        return sum(await asyncio.gather(*calls))
+
     async def collect_logs(self) -> list[SubscriberLog]:
         return [log for channel in self._channels for log in await channel.call_method(LoadWorker.get_logs)]
 

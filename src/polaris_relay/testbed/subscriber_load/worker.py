@@ -73,9 +73,9 @@ class LoadWorker:
     ) -> None:
         """Return when each subscriber, keyed by its index in the load, has connected or failed."""
         urls, token, ca_path = access
-        context = ssl.create_default_context(cafile=ca_path)
+        self._context = ssl.create_default_context(cafile=ca_path)
         for index, load_filter in filters.items():
-            gateways = GatewayPool([*urls[index % len(urls) :], *urls], token, context)
+            gateways = GatewayPool([*urls[index % len(urls) :], *urls], token, self._context)
             query = BINARY_QUERY | {"start": start, "filter": load_filter.text}
             stream = EventStream(
                 gateways, path, query, None, create_decoder=lambda: StreamDecoder(self._decode_block)
@@ -97,6 +97,10 @@ class LoadWorker:
                 return False
             await asyncio.sleep(_POLL_INTERVAL_S)
         return True
+
+    async def count_handshakes(self) -> int:
+        """Return the number of TLS handshakes that have started, including abandoned ones."""
+        return self._context.session_stats()["connect"]
 
     async def get_logs(self) -> list[SubscriberLog]:
         return self._logs
