@@ -30,7 +30,8 @@ or a gradient. The tolerance now falls to 35% if the defined pixels of the faint
 with the masked share of the peak instead of jumping to 90%, so one bad pixel no longer hides a variable star. Sixty crowded
 pairs with masks through their stars gave no false alert before or after.
 
-The flux of a source one pixel from the edge is 15% low, and its position 0.7 pixels off. That is not corrected.
+The flux of a source one pixel from the edge is 15% low, and its position 0.7 pixels off. That was not corrected at first; see
+`other-real-files.md`.
 
 ## Planes
 
@@ -40,7 +41,7 @@ almost none, and a variance or weight map repeats or inverts those of its image,
 values instead would take two CCDs with the same stars or gradient for one.
 
 Raw amplifiers can share one WCS, so a label (a digit in the name, `EXTVER`, a detector card) overrides the rule. An unnamed,
-unlabelled variance map without a WCS, whose noise is independent of its image's, is still searched.
+unlabelled variance map without a WCS, whose noise is independent of its image's, was still searched; `extension-selection.md` replaces this rule.
 
 A constant reference extension made every star an alert. It is `no_reference` in a mosaic whose other extensions have data.
 A wholly blank reference stays valid, because it is how users ask for every source, and the batch says so.

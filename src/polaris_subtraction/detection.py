@@ -5,6 +5,7 @@ or of an alert's fields needs a new one. See journal/registration.md.
 """
 
 import math
+import sys
 from dataclasses import replace
 from typing import Annotated
 
@@ -13,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.model.errors import ConfigError
-from polaris_relay.pipeline.plugin import Detections, Image, Parameters, accept_any_reference_shape
+from polaris_relay.pipeline.plugin import Detections, Image, Parameters, Pixels, accept_any_reference_shape
 from polaris_subtraction.background import compute_median, subtract_background
 from polaris_subtraction.border import fit_border_sources, get_border_noise_factor
 from polaris_subtraction.difference import Difference, subtract_images
@@ -26,7 +27,14 @@ from polaris_subtraction.reliability import rate_peaks
 from polaris_subtraction.residuals import predict_residuals
 from polaris_subtraction.saturation import Column
 from polaris_subtraction.sensitivity import SensitivityProbes
-from polaris_subtraction.stars import MIN_RESOLVED_VARIANCE, get_points, measure_aperture_ratios
+from polaris_subtraction.stars import (
+    FLUX,
+    MIN_RESOLVED_VARIANCE,
+    Stars,
+    get_points,
+    measure_aperture_ratios,
+    measure_stars,
+)
 from polaris_subtraction.surfaces import Shape
 
 _EXTENDED_AREA_RATIO = 8
@@ -35,6 +43,13 @@ _APERTURE_STAR_COUNT = 9
 _MIN_APERTURE_STAR_COUNT = 3
 _MIN_APERTURE_CORRECTION = 0.8
 _MAX_APERTURE_CORRECTION = 1.5
+_MAX_STAR_OFFSET_SIGMA = 0.25
+"""A change belongs to a star within this many widths of a filtered point source."""
+_MIN_TRUSTED_PSF_VARIANCE = 0.36
+"""Narrower stars cannot be told from hot pixels and cosmic rays."""
+_MIN_FLUX_EXCESS = 0.1
+_FLUX_EXCESS_SIGMA = 6.0
+"""In errors of the flux of a fixed width. A free width doubles that error."""
 _MIN_FIELD_SOURCES = 12
 _BLANK_SIGMA = 7
 _MIN_NOISE_RATIO = 0.1
@@ -95,10 +110,35 @@ def _is_blank(difference: Difference) -> bool:
     return bool(template.max() - np.median(template) <= _BLANK_SIGMA * difference.expected_noise)
 
 
+def _measure_sources(pixels: Pixels, x: Column, y: Column) -> Stars:
+    """Fit a Gaussian of free width at each position, without a test for saturation."""
+    return measure_stars(pixels, math.inf, sys.maxsize, np.column_stack([x, y]), len(x))
+
+
+def _measure_width_factors(score: Pixels, x: Column, y: Column, fluxes: Column, errors: Column) -> Column:
+    """Return the flux of each source at its own width over `fluxes`, or 1 unless that is significant."""
+    factors = np.ones(len(x))
+    for sign, rows in ((1, fluxes > 0), (-1, fluxes < 0)):
+        if rows.any():
+            sources = _measure_sources(score if sign > 0 else -score, x[rows], y[rows])
+            factors[rows] = sources[:, FLUX] / np.abs(fluxes[rows])
+    limits = 1 + np.maximum(_MIN_FLUX_EXCESS, _FLUX_EXCESS_SIGMA * errors / np.abs(fluxes))
+    return np.where(factors > limits, factors, 1)
+
+
 def _describe_small_changes(
     difference: Difference, match: Match, peaks: Column, noise: float, settings: _Settings
 ) -> str | None:
-    """Name the peaks that half of `min_relative_change` would report. `peaks` has rows x, y, score, limit."""
+    """Name the stars that half of `min_relative_change` would report. `peaks` has rows x, y, score, limit."""
+    if peaks.size:
+        # The residual of a constant star, and a new source beside one, are no change of that star's flux.
+        positions = peaks[:2].T + difference.origin
+        after = _measure_sources(difference.science, *positions.T)
+        before = _measure_sources(difference.reference, *(positions - match.offset).T)
+        changes = np.sign(peaks[2]) * (after[:, FLUX] / (before[:, FLUX] * match.flux_scale) - 1)
+        offsets = np.abs(get_points(after) - get_points(positions))
+        is_centered = offsets < _MAX_STAR_OFFSET_SIGMA * difference.point_sigma
+        peaks = peaks[:, is_centered & (changes > settings.min_relative_change / 2)]
     if peaks.size == 0:
         return None
     x, y, scores, limits = np.ascontiguousarray(peaks)
@@ -176,10 +216,12 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     is_near_limit = ~is_change & (2 * np.abs(scores) > residuals[: len(x)])
     near_peaks = np.array([x, y, scores, threshold * noise])[:, is_near_limit]
     warning = warning or _describe_small_changes(difference, match, near_peaks, cell_noise.min(), settings)
-    columns = np.array([x, y, scores * flux_per_score, noise * flux_per_score])
+    columns = np.array([x, y, scores * flux_per_score, noise * flux_per_score])[:, is_change]
+    if not match.is_measured or match.psf_variance.min() < _MIN_TRUSTED_PSF_VARIANCE:
+        columns[2:] *= _measure_width_factors(difference.score, *columns)
     reliability = rate_peaks(difference, match, x[is_change], y[is_change], scores[is_change])
     detections = replace(
-        _create_detections(difference, match, *columns[:, is_change]),
+        _create_detections(difference, match, *columns),
         reliability=reliability,
         warning=warning,
     )

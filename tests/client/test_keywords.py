@@ -23,6 +23,8 @@ KEY = ObjectKey(ObjectKind.IMAGE, "image-1")
         ({"BAND": "r", "FILTER": "r_57", "FILTER2": "empty"}, "r"),
         ({"FILTER": "Clear", "FILTER2": "Open"}, "Clear"),
         ({"FILTERID": 2}, None),
+        ({"FILTER1": "open1-6", "FILTER2": "r_G0326"}, "r_G0326"),
+        ({"FILTER": "r", "FILTER2": "<NO FILTER>", "FILTER3": "NOTPRESENT", "FILTER4": "Open (Lyot)"}, "r"),
     ],
     ids=str,
 )

@@ -158,3 +158,27 @@ def test_extension_with_another_time_is_named(tmp_path):
     assert result.midpoint_mjd_tai == 60000.25
     (problem,) = result.problems
     assert problem.extension == "C" and "60000.750000" in problem.reason
+
+
+@pytest.mark.parametrize(
+    "cards",
+    [
+        DATE | {"EXPOSURE": (10, "Exposure time minutes")},
+        DATE | {"EXPOSURE": (600_000, "Exposure time, msec")},
+        DATE | {"EXPTIME": (600, "min of the second shutter's times")},
+        DURATION | {"DATE-OBS": (MIDPOINT.isot, "UTC at mid-exposure")},
+        DURATION | {"JD": (MIDPOINT.jd, "Middle of the exposure")},
+        DURATION | {"DATE-OBS": ((START + 600 * units.s).isot, "Est. Frame End")},
+        DURATION | {"DATE-OBS": (START.isot, "Start; see DATE-END for the end")},
+    ],
+    ids=str,
+)
+def test_comment_gives_the_unit_and_the_phase(cards):
+    exposure_time = read_exposure_time(read_header(cards), READOUT.unix)
+    assert_midpoint(exposure_time, MIDPOINT)
+    assert exposure_time.problem is None
+
+
+def test_local_time_is_named():
+    header = read_header(DURATION | {"DATE-OBS": (START.isot, "Local time of the start")})
+    assert "DATE-OBS says that it is local time" in read_exposure_time(header, READOUT.unix).problem

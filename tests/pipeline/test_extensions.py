@@ -124,6 +124,13 @@ def test_cutout_index_counts_the_planes_as_stored_batches_do(tmp_path):
         assert np.array_equal(fits.getdata(io.BytesIO(cutouts.science)), expected[103:178, 63:138])
 
 
+def test_distortion_tables_are_not_searched(tmp_path):
+    tables = [fits.ImageHDU(SCIENCE[1][:64, :32], name=name, ver=2) for name in ("D2IMARR", "WCSDVARR")]
+    paths = write_files(tmp_path, create_ccds(SCIENCE, [0]) + tables, create_ccds(REFERENCE, [0]) + tables)
+    result = process_files(*paths).result
+    assert (result.alert_count, result.extension_names, result.problems) == (1, (), ())
+
+
 def test_cube_is_refused_and_its_preview_is_not_searched_instead(tmp_path):
     hdus = [fits.ImageHDU(np.array(SCIENCE)), fits.ImageHDU(SCIENCE[0][:64, :64])]
     assert "is a cube" in process_files(*write_files(tmp_path, hdus, hdus)).reason

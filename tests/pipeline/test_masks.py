@@ -13,6 +13,7 @@ from tests.pipeline.frames import (
     get_detections,
     observe_sources,
     process_files,
+    render_gaussians,
     write_pair,
 )
 
@@ -155,8 +156,8 @@ def test_source_beside_a_mask_has_its_whole_flux_and_a_larger_error(tmp_path, ma
     detections = detect_in_arrays(tmp_path, np.where(mask, np.nan, science), REFERENCE)
     assert_detections_match(detections, [source], 0.2)
     assert detections["psfFlux"][0] == pytest.approx(flux, rel=0.05)
-    if distance == 0:
-        assert detections["psfFluxErr"][0] > 1.05 * unmasked["psfFluxErr"]
+    if distance < (1 if mask_name == "corner" else 2):
+        assert detections["psfFluxErr"][0] > 1.02 * unmasked["psfFluxErr"]
 
 
 @pytest.mark.parametrize(("change", "alert_count", "reason_count"), [(0, 0, 0), (0.03, 0, 1), (0.1, 1, 0)])
@@ -169,3 +170,15 @@ def test_change_below_the_configured_minimum_is_named(tmp_path, change, alert_co
     reasons = [problem.reason for problem in result.problems if "min_relative_change=0.05" in problem.reason]
     assert (result.alert_count, len(reasons)) == (alert_count, reason_count)
     assert all("count=1, the largest at x=100." in reason for reason in reasons)
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("sigma", [1.5, 3.4])
+def test_flux_is_right_in_a_field_that_has_hot_pixels_and_no_stars(tmp_path, sigma, sign):
+    source, hot_pixels = (
+        (*TRANSIENT[:2], 50_000),
+        render_gaussians(SIDE, STARS[:10] * (1, 1, 0) + (0, 0, 5e3), 0.5),
+    )
+    frames = observe_sources([source], 1, sigma=sigma) + hot_pixels, observe_sources([], 2) + hot_pixels
+    (detection,) = detect_in_arrays(tmp_path, *frames[::sign])
+    assert detection["psfFlux"] == pytest.approx(sign * source[2], rel=0.05)

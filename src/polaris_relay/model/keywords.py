@@ -25,7 +25,9 @@ _WHEEL_KEYWORD_PATTERN = re.compile(
     r"FILTERS?|(FILTER|FILT|FILTNAM|FILTNME)[-_]?(0?[1-9]|[AB])|FILTNAME?|PUPIL|ESO INS FILT[1-9]? NAME"
 )
 _EMPTY_SLOT_PATTERN = re.compile(
-    r"(clear|open|empty|none|blank|air|free|hole|no[ _-]?filter|n/a|-+)([ _-]?[0-9]+[LS]?|P)?", re.IGNORECASE
+    r"\W*(clear|open|empty|none|blank|air|free|hole|no[ _-]?filter|not[ _-]?present|n/a|-+)"
+    r"(([ _-]?[0-9]+){1,2}[LS]?|P| ?\(.*\))?\W*",
+    re.IGNORECASE,
 )
 _LABEL_SEPARATOR_PATTERN = re.compile(r"[\s+,;/_-]+")
 

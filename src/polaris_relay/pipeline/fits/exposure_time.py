@@ -44,6 +44,28 @@ _UNIT_SECONDS = {
     **dict.fromkeys(("h", "hour", "hours"), 3600.0),
     **dict.fromkeys(("d", "day", "days"), float(_SECONDS_PER_DAY)),
 }
+_UNAMBIGUOUS_UNITS = {
+    "usec",
+    "microseconds",
+    "ms",
+    "msec",
+    "millisec",
+    "milliseconds",
+    "sec",
+    "secs",
+    "seconds",
+    "minutes",
+    "hours",
+    "days",
+}
+"""These name a unit anywhere in a comment. Others, such as "min" and "second", need brackets or "in"."""
+_COMMENT_WORD_PATTERN = re.compile(r"(\bin )?([a-z]+)")
+_PHASE_PATTERNS = {
+    ExposurePhase.START: re.compile(r"\b(start|beg|open)", re.IGNORECASE),
+    ExposurePhase.MIDDLE: re.compile(r"\bmid(dle|point|-?exp\w*)?\b", re.IGNORECASE),
+    ExposurePhase.END: re.compile(r"\bend\b", re.IGNORECASE),
+}
+_LOCAL_TIME_PATTERN = re.compile(r"\blocal\b", re.IGNORECASE)
 _DURATION_KEYWORDS = ("EXPTIME", "XPOSURE", "EXPOSURE", "EXP_TIME", "EXP-TIME", "TELAPSE")
 _LOCAL_POSITIONS = ("TOP", "GEO", "LOC")
 
@@ -138,9 +160,9 @@ def _read_unit_seconds(header: Header, keyword: str) -> float:
     for unit in header.list_units(keyword):
         if unit.lower() in _UNIT_SECONDS:
             return _UNIT_SECONDS[unit.lower()]
-    if match := re.search(r"\bin (\w+)", header.get_comment(keyword).lower()):
-        with contextlib.suppress(KeyError):
-            return _UNIT_SECONDS[match[1]]
+    for preposition, word in _COMMENT_WORD_PATTERN.findall(header.get_comment(keyword).lower()):
+        if word in _UNIT_SECONDS and (preposition or word in _UNAMBIGUOUS_UNITS):
+            return _UNIT_SECONDS[word]
     unit = "s" if keyword == "EXPTIME" else (header.get_text("TIMEUNIT") or "s").lower()
     if unit not in _UNIT_SECONDS:
         raise CardError(f"{header.describe_card('TIMEUNIT')} is not a known unit of {keyword}")
@@ -264,10 +286,23 @@ def _list_caveats(
     caveats += [_describe_contradiction(items, duration_days) for items in instants.values()]
     if (header.get_text("TIMESYS") or "").upper() == "UT1":
         caveats.append("TIMESYS='UT1' is read as UTC, which differs by up to 0.9 s")
+    caveats += [
+        f"the comment of {items[0].keyword} says that it is local time, but it is read without a time zone"
+        for items in instants.values()
+        if _LOCAL_TIME_PATTERN.search(header.get_comment(items[0].keyword))
+    ]
     for keyword in ("TREFPOS", "TIMEREF"):
         if not (header.get_text(keyword) or "TOP").upper().startswith(_LOCAL_POSITIONS):
             caveats.append(f"{header.describe_card(keyword)}: the time may include a light-travel correction")
     return caveats
+
+
+def _find_commented_phase(header: Header, keyword: str) -> ExposurePhase:
+    """Return the phase that the comment of a start card names. Some cameras write the middle or the end."""
+    phases = (
+        phase for phase, pattern in _PHASE_PATTERNS.items() if pattern.search(header.get_comment(keyword))
+    )
+    return next(phases, ExposurePhase.START)
 
 
 def _collect_instants(
@@ -286,6 +321,9 @@ def _collect_instants(
     instants = {
         phase: _list_instants(header, cards, scale, errors) for phase, cards in cards_by_phase.items()
     }
+    if not mapped and (starts := instants[ExposurePhase.START]):
+        phase, instants[ExposurePhase.START] = _find_commented_phase(header, starts[0].keyword), []
+        instants[phase] = sorted(instants[phase] + starts, key=lambda instant: not instant.has_time_of_day)
     own_instants = {
         phase: [instant for instant in items if instant.keyword in header.cards and instant.has_time_of_day]
         for phase, items in instants.items()
