@@ -26,15 +26,36 @@ Wrong guesses:
 
 ## Results
 
-All runs shared 32 cores with other tests, at load averages of 57 to 88 unless a row says otherwise. They used network
+All runs shared 32 cores with other tests, at load averages of 57 to 88. They used network
 namespaces with an MTU of 1500, and ext4 images on a RAM disk. They are shorter than the default of 500 images, and allowed 70 to
 150 s instead of 300 s for the final repair. No failed run was repeated on unchanged code.
 
-RESULTS_TABLE
+| Product | Seed | Ledgers a site | Images | Faults | Result |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 101 | 1 | 200 | 60 | Fails 8 of 10 checks: false "saved" for 10 images, detectors without alerts in 14, empty batches after a reference during the outage, two images for one exposure, and 9 unflagged late batches |
+| 0.3.0 | 103 | 1 | 140 | 31 | Fails 9 of 10, for the same reasons. With the costly subscriber active for 100 s, 114 images are late. |
+| da6e48a | 101 | 1 | 130 | 41 | Fails: fault 1 |
+| 2d80ffc | 102 | 1 | 240 | 105 | Fails: fault 1 |
+| 3d9ee3c | 104 | 3, four hosts die | 200 | 70 | Fails P4 with 11 late images: faults 2 and 3, and 5 images that were submitted before a power cut |
+| 27b901c | 105 | 3, two hosts die | 200 | 71 | Fails: faults 1, 4 and 5 |
+| 7a26efb | 111 | 1 | 200 | 89 | Fails: fault 6 |
+| 7a26efb | 112 | 1 | 200 | 89 | Fails: faults 6 and 7, with 22 late images |
+| 7a26efb | 113 | 1 | 200 | 89 | Passes. One image waited 69 s with a path up. |
+
+The audit has therefore not passed on three seeds of one commit. In no run on 0.4 did a subscriber see two versions of a
+batch or a detector's alerts twice, and every false "saved" came from fault 1.
 
 ### Faults found
 
-FAULTS_TABLE
+| | Fault | State |
+| --- | --- | --- |
+| 1 | The watcher declared only the files that were present. An image with late detectors was "saved" and not partial, and the late files became an unrelated image. | Changed in 7a26efb. It did not recur in three runs. |
+| 2 | With three ledgers that start seconds apart after a power cut in an outage, new images waited for `main`. | Fixed, with tests in the simulator. |
+| 3 | An image that reached `base` on a full disk stayed in memory, and unsaved, until its batch was committed. | Fixed in 5b97a0b. The reduced case is saved 1 s after space returns. |
+| 4 | With a dead host at `base` and one at `main`, a restart of their siblings left no ledger of any site able to recover. Every later restart stranded the images in flight: 45 of 206 batches were missing with all links up. | Open. The recovery rules need the host to be replaced. `--host-replacement-s` adds that operator. |
+| 5 | Status called a disk failing 90 s after it had space again. | Reported, and not checked again. |
+| 6 | The alerts of a watched file that came late named the file (`D000.fits.fz`) in place of the detector (`D000`). | Reported, and not checked again. |
+| 7 | 18 images from an outage waited for `main` after `base` had lost its catalogs and restarted. | Reported. The cause is not known. |
 
 ## The stress scenarios
 
@@ -70,3 +91,7 @@ ocean first, and requires a new image at `base` within 60 s.
 Seeds 0 to 239 passed. In their 58 lasting outages, 31 older images had no batch at `base` about 20 s into the outage.
 The simulator counts these as `stranded_images` and does not fail, because after a disk loss or a resubmission the commit
 protocol has to wait. By the promise they are late.
+
+In about 1 of 1,000 further schedules the new image was late as well: `base` had lost every disk and the summit had
+restarted, so no reachable site knew which reference was newest. A missing reference may delay a batch, and a replaced one
+would be a wrong answer, so the check now excuses exactly this state and counts it as `outage_without_reference`.
