@@ -1,5 +1,6 @@
 import pytest
 
+from polaris_relay.runtime import buffers
 from polaris_relay.runtime.buffers import PAGE_BYTES, allocate_buffer, is_page_aligned
 
 
@@ -20,3 +21,13 @@ def test_buffer_is_reused_only_after_its_last_slice_is_dropped():
     other[:5] = b"other"
     del tail
     assert allocate_buffer(100_000)[:5] == b"first"
+
+
+def test_idle_buffers_of_another_size_are_released_when_the_pool_must_grow(monkeypatch):
+    monkeypatch.setattr(buffers, "_idle_mappings", {})
+    monkeypatch.setattr(buffers, "_MAX_UNSUITABLE_BYTES", 3 * (2**20 + PAGE_BYTES))
+    [allocate_buffer(2**20) for _ in range(10)]
+    allocate_buffer(2**20)
+    assert len(buffers._idle_mappings[2**20 + PAGE_BYTES]) == 10
+    allocate_buffer(2**21)
+    assert len(buffers._idle_mappings[2**20 + PAGE_BYTES]) == 3

@@ -7,16 +7,19 @@ Ownership follows references, so there is no release call and no use after relea
 - Only the caller of `allocate_buffer` writes to the buffer, and only before it passes a view on.
 """
 
+import contextlib
 import ctypes
 import mmap
 import weakref
-from collections import defaultdict, deque
+from collections import deque
 
 PAGE_BYTES = mmap.PAGESIZE
-_MAX_IDLE_COUNT = 96
-"""Idle buffers of each size. Further ones return to the kernel."""
+_MAX_IDLE_CLASS_BYTES = 320 * 1024**2
+"""Idle buffers of one size class. Further ones return to the kernel."""
+_MAX_UNSUITABLE_BYTES = 128 * 1024**2
+"""Idle buffers of other size classes that remain when a class needs new memory."""
 
-_idle_mappings: defaultdict[int, deque[mmap.mmap]] = defaultdict(lambda: deque(maxlen=_MAX_IDLE_COUNT))
+_idle_mappings: dict[int, deque[mmap.mmap]] = {}
 """By capacity. A finalizer can interrupt any code, so the pool uses atomic operations instead of a lock."""
 
 
@@ -24,10 +27,12 @@ def allocate_buffer(size: int) -> memoryview:
     """Return `size` writable bytes that start on a page boundary. They hold data of the previous user."""
     # The extra page keeps a full chunk and its authentication tag in the chunk's size class.
     capacity = (1 << (max(size - PAGE_BYTES, PAGE_BYTES) - 1).bit_length()) + PAGE_BYTES
-    idle_mappings = _idle_mappings[capacity]
+    if (idle_mappings := _idle_mappings.get(capacity)) is None:
+        idle_mappings = _idle_mappings.setdefault(capacity, deque(maxlen=_MAX_IDLE_CLASS_BYTES // capacity))
     try:
         mapping = idle_mappings.pop()
     except IndexError:
+        _release_unsuitable_mappings()
         mapping = mmap.mmap(-1, capacity, mmap.MAP_PRIVATE)
     lease = (ctypes.c_ubyte * capacity).from_buffer(mapping)
     weakref.finalize(lease, idle_mappings.append, mapping).atexit = False
@@ -40,3 +45,13 @@ def is_page_aligned(buffer: bytes | bytearray | memoryview) -> bool:
     if view.readonly or not view:
         return False
     return ctypes.addressof(ctypes.c_ubyte.from_buffer(view)) % PAGE_BYTES == 0
+
+
+def _release_unsuitable_mappings() -> None:
+    """Chunk sizes follow a link's rate. Without this, each size class would keep its own peak."""
+    with contextlib.suppress(IndexError):  # Another thread took the last mapping of the class.
+        while True:
+            idle_bytes = {capacity: capacity * len(idle) for capacity, idle in _idle_mappings.copy().items()}
+            if sum(idle_bytes.values()) <= _MAX_UNSUITABLE_BYTES:
+                return
+            _idle_mappings[max(idle_bytes, key=idle_bytes.__getitem__)].popleft()
