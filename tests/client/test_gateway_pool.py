@@ -1,12 +1,12 @@
 """The choice among many gateways, with scripted status replies instead of connections."""
 
 import asyncio
-import ssl
 
 import msgspec
 import pytest
 
 from polaris_relay.client import gateways
+from polaris_relay.client.tls_sessions import TlsContexts
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.stream import Heartbeat
 
@@ -14,7 +14,7 @@ DEFAULT_MAX_PROBE_INTERVAL_S = gateways._MAX_PROBE_INTERVAL_S
 MAIN_URLS, BASE_URLS = (
     [f"https://{site}-{index}.invalid" for index in range(4)] for site in ("main", "base")
 )
-CONTEXT = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+CONTEXT = TlsContexts(None)
 
 
 class ScriptedPool(gateways.GatewayPool):

@@ -121,7 +121,9 @@ class GatewaySession:
         return committed
 
     def list_worker_pids(self):
-        return [pid for pid, parent_pid in list_processes().items() if parent_pid == self.process.pid]
+        """The workers are the children of the fork server, which is the child of the main process."""
+        parents = list_processes()
+        return [pid for pid, parent_pid in parents.items() if parents.get(parent_pid) == self.process.pid]
 
 
 def list_processes():

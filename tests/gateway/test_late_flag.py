@@ -10,5 +10,5 @@ async def test_late_flag_is_set_if_the_deadline_passes_during_encoding():
     request = Mock(transport=Mock(spec=TlsTransport), version=(1, 1))
     position = Mock(cursor=Mock(start_time_ms=0))
     subscription = Subscription(feed, request, Mock(), position, Mock(), Mock(), None)
-    assert (await subscription._prepare_delivery(Mock())).key.is_late
+    assert (await subscription._prepare_delivery(Mock(), Mock())).key.is_late
     assert feed.get_payload.call_args.args[0].is_late

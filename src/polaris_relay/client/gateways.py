@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import math
 import random
-import ssl
+import time
+from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
@@ -12,13 +14,17 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from polaris_relay.client.stall_timeout import StallTolerantTimeout
+from polaris_relay.client.tls_sessions import TlsContexts, TlsPeer
 from polaris_relay.model.alert_fields import SCHEMA_VERSION
 from polaris_relay.model.errors import AuthenticationError, InvalidInputError, PolarisError, RetryableError
 from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_error
-from polaris_relay.model.stream import SCHEMA_VERSION_HEADER, STATUS_PATH, Heartbeat
+from polaris_relay.model.stream import OVERLOAD_DELAY_S, SCHEMA_VERSION_HEADER, STATUS_PATH, Heartbeat
 
 _REQUEST_STAGGER_S = 1.0
 """Time that a gateway has to answer before the next one is tried in parallel (as in RFC 8305)."""
+_RECONNECTION_STAGGER_RANGE_S = (3.0, 5.0)
+"""After a failure, a slow gateway is probably busy, and handshakes with its siblings would add load."""
 _PROBE_TIMEOUT_S = 10.0
 """Outlasts the queue of TLS handshakes at a gateway to which thousands of subscribers move at once."""
 _PROBE_INTERVAL_S = 1.0
@@ -32,9 +38,13 @@ _STANDBY_DELAY_RANGE_S = (2.0, 10.0)
 _STANDBY_INTERVAL_S = 25.0
 _FAILBACK_INTERVAL_RANGE_S = (20.0, 60.0)
 """Spreads out the subscribers that return to one gateway, and outlasts a short flap."""
+_HOLD_DOWN_RANGE_S = (300.0, 600.0)
+"""After leaving an overloaded gateway, a subscriber moves only for a failure during this time."""
 _KEEPALIVE_TIMEOUT_S = 55.0
 """Gateways close a connection that has been idle for 60 s."""
 _TIMEOUT = aiohttp.ClientTimeout(connect=10.0, sock_read=60.0)
+_NO_TIMEOUT = aiohttp.ClientTimeout()
+"""For streams and probes, which use a StallTolerantTimeout instead."""
 
 T = TypeVar("T")
 
@@ -56,20 +66,11 @@ def parse_header_value(text: str, parameter: str) -> str:
     return value
 
 
-def _create_tls_context(ca_certificate: str | Path | ssl.SSLContext | None) -> ssl.SSLContext:
-    if isinstance(ca_certificate, ssl.SSLContext):
-        return ca_certificate
-    try:
-        return ssl.create_default_context(cafile=ca_certificate)
-    except OSError as error:
-        raise InvalidInputError(f"cannot load CA certificate {ca_certificate}: {error.strerror}") from error
-
-
 class GatewayPool:
     """The known gateways and the connections to them. The first of `urls` is preferred."""
 
     def __init__(
-        self, urls: Sequence[str], token: str, ca_certificate: str | Path | ssl.SSLContext | None
+        self, urls: Sequence[str], token: str, ca_certificate: str | Path | TlsContexts | None
     ) -> None:
         if not urls:
             raise InvalidInputError("expected at least one gateway URL")
@@ -80,12 +81,21 @@ class GatewayPool:
             "Authorization": f"Bearer {parse_header_value(token, 'token')}",
             SCHEMA_VERSION_HEADER: str(SCHEMA_VERSION),
         }
-        self._context = _create_tls_context(ca_certificate)
+        self._contexts = (
+            ca_certificate if isinstance(ca_certificate, TlsContexts) else TlsContexts(ca_certificate)
+        )
+        self._tls_peers: defaultdict[str, TlsPeer] = defaultdict(TlsPeer)
+        self._probes: dict[str, asyncio.Task[Heartbeat]] = {}
+        """The latest status request to each gateway."""
+        self._hold_down_time = 0.0
         self._session: aiohttp.ClientSession | None = None
         self._connected_urls: set[str] = set()
         """The gateways that have ever answered."""
 
     async def close(self) -> None:
+        for probe in self._probes.values():
+            probe.cancel()
+        await asyncio.gather(*self._probes.values(), return_exceptions=True)
         if self._session is not None:
             await self._session.close()
             self._session = None
@@ -109,11 +119,16 @@ class GatewayPool:
         self, path: str, query: Mapping[str, str], headers: Mapping[str, str]
     ) -> tuple[str, aiohttp.ClientResponse]:
         """Return the URL and the response of the first gateway that accepts the request."""
-        return await _race_requests(
-            self.urls,
-            lambda url: self._open_response(url, path, query, headers, _TIMEOUT.connect),
-            discard_result=aiohttp.ClientResponse.close,
+
+        async def open_response(url: str) -> aiohttp.ClientResponse:
+            with self.convert_errors(url):
+                async with StallTolerantTimeout(_PROBE_TIMEOUT_S):
+                    return await self._open_response(url, path, query, headers, _NO_TIMEOUT)
+
+        stagger_s = (
+            random.uniform(*_RECONNECTION_STAGGER_RANGE_S) if self._connected_urls else _REQUEST_STAGGER_S
         )
+        return await _race_requests(self.urls, open_response, aiohttp.ClientResponse.close, stagger_s)
 
     async def find_current_gateway(self, excluded_url: str, first_urls: Sequence[str] = ()) -> str:
         """Poll the other gateways, at first only `first_urls`, and return one that reports itself current."""
@@ -126,22 +141,48 @@ class GatewayPool:
         return await self._poll_gateways(urls)
 
     async def wait_for_failback(self, active_url: str) -> str:
-        """Return the first configured URL once its gateway is current, unless it is `active_url`."""
+        """Return the first configured URL once its gateway is current and fast, unless it is `active_url`."""
         while True:
             await asyncio.sleep(random.uniform(*_FAILBACK_INTERVAL_RANGE_S))
-            if active_url != self._preferred_url and await self._is_current(self._preferred_url):
-                await self._is_current(active_url)  # Opens the next standby connection in advance.
+            if active_url == self._preferred_url or time.monotonic() < self._hold_down_time:
+                continue
+            if await self._fetch_delay(self._preferred_url) < OVERLOAD_DELAY_S / 2:
                 return self._preferred_url
 
+    async def find_faster_gateway(self, active_url: str, delay_s: float, is_repeated: bool) -> str | None:
+        """Return the gateway to move to after a batch that waited for `delay_s` at `active_url`, or None.
+
+        After one such batch, the probability of a move is the share of subscribers that would equalize the
+        two gateways. Only if `is_repeated` is a move certain, and a further gateway worth a handshake.
+        """
+        if time.monotonic() < self._hold_down_time:
+            return None
+        other_urls = [url for url in self.urls if url != active_url]
+        urls = other_urls[:1]
+        if is_repeated and other_urls[1:]:
+            urls.append(random.choice(other_urls[1:]))
+        for url in urls:
+            ratio = await self._fetch_delay(url) / delay_s
+            if ratio < 0.5 and (is_repeated or random.random() < (1 - ratio) / 2):
+                self._hold_down_time = time.monotonic() + random.uniform(*_HOLD_DOWN_RANGE_S)
+                return url
+        return None
+
     async def maintain_standby(self, active_url: str, standby_urls: Sequence[str]) -> None:
-        """Keep an idle connection to one of `standby_urls`, so that failover needs no TLS handshake."""
-        await asyncio.sleep(random.uniform(*_STANDBY_DELAY_RANGE_S))
-        while urls := [url for url in self.urls if url in standby_urls]:
-            with contextlib.suppress(PolarisError):
-                standby_url, _ = await _race_requests(urls, lambda url: self._read_body(url, STATUS_PATH, {}))
-                self.promote_url(standby_url)
-                self.promote_url(active_url)
-            await asyncio.sleep(_STANDBY_INTERVAL_S)
+        """Keep an idle connection to one of `standby_urls`, so that failover needs no TLS handshake.
+
+        That gateway is second in `urls`, even before it has answered. One that fails is replaced by the next.
+        """
+        delay_s = random.uniform(*_STANDBY_DELAY_RANGE_S)
+        while standby_url := next((url for url in self.urls if url in standby_urls), None):
+            self.promote_url(standby_url)
+            self.promote_url(active_url)
+            await asyncio.sleep(delay_s)
+            try:
+                await self._fetch_status(standby_url)
+            except PolarisError:
+                self.demote_url(standby_url)
+            delay_s = _STANDBY_INTERVAL_S
 
     @contextlib.contextmanager
     def convert_errors(self, url: str) -> Iterator[None]:
@@ -185,21 +226,32 @@ class GatewayPool:
         return url
 
     async def _fetch_status(self, url: str) -> Heartbeat:
+        """A cancelled caller leaves the request running, because cancelling it would close the connection."""
+        if url not in self._probes or self._probes[url].done():
+            self._probes[url] = asyncio.create_task(self._request_status(url))
+            # Marks the exception as retrieved, in case every caller has been cancelled.
+            self._probes[url].add_done_callback(lambda task: task.cancelled() or task.exception())
+        return await asyncio.shield(self._probes[url])
+
+    async def _request_status(self, url: str) -> Heartbeat:
         try:
-            async with asyncio.timeout(_PROBE_TIMEOUT_S):
+            async with StallTolerantTimeout(_PROBE_TIMEOUT_S):
                 return msgspec.json.decode(await self._read_body(url, STATUS_PATH, {}), type=Heartbeat)
         except (TimeoutError, msgspec.DecodeError, InvalidInputError) as error:
             raise RetryableError(f"{url}: no valid reply to {STATUS_PATH}: {error!r}") from error
 
-    async def _is_current(self, url: str) -> bool:
+    async def _fetch_delay(self, url: str) -> float:
+        """Return the gateway's recent delivery delay, which is infinite unless it is current."""
         try:
-            return (await self._fetch_status(url)).is_current
+            status = await self._fetch_status(url)
         except PolarisError:
-            return False
+            return math.inf
+        return (status.delivery_delay_s or 0.0) if status.is_current else math.inf
 
     async def _read_body(self, url: str, path: str, query: Mapping[str, str]) -> bytes:
+        timeout = _NO_TIMEOUT if path == STATUS_PATH else _TIMEOUT
         with self.convert_errors(url):
-            async with await self._open_response(url, path, query, {}, None) as response:
+            async with await self._open_response(url, path, query, {}, timeout) as response:
                 return await response.read()
 
     async def _open_response(
@@ -208,24 +260,30 @@ class GatewayPool:
         path: str,
         query: Mapping[str, str],
         headers: Mapping[str, str],
-        timeout_s: float | None,
+        timeout: aiohttp.ClientTimeout,
     ) -> aiohttp.ClientResponse:
         if self._session is None:
-            connector = aiohttp.TCPConnector(ssl=self._context, keepalive_timeout=_KEEPALIVE_TIMEOUT_S)
-            self._session = aiohttp.ClientSession(
-                connector=connector, headers=self._headers, timeout=_TIMEOUT
-            )
-        target = URL(url + path, encoded=True).with_query(query)
-        with self.convert_errors(url):
-            async with asyncio.timeout(timeout_s):
-                response = await self._session.get(target, headers=headers, allow_redirects=False)
-            self._connected_urls.add(url)
-            if response.status == 200:
-                return response
-            async with response:
-                raise create_http_error(
-                    url, response.status, await response.content.read(MAX_ERROR_BODY_BYTES)
+            connector = aiohttp.TCPConnector(keepalive_timeout=_KEEPALIVE_TIMEOUT_S)
+            self._session = aiohttp.ClientSession(connector=connector, headers=self._headers)
+        target, peer = URL(url + path, encoded=True).with_query(query), self._tls_peers[url]
+        is_fast = peer.accepts_fast_group
+        context = self._contexts.fast_context if is_fast else self._contexts.default_context
+        try:
+            with peer.resume_sessions():
+                response = await self._session.get(
+                    target, headers=headers, allow_redirects=False, ssl=context, timeout=timeout
                 )
+        except aiohttp.ClientConnectorSSLError as error:
+            is_refused = "HANDSHAKE_FAILURE" in str(error.os_error)
+            if not (is_refused and is_fast and self._contexts.is_restricted):
+                raise
+            peer.accepts_fast_group = False
+            return await self._open_response(url, path, query, headers, timeout)
+        self._connected_urls.add(url)
+        if response.status == 200:
+            return response
+        async with response:
+            raise create_http_error(url, response.status, await response.content.read(MAX_ERROR_BODY_BYTES))
 
 
 async def _race_requests(
@@ -246,9 +304,10 @@ async def _race_requests(
             if untried_urls:
                 url = untried_urls.pop()
                 urls_by_task[asyncio.create_task(send_request(url))] = url
-            timeout_s = stagger_s if untried_urls else None
-            done, _ = await asyncio.wait(urls_by_task, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
-            for task in done:
+            with contextlib.suppress(TimeoutError):
+                async with StallTolerantTimeout(stagger_s if untried_urls else None):
+                    await asyncio.wait(urls_by_task, return_when=asyncio.FIRST_COMPLETED)
+            for task in [task for task in urls_by_task if task.done()]:
                 try:
                     return urls_by_task.pop(task), task.result()
                 except InvalidInputError:

@@ -167,6 +167,8 @@ class _EventStreamFormat:
     def encode_event(self, event: ControlEvent) -> bytes:
         fields = msgspec.structs.asdict(event)
         fields.pop("monotonic_time", None)
+        if fields.get("delivery_delay_s") is None:
+            fields.pop("delivery_delay_s", None)
         cursor = fields.pop("cursor", None)
         id_line = f"id: {cursor}\n".encode() if cursor else b""
         if isinstance(event, Checkpoint):

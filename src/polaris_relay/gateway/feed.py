@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections import Counter
+from collections import Counter, deque
 from functools import lru_cache, partial
 from typing import NamedTuple, Protocol
 from weakref import WeakValueDictionary
@@ -72,6 +72,8 @@ class Feed:
             partial(verify_claims, public_key=self.public_key, audience=TOKEN_AUDIENCE)
         )
         self._missed_update_count = 0
+        self._delivery_delays_s = deque([0.0], maxlen=2)
+        """The longest delay since each of the last two fresh batches arrived."""
         self._batches = LoadingCache[SequenceNumber, EncodedBatch](
             BATCH_CACHE_BYTES, lambda batch: batch.size_bytes
         )
@@ -87,6 +89,7 @@ class Feed:
         for batch in fresh_batches:
             self._batches.values[batch.sequence] = EncodedBatch(batch)
             self.scheduler.pause_deferrable_work()
+            self._delivery_delays_s.append(time.monotonic() - batch.load_monotonic)
         if state is not None:
             self._set_state(state)
         if self.state.is_current != self.is_current:
@@ -95,7 +98,8 @@ class Feed:
             self.scheduler.over_budget_count,
             0,
         )
-        counters, self.counters = self.counters, Counter()
+        counters = dict(self.counters)
+        self.counters.clear()
         return counters
 
     def _set_state(self, state: GatewayState) -> None:
@@ -128,12 +132,23 @@ class Feed:
         if time.time() >= claims.expiry_time:
             raise AuthenticationError(f"token {claims.token_id} expired at {format_time(claims.expiry_time)}")
 
-    def create_heartbeat(
-        self, cursor: str | None, pending_count: int, is_current: bool, now: float | None = None
+    def record_delivery_delay(self, delay_s: float) -> None:
+        self._delivery_delays_s[-1] = max(self._delivery_delays_s[-1], delay_s)
+
+    def create_status(self) -> Heartbeat:
+        cursor, delay_s = self.positions.get_latest_position().text, round(max(self._delivery_delays_s), 2)
+        return self._create_heartbeat(cursor, 0, self.is_current, None, delay_s)
+
+    def _create_heartbeat(
+        self,
+        cursor: str | None,
+        pending_count: int,
+        is_current: bool,
+        now: float | None,
+        delay_s: float | None,
     ) -> Heartbeat:
-        return Heartbeat(
-            cursor, pending_count, self._node_name, is_current, self._gateway_urls, self._standby_urls, now
-        )
+        urls = self._gateway_urls, self._standby_urls
+        return Heartbeat(cursor, pending_count, self._node_name, is_current, *urls, now, delay_s)
 
     def _encode_heartbeat(
         self,
@@ -142,8 +157,11 @@ class Feed:
         pending_count: int,
         is_current: bool,
         now: float,
+        delay_s: float | None,
     ) -> bytes:
-        return stream_format.encode_event(self.create_heartbeat(cursor, pending_count, is_current, now))
+        return stream_format.encode_event(
+            self._create_heartbeat(cursor, pending_count, is_current, now, delay_s)
+        )
 
     def get_remaining_s(self, batch: EncodedBatch) -> float:
         """Return the time until the deadline of `batch`, which is negative if the batch is late."""

@@ -242,9 +242,7 @@ async def _handle_cutout(request: web.Request) -> web.Response:
 @_routes.get(stream.STATUS_PATH)
 async def _handle_status(request: web.Request) -> web.Response:
     feed, _, _ = await _admit_request(request, stream.STATUS_PATH)
-    return create_json_response(
-        feed.create_heartbeat(feed.positions.get_latest_position().text, 0, feed.is_current)
-    )
+    return create_json_response(feed.create_status())
 
 
 @_routes.get(stream.SCHEMA_PATH)

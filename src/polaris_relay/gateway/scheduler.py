@@ -19,6 +19,8 @@ from collections.abc import AsyncIterator, Callable, Generator
 from typing import Any, Generic, NamedTuple, TypeVar
 
 from polaris_relay.gateway.limits import CpuBudget, check_queue_length
+from polaris_relay.gateway.turns import TurnQueue
+from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.tokens import TokenClaims
 
 T = TypeVar("T")
@@ -95,7 +97,7 @@ class Account:
         self.is_bulk = is_bulk
         self.waiting_count = 0
         self._scheduler = scheduler
-        self._turn_lock = asyncio.Lock()
+        self._turns = TurnQueue(1)
         self._serial_numbers = itertools.count()
         self._new_jobs: list[_Job] = []
         self._started_jobs: list[_Job] = []
@@ -120,15 +122,17 @@ class Account:
         return await self.run_steps(_call_in_one_step(function))
 
     @contextlib.asynccontextmanager
-    async def acquire_turn(self) -> AsyncIterator[None]:
-        """Admit one unit of bulk work that loads a batch. For an urgent account, this does nothing."""
-        async with contextlib.AsyncExitStack() as stack:
-            if self.is_bulk:
-                with self._count_waiter():
-                    await stack.enter_async_context(self._turn_lock)
-                await stack.enter_async_context(self._scheduler.bulk_turns)
+    async def acquire_turn(
+        self, sequence: SequenceNumber | None = None, *, is_first: bool = False
+    ) -> AsyncIterator[None]:
+        """Admit one unit of bulk work that loads a batch. The arguments are those of TurnQueue."""
+        with self._count_waiter():
+            async with (
+                self._turns.acquire_turn(sequence, is_first),
+                self._scheduler.bulk_turns.acquire_turn(sequence, is_first),
+            ):
                 await self.run_call(lambda: None)
-            yield
+                yield
 
     @contextlib.contextmanager
     def _count_waiter(self) -> Generator[None]:
@@ -156,7 +160,7 @@ class Account:
 
 class WorkScheduler:
     def __init__(self) -> None:
-        self.bulk_turns = asyncio.Semaphore(_MAX_BULK_TURNS)
+        self.bulk_turns = TurnQueue(_MAX_BULK_TURNS)
         self.over_budget_count = 0
         """Slices of urgent work that were deferred because their token had used its budget."""
         self._accounts: dict[tuple[str, bool], Account] = {}
@@ -177,6 +181,9 @@ class WorkScheduler:
         """Raises LimitExceededError if the token's requests arrive faster than its share serves them."""
         for is_bulk in (False, True):
             check_queue_length(claims, self.get_account(claims, is_bulk=is_bulk).waiting_count)
+
+    def has_urgent_work(self) -> bool:
+        return bool(self._queue) and not self._queue[0][0]
 
     def pause_deferrable_work(self) -> None:
         """Call when a fresh batch arrives."""
@@ -200,12 +207,14 @@ class WorkScheduler:
         while True:
             delay_s = self._run_slices()
             self._has_change.clear()
-            if delay_s == 0:
+            if delay_s is None:
+                await self._has_change.wait()
+            elif delay_s == 0:
                 await asyncio.sleep(0)
-                continue
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(delay_s):
-                    await self._has_change.wait()
+            else:
+                timer = asyncio.get_running_loop().call_later(delay_s, self._has_change.set)
+                await self._has_change.wait()
+                timer.cancel()
 
     def _run_slices(self) -> float | None:
         """Run the slices of one iteration of the event loop. Return the time until the next one is due."""

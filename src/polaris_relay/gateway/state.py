@@ -23,12 +23,16 @@ class ServedBatch(msgspec.Struct, frozen=True):
     readout_time: float
     readout_monotonic: float | None
     """On this host's monotonic clock, which its processes share. None without the camera's clock."""
+    load_monotonic: float
+    """When the main process received the batch, or read it from the store."""
 
     @classmethod
     def from_batch(cls, batch: CommittedBatch, readout_monotonic: float | None) -> Self:
         manifest = batch.manifest
         times = batch.publication_time, manifest.exposure.readout_time, readout_monotonic
-        return cls(manifest.sequence, batch.data, batch.digest, batch.processing_site, *times)
+        return cls(
+            manifest.sequence, batch.data, batch.digest, batch.processing_site, *times, time.monotonic()
+        )
 
     @property
     def age_s(self) -> float:

@@ -4,14 +4,17 @@ Invariants:
 - The stream sends exactly the held batches that its cursor lacks, each once, fresh ones first.
 - Nothing is queued for a subscriber. One that stops reading holds a cursor, an offset into a payload that
   can be encoded again, and at most one unsent slice.
+- A fresh batch never waits for bulk work: it cancels the preparation of a replayed batch, and makes the rest
+  of one that is partly sent urgent.
 - A heartbeat never interrupts a batch.
 """
 
 import asyncio
 import contextlib
 import time
+from collections.abc import Awaitable
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from aiohttp import HttpVersion11, web
 
@@ -26,7 +29,7 @@ from polaris_relay.gateway.tls_transport import TlsTransport
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.model.stream import HEARTBEAT_INTERVAL_S, Checkpoint, StreamFailure
+from polaris_relay.model.stream import HEARTBEAT_INTERVAL_S, OVERLOAD_DELAY_S, Checkpoint, StreamFailure
 from polaris_relay.model.stream_codec import encode_packet
 from polaris_relay.model.tokens import TokenClaims
 
@@ -37,11 +40,14 @@ _STALL_TIMEOUT_S = 2.0
 _MAX_WRITE_INTERVAL_S = 0.005
 """Time in writes after which a stream yields to the scheduler. A fast reader never blocks a write."""
 
+T = TypeVar("T")
+
 
 class _Delivery(NamedTuple):
     key: PayloadKey
     deadline_monotonic: float
     account: Account
+    load_monotonic: float
 
 
 class Subscription:
@@ -73,6 +79,10 @@ class Subscription:
         self._has_change = asyncio.Event()
         self._is_inside_batch = False
         self._write_time = 0.0
+        self._open_time = self._idle_time = time.monotonic()
+        """`_idle_time` is when the subscriber had taken every earlier byte."""
+        self._preemption: asyncio.Timeout | None = None
+        """Set while the stream waits for bulk work. It expires when a fresh batch arrives."""
         self._reported_position: Position | None = None
         self._reported_is_current: bool | None = None
 
@@ -96,6 +106,8 @@ class Subscription:
 
     def handle_change(self) -> None:
         self._has_change.set()
+        if self._preemption is not None and not self._preemption.expired() and self._has_fresh_batch():
+            self._preemption.reschedule(0)
 
     def handle_tick(self, now: float) -> None:
         is_due = now - self._write_time > HEARTBEAT_INTERVAL_S - UPDATE_INTERVAL_S / 2
@@ -106,43 +118,80 @@ class Subscription:
         if time.time() >= self._claims.expiry_time:
             self._has_change.set()
 
-    def _encode_heartbeat(self, now: float) -> bytes:
+    def _encode_heartbeat(self, now: float, delay_s: float | None = None) -> bytes:
         feed, position = self._feed, self._position
         cursor = None if position is self._reported_position else position.text
         self._reported_position, self._reported_is_current = position, feed.is_current
         return feed.encode_heartbeat(
-            self._format, cursor, feed.positions.get_backlog(position).batch_count, feed.is_current, now
+            self._format,
+            cursor,
+            feed.positions.get_backlog(position).batch_count,
+            feed.is_current,
+            now,
+            delay_s,
         )
 
     def _write_chunk(self, data: bytes) -> None:
         self._transport.write(b"%x\r\n%b\r\n" % (len(data), data) if self._is_chunked else data)
         self._write_time = time.monotonic()
 
+    def _has_fresh_batch(self) -> bool:
+        return self._feed.positions.get_backlog(self._position).next_sequence in self._feed.state.fresh
+
+    async def _run_bulk_work(self, work: Awaitable[T]) -> T | None:
+        """Return the result of `work`, or cancel it and return None when a fresh batch arrives."""
+        try:
+            async with asyncio.timeout(None) as self._preemption:
+                return await work
+        except TimeoutError:
+            return None
+        finally:
+            self._preemption = None
+
     async def _send_next_batch(self) -> None:
         backlog = self._feed.positions.get_backlog(self._position)
-        if backlog.next_sequence is None:
+        if (sequence := backlog.next_sequence) is None:
             await self._has_change.wait()
             return
-        is_urgent = backlog.next_sequence in self._feed.state.fresh or not backlog.is_replay
-        account = self._urgent_account if is_urgent else self._bulk_account
         try:
-            async with account.acquire_turn():
-                delivery = await self._prepare_delivery(account)
+            if backlog.is_replay and sequence not in self._feed.state.fresh:
+                delivery = await self._run_bulk_work(self._prepare_replay(sequence))
+            else:
+                delivery = await self._prepare_delivery(sequence, self._urgent_account)
         except RetryableError:  # The batch was quarantined, and the next update removes it from the backlog.
             await asyncio.sleep(UPDATE_INTERVAL_S)
             return
-        if delivery is not None:
-            if self._packet_codec is not None:
-                delivery = await self._write_packets(delivery.key.sequence, self._packet_codec, account)
-            await self._write_batch(delivery)
-            await self._transport.drain()
+        if delivery is None:
+            return
+        delay_s = self._measure_delay(delivery)
+        if self._packet_codec is not None:
+            delivery = await self._write_packets(sequence, self._packet_codec, delivery.account)
+        await self._write_batch(delivery)
+        if delay_s >= OVERLOAD_DELAY_S:
+            self._feed.counters["delayed_deliveries"] += 1
+            self._write_chunk(self._encode_heartbeat(time.monotonic(), round(delay_s, 2)))
+        await self._transport.drain()
+        self._idle_time = time.monotonic()
 
-    async def _prepare_delivery(self, account: Account) -> _Delivery | None:
-        """Choose the next batch and encode it. Returns None if there is none, or if the cursor skips it."""
+    def _measure_delay(self, delivery: _Delivery) -> float:
+        """Record and return the time for which the gateway's load has delayed `delivery`.
+
+        It is 0 for a replay, for a batch from before this connection, and for a token beyond its budget.
+        """
+        now, account = time.monotonic(), delivery.account
+        if account.is_bulk or delivery.load_monotonic < self._open_time or account.budget.get_delay_s(now):
+            return 0.0
+        delay_s = now - max(delivery.load_monotonic, self._idle_time)
+        self._feed.record_delivery_delay(delay_s)
+        return delay_s
+
+    async def _prepare_replay(self, sequence: SequenceNumber) -> _Delivery | None:
+        async with self._bulk_account.acquire_turn(sequence):
+            return await self._prepare_delivery(sequence, self._bulk_account)
+
+    async def _prepare_delivery(self, sequence: SequenceNumber, account: Account) -> _Delivery | None:
+        """Encode the batch `sequence`. Returns None if the cursor skips it."""
         feed = self._feed
-        sequence = feed.positions.get_backlog(self._position).next_sequence
-        if sequence is None:
-            return None
         batch = await feed.get_batch(sequence)
         if batch.served.readout_time < self._position.cursor.start_time_ms / 1000:
             self._position = feed.positions.advance_position(self._position, sequence)
@@ -157,7 +206,8 @@ class Subscription:
             key = key._replace(is_late=True)
             self._payload = await feed.get_payload(key, self._filter, account)
         # The rounding lets streams share the encoded Checkpoint.
-        return _Delivery(key, round(time.monotonic() + feed.get_remaining_s(batch), 2), account)
+        deadline = round(time.monotonic() + feed.get_remaining_s(batch), 2)
+        return _Delivery(key, deadline, account, batch.served.load_monotonic)
 
     async def _write_packets(self, sequence: SequenceNumber, codec: Codec, account: Account) -> _Delivery:
         """Return the delivery of the batch, with the late flag as of the last packet."""
@@ -197,7 +247,10 @@ class Subscription:
             if self._transport.get_write_buffer_size() and not await self._drain_before_stall():
                 await self._wait_for_reader(delivery.key)
             elif uninterrupted_s > _MAX_WRITE_INTERVAL_S:
-                await account.run_call(lambda: None)
+                if account.is_bulk and not self._has_fresh_batch():
+                    await self._run_bulk_work(account.run_call(lambda: None))
+                else:
+                    await self._urgent_account.run_call(lambda: None)
                 uninterrupted_s = 0.0
             start_time, stop = time.monotonic(), offset + _SLICE_BYTES
             self._write_chunk(
@@ -214,7 +267,13 @@ class Subscription:
         self._payload = b""
         self._feed.counters["stalled_deliveries"] += 1
         await self._transport.drain()
-        async with self._bulk_account.acquire_turn():
+        if not self._has_fresh_batch():
+            await self._run_bulk_work(self._restore_replay_payload(key))
+        self._payload = self._payload or await self._feed.get_payload(key, self._filter, self._urgent_account)
+
+    async def _restore_replay_payload(self, key: PayloadKey) -> None:
+        """This overtakes other replays, because the stream can send no heartbeat while it waits."""
+        async with self._bulk_account.acquire_turn(key.sequence, is_first=True):
             self._payload = await self._feed.get_payload(key, self._filter, self._bulk_account)
 
     async def _drain_before_stall(self) -> bool:

@@ -9,15 +9,14 @@ import logging
 import select
 import socket
 import ssl
-import time
-from collections import deque
 from collections.abc import Callable
 from typing import Any
 
+from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.transport.sockets import set_tcp_option
 
 HANDSHAKE_TIMEOUT_S = 30.0
-_HANDSHAKE_TIME_SLICE_S = 0.02
+_ACCEPTS_PER_ITERATION = 128
 _RECORD_BYTES = 16_384
 """The largest TLS record. A read of this size leaves nothing inside OpenSSL that epoll would not report."""
 _UNSENT_KERNEL_BYTES = 65_536
@@ -25,31 +24,6 @@ _UNSENT_KERNEL_BYTES = 65_536
 _WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 logger = logging.getLogger(__name__)
-
-
-class HandshakeQueue:
-    """Runs handshake steps in order, for a bounded time in each iteration of the event loop.
-
-    When another gateway dies, thousands of handshakes arrive at once. Run in one iteration, they would
-    silence the open streams, whose subscribers would then reconnect too.
-    """
-
-    def __init__(self) -> None:
-        self._steps: deque[Callable[[], None]] = deque()
-
-    def add_step(self, step: Callable[[], None]) -> None:
-        if not self._steps:
-            asyncio.get_running_loop().call_soon(self._run_steps)
-        self._steps.append(step)
-
-    def _run_steps(self) -> None:
-        deadline = time.monotonic() + _HANDSHAKE_TIME_SLICE_S
-        try:
-            while self._steps and time.monotonic() < deadline:
-                self._steps.popleft()()
-        finally:
-            if self._steps:
-                asyncio.get_running_loop().call_soon(self._run_steps)
 
 
 def _has_peer_closed(descriptor: int) -> bool:
@@ -74,18 +48,20 @@ class TlsTransport(asyncio.Transport):
         self._unsent = bytearray()
         self._is_drained = asyncio.Event()
         self._is_closing = False
+        self._has_started = False
         self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.abort)
         self._loop.add_reader(self._descriptor, self._queue_handshake)
 
     def _queue_handshake(self) -> None:
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
-        self._handshakes.add_step(self._continue_handshake)
+        self._handshakes.add_handshake(self, self._has_started)
 
-    def _continue_handshake(self) -> None:
+    def continue_handshake(self) -> None:
         if self._is_closing or _has_peer_closed(self._descriptor):  # The client timed out in the queue.
             self.abort()
             return
+        self._has_started = True
         try:
             self._socket.do_handshake()
             self._extra_info["peercert"] = self._socket.getpeercert()
@@ -96,6 +72,9 @@ class TlsTransport(asyncio.Transport):
         except OSError:
             self.abort()
         else:
+            self._handshakes.counters[
+                "resumed_handshakes" if self._socket.session_reused else "full_handshakes"
+            ] += 1
             self._handshake_timer.cancel()
             self.resume_reading()
             self._protocol.connection_made(self)
@@ -188,17 +167,20 @@ class TlsTransport(asyncio.Transport):
 
 
 async def accept_connections(
-    listener: socket.socket, context: ssl.SSLContext, create_protocol: Callable[[], asyncio.Protocol]
+    listener: socket.socket,
+    context: ssl.SSLContext,
+    create_protocol: Callable[[], asyncio.Protocol],
+    handshakes: HandshakeQueue,
 ) -> None:
     """Serve each connection to `listener` with a TlsTransport, until cancelled."""
     listener.setblocking(False)
-    handshakes = HandshakeQueue()
     while True:
         try:
             connection, _ = await asyncio.get_running_loop().sock_accept(listener)
-            while True:  # Empties the backlog, because one iteration of a busy event loop can be long.
-                TlsTransport(_wrap_socket(connection, context), create_protocol(), handshakes)
-                connection, _ = listener.accept()
+            TlsTransport(_wrap_socket(connection, context), create_protocol(), handshakes)
+            for _ in range(_ACCEPTS_PER_ITERATION):  # One iteration of a busy event loop can be long.
+                TlsTransport(_wrap_socket(listener.accept()[0], context), create_protocol(), handshakes)
+            await asyncio.sleep(0)
         except (BlockingIOError, ConnectionError):
             pass
         except OSError as error:

@@ -43,6 +43,8 @@ HEARTBEAT_INTERVAL_S = 1.0
 """An idle stream carries a Heartbeat this often, and at once when `is_current` changes."""
 SILENCE_TIMEOUT_S = 2.0
 """Time without a byte after which a client tries another gateway."""
+OVERLOAD_DELAY_S = 2.0
+"""A `Heartbeat.delivery_delay_s` at which a client looks for a faster gateway."""
 
 
 class DetectorProblem(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -103,6 +105,12 @@ class Heartbeat(msgspec.Struct, frozen=True, omit_defaults=True):
     """Those of `gateway_urls` that are at other sites, and so do not fail together with this gateway."""
     monotonic_time: float | None = None
     """The gateway's monotonic clock in seconds. Only the binary form has it."""
+    delivery_delay_s: float | None = None
+    """The time for which a fresh batch waited in the gateway before its delivery began.
+
+    A stream has it only directly after a batch that waited for OVERLOAD_DELAY_S or more. STATUS_PATH has the
+    longest delay of the last two fresh batches.
+    """
 
 
 class StreamFailure(msgspec.Struct, frozen=True):

@@ -33,7 +33,7 @@ _ADDED_FIELDS = {
     "BatchEnvelope": {"parent_image_id": "string", "time_source": "string"},
     "DetectorProblem": {"extension": "string"},
     "Checkpoint": {"deadline_monotonic": "double"},
-    "Heartbeat": {"monotonic_time": "double"},
+    "Heartbeat": {"monotonic_time": "double", "delivery_delay_s": "double"},
 }
 """By record name, the nullable fields that LEGACY_SCHEMA_VERSION lacks."""
 

@@ -10,6 +10,7 @@ import msgspec
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.state import GatewayState
 from polaris_relay.model.config import ClusterConfig, NodeConfig
+from polaris_relay.node.gateway_fork_server import ForkServer
 from polaris_relay.node.gateway_supervisor import WorkerSupervisor
 from polaris_relay.runtime.host import get_core_count
 from polaris_relay.transport.mesh import Mesh
@@ -28,9 +29,11 @@ async def run_gateway(config: ClusterConfig, node_name: str) -> None:
     node = config.nodes[node_name]
     async with contextlib.AsyncExitStack() as stack:
         _create_listener(node, reuse_port=False).close()  # Fails if another gateway has the port.
+        fork_server = ForkServer(config, node_name)
+        stack.push_async_callback(fork_server.close)
         supervisors = [
             WorkerSupervisor(
-                config, node_name, backend, stack.enter_context(_create_listener(node, reuse_port=True))
+                config, fork_server, backend, stack.enter_context(_create_listener(node, reuse_port=True))
             )
             for _ in range(node.worker_count or get_core_count())
         ]

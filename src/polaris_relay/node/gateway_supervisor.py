@@ -4,14 +4,14 @@ import asyncio
 import contextlib
 import logging
 import os
-import pickle
+import signal
 import socket
-import sys
 
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch, UpdateReceiver
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import RetryableError
+from polaris_relay.node.gateway_fork_server import ForkServer
 from polaris_relay.runtime.rpc import RpcChannel
 
 _RESTART_DELAY_S = 0.2
@@ -24,11 +24,12 @@ logger = logging.getLogger(__name__)
 
 class WorkerSupervisor:
     def __init__(
-        self, config: ClusterConfig, node_name: str, backend: GatewayBackend, listener: socket.socket
+        self, config: ClusterConfig, fork_server: ForkServer, backend: GatewayBackend, listener: socket.socket
     ) -> None:
         """Connections wait in the backlog of `listener` while its worker restarts."""
         self._config = config
-        self._node_name = node_name
+        self._fork_server = fork_server
+        self._pid = 0
         self._backend = backend
         self._listener = listener
         self._state = GatewayState()
@@ -52,38 +53,23 @@ class WorkerSupervisor:
 
     async def _run_worker(self) -> None:
         own_socket, worker_socket = socket.socketpair()
-        channel = await RpcChannel.open(own_socket)
-        with worker_socket:
-            process = await self._start_process(worker_socket)
-        self._backend.processes.add_worker(process.pid)
+        with worker_socket, contextlib.ExitStack() as on_failure:
+            on_failure.enter_context(own_socket)
+            ring_descriptor = self._backend.cutouts.ring.descriptor
+            descriptors = self._listener.fileno(), worker_socket.fileno(), ring_descriptor
+            self._pid = await self._fork_server.fork_worker(descriptors, self._pid)
+            on_failure.pop_all()
+        self._backend.processes.add_worker(self._pid)
         try:
+            channel = await RpcChannel.open(own_socket)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(channel.serve_object(self._backend))
                 await self._send_updates(channel)
         finally:
-            self._backend.processes.remove_worker(process.pid)
+            self._backend.processes.remove_worker(self._pid)
             with contextlib.suppress(ProcessLookupError):
-                process.kill()
-            await process.wait()
-            await self._backend.close_worker_streams(process.pid)
-
-    async def _start_process(self, worker_socket: socket.socket) -> asyncio.subprocess.Process:
-        descriptors = self._listener.fileno(), worker_socket.fileno(), self._backend.cutouts.ring.descriptor
-        # Only the main process reports to systemd. A worker uses no BLAS threads, and the faster pymalloc.
-        environment = os.environ | {
-            "NOTIFY_SOCKET": "",
-            "OPENBLAS_NUM_THREADS": "1",
-            "PYTHONMALLOC": "default",
-        }
-        command = sys.executable, "-P", "-m", "polaris_relay.node.gateway_worker"
-        process = await asyncio.create_subprocess_exec(
-            *command, stdin=asyncio.subprocess.PIPE, pass_fds=descriptors, env=environment
-        )
-        log_level = logging.getLevelName(logger.getEffectiveLevel())
-        assert process.stdin is not None
-        process.stdin.write(pickle.dumps((self._config, self._node_name, log_level, *descriptors)))
-        process.stdin.close()
-        return process
+                os.kill(self._pid, signal.SIGKILL)
+            await self._backend.close_worker_streams(self._pid)
 
     async def _send_updates(self, channel: RpcChannel) -> None:
         """Raises RetryableError when the worker has exited or hangs."""

@@ -1,15 +1,19 @@
-"""A stream worker process of a gateway. It exits when its socket to the main process closes."""
+"""A stream worker process of a gateway. It exits when its socket to the main process closes.
+
+Run as a program, this module is the fork server that starts the workers.
+"""
 
 import asyncio
-import gc
 import pickle
 import socket
+import ssl
 import sys
 
 from aiohttp import web
 
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.feed import Feed
+from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.gateway.process_metrics import TotalsCollector
 from polaris_relay.gateway.routes import create_application
 from polaris_relay.gateway.shared_ring import SharedRing
@@ -18,6 +22,8 @@ from polaris_relay.model.api import NodeStatus
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.credentials import create_server_context
 from polaris_relay.model.cursor import MAX_CURSOR_LENGTH
+from polaris_relay.node.allocator import start_periodic_collection
+from polaris_relay.node.gateway_fork_server import serve_fork_requests
 from polaris_relay.node.logs import configure_logging
 from polaris_relay.node.main import run_under_watchdog
 from polaris_relay.node.metrics import record_process_metrics
@@ -29,7 +35,12 @@ _IDLE_TIMEOUT_S = 60
 
 
 async def serve_subscribers(
-    config: ClusterConfig, node_name: str, listener_fd: int, channel_fd: int, ring_fd: int
+    config: ClusterConfig,
+    node_name: str,
+    context: ssl.SSLContext,
+    listener_fd: int,
+    channel_fd: int,
+    ring_fd: int,
 ) -> None:
     backend = await RpcChannel.open(socket.socket(fileno=channel_fd))
     feed = Feed(config, node_name, backend, SharedRing(ring_fd))
@@ -53,11 +64,11 @@ async def serve_subscribers(
     )
     await runner.setup()
     assert runner.server is not None
-    context = create_server_context(config, node_name, require_client_certificate=False)
-    gc.freeze()
+    handshakes = HandshakeQueue(feed.scheduler.has_urgent_work, feed.counters)
+    start_periodic_collection()
     async with asyncio.TaskGroup() as tasks:
         acceptor = tasks.create_task(
-            accept_connections(socket.socket(fileno=listener_fd), context, runner.server)
+            accept_connections(socket.socket(fileno=listener_fd), context, runner.server, handshakes)
         )
         ticker = tasks.create_task(feed.run_ticks())
         scheduler = tasks.create_task(feed.scheduler.run_jobs())
@@ -68,13 +79,19 @@ async def serve_subscribers(
 
 
 def main() -> None:
-    config, node_name, log_level, *descriptors = pickle.load(sys.stdin.buffer)
+    config, node_name, log_level, descriptor = pickle.load(sys.stdin.buffer)
     configure_logging(node_name, log_level)
     record_process_metrics(config, node_name)
-    run_under_watchdog(
-        lambda: serve_subscribers(config, node_name, *descriptors),
-        config.cluster.watchdog_timeout_s,
-    )
+    context = create_server_context(config, node_name, require_client_certificate=False)
+    context.num_tickets = 1
+
+    def run_worker(*descriptors: int) -> None:
+        run_under_watchdog(
+            lambda: serve_subscribers(config, node_name, context, *descriptors),
+            config.cluster.watchdog_timeout_s,
+        )
+
+    serve_fork_requests(descriptor, run_worker)
 
 
 if __name__ == "__main__":

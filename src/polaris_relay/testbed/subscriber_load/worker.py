@@ -10,7 +10,6 @@ import gc
 import logging
 import os
 import socket
-import ssl
 import sys
 import time
 from typing import Any
@@ -22,6 +21,7 @@ from cachetools import FIFOCache
 from polaris_relay.client.event_stream import EventStream
 from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.subscriber import GatewayAccess
+from polaris_relay.client.tls_sessions import TlsContexts
 from polaris_relay.model.alerts import Packet
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.stream import BINARY_QUERY, BatchDelivery
@@ -73,9 +73,9 @@ class LoadWorker:
     ) -> None:
         """Return when each subscriber, keyed by its index in the load, has connected or failed."""
         urls, token, ca_path = access
-        self._context = ssl.create_default_context(cafile=ca_path)
+        self._contexts = TlsContexts(ca_path)
         for index, load_filter in filters.items():
-            gateways = GatewayPool([*urls[index % len(urls) :], *urls], token, self._context)
+            gateways = GatewayPool([*urls[index % len(urls) :], *urls], token, self._contexts)
             query = BINARY_QUERY | {"start": start, "filter": load_filter.text}
             stream = EventStream(
                 gateways, path, query, None, create_decoder=lambda: StreamDecoder(self._decode_block)
@@ -100,7 +100,7 @@ class LoadWorker:
 
     async def count_handshakes(self) -> int:
         """Return the number of TLS handshakes that have started, including abandoned ones."""
-        return self._context.session_stats()["connect"]
+        return self._contexts.fast_context.session_stats()["connect"]
 
     async def get_logs(self) -> list[SubscriberLog]:
         return self._logs
