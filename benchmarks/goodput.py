@@ -1,7 +1,7 @@
 """Goodput of Polaris Relay and of other movers, with the same files on the same packet-level link.
 
-Needs root. A MOVER is polaris, rsync, gridftp or hdtn, optionally with arguments for the `prepare_transfer`
-of its module in movers/. Movers alternate, and every copy is compared with its source. Example:
+Needs root. A MOVER is polaris, s3, rsync, gridftp or hdtn, with optional arguments for `prepare_transfer`
+in its module in movers/. Movers alternate, and every copy is compared with its source. Example:
 
     python benchmarks/goodput.py polaris:relays=2 gridftp:streams=8,processes=4 rsync:processes=32
 
@@ -30,6 +30,11 @@ SAMPLE_INTERVAL_S = 0.25
 SUSTAINED_RANGE = (0.25, 0.85)
 
 
+class Flap(NamedTuple):
+    up_s: float
+    cut_s: float
+
+
 class Sample(NamedTuple):
     uptime_s: float
     received_bytes: int
@@ -54,21 +59,23 @@ def count_identical_copies(source_paths: list[Path], output_directories: list[Pa
     )
 
 
-async def flap_link(transfer: PreparedTransfer, start_time: float, flap_s: float) -> None:
-    for index in itertools.count(1):
-        await asyncio.sleep(start_time + index * flap_s - time.monotonic())
-        await transfer.change_link(LinkChange(state="blackhole" if index % 2 else "up"))
+async def flap_link(transfer: PreparedTransfer, start_time: float, flap: Flap) -> None:
+    for cycle_time in itertools.count(start_time, flap.up_s + flap.cut_s):
+        await asyncio.sleep(cycle_time + flap.up_s - time.monotonic())
+        await transfer.change_link(LinkChange(state="blackhole"))
+        await asyncio.sleep(cycle_time + flap.up_s + flap.cut_s - time.monotonic())
+        await transfer.change_link(LinkChange(state="up"))
 
 
-def compute_uptime_s(elapsed_s: float, flap_s: float | None) -> float:
-    if flap_s is None:
+def compute_uptime_s(elapsed_s: float, flap: Flap | None) -> float:
+    if flap is None:
         return elapsed_s
-    cycle_count, remainder_s = divmod(elapsed_s, 2 * flap_s)
-    return cycle_count * flap_s + min(remainder_s, flap_s)
+    cycle_count, remainder_s = divmod(elapsed_s, flap.up_s + flap.cut_s)
+    return cycle_count * flap.up_s + min(remainder_s, flap.up_s)
 
 
 async def sample_transfer(
-    transfer: PreparedTransfer, flap_s: float | None, timeout_s: float
+    transfer: PreparedTransfer, flap: Flap | None, timeout_s: float
 ) -> tuple[list[Sample], bool]:
     """Run the transfer. Return its progress, and whether it completed within `timeout_s`."""
     samples = [Sample(0.0, await transfer.count_received_bytes())]
@@ -76,14 +83,14 @@ async def sample_transfer(
     start_time = time.monotonic()
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(transfer.run_transfer())]
-        if flap_s is not None:
-            tasks.append(group.create_task(flap_link(transfer, start_time, flap_s)))
+        if flap is not None:
+            tasks.append(group.create_task(flap_link(transfer, start_time, flap)))
         is_complete = False
         while not is_complete and time.monotonic() - start_time < timeout_s:
             await asyncio.wait(tasks[:1], timeout=SAMPLE_INTERVAL_S)
             is_complete = tasks[0].done()
             received_bytes = await transfer.count_received_bytes()
-            samples.append(Sample(compute_uptime_s(time.monotonic() - start_time, flap_s), received_bytes))
+            samples.append(Sample(compute_uptime_s(time.monotonic() - start_time, flap), received_bytes))
         for task in tasks:
             task.cancel()
     return samples, is_complete
@@ -100,8 +107,9 @@ async def measure_mover(mover: str, workload: Workload, arguments: argparse.Name
     settings = {
         key: int(value) for key, value in (item.split("=") for item in settings_text.split(",") if item)
     }
+    flap = Flap(arguments.flap_s, arguments.cut_s or arguments.flap_s) if arguments.flap_s else None
     async with importlib.import_module(f"movers.{name}").prepare_transfer(workload, **settings) as transfer:
-        samples, is_complete = await sample_transfer(transfer, arguments.flap_s, arguments.timeout_s)
+        samples, is_complete = await sample_transfer(transfer, flap, arguments.timeout_s)
         load_average = os.getloadavg()[0]
     identical_count = count_identical_copies(workload.source_paths, transfer.output_directories)
     if is_complete and identical_count != arguments.file_count:
@@ -111,8 +119,8 @@ async def measure_mover(mover: str, workload: Workload, arguments: argparse.Name
     if arguments.trace:
         print(" ".join(f"{sample.uptime_s:.1f}:{sample.received_bytes / 1e6:.0f}" for sample in samples[::2]))
     print(
-        f"{mover} overall_mbps={samples[-1].received_bytes * 8e-6 / samples[-1].uptime_s:.0f} "
-        f"sustained_mbps={compute_sustained_mbps(samples):.0f} uptime_s={samples[-1].uptime_s:.1f} "
+        f"{mover} overall_mbps={samples[-1].received_bytes * 8e-6 / samples[-1].uptime_s:.2f} "
+        f"sustained_mbps={compute_sustained_mbps(samples):.2f} uptime_s={samples[-1].uptime_s:.1f} "
         f"complete={is_complete} identical_files={identical_count}/{arguments.file_count} "
         f"load_average={load_average:.0f}",
         flush=True,
@@ -152,7 +160,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--queue-ms", type=float, default=50)
     parser.add_argument("--reorder-percent", type=float, default=0)
     parser.add_argument("--mtu", type=int, default=1500)
-    parser.add_argument("--flap-s", type=float, help="alternate up and silently cut, each for this long")
+    parser.add_argument("--flap-s", type=float, help="cut the link silently after each uptime of this length")
+    parser.add_argument("--cut-s", type=float, help="length of each cut; the default is that of --flap-s")
     parser.add_argument("--file-count", type=int, default=64)
     parser.add_argument("--file-mb", type=float, default=32, help="the default is one real-size detector")
     parser.add_argument(

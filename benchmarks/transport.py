@@ -1,7 +1,7 @@
 """Measures the transport alone, with TLS and without disks, across one packet-level link. Needs root.
 
 burst    seconds to deliver an image of 189 files, after an idle interval
-goodput  unique verified Mb/s of bulk data; with --flap-s, on a link that is cut silently half of the time
+goodput  unique verified Mb/s of bulk data; with --flap-s, in each uptime between silent cuts of --cut-s
 alert    seconds to deliver a message from ledger to ledger, from main to base unless --forward
 failure  seconds until both ledgers know of a silent cut: two-way, forward and reverse in turn
 """
@@ -85,7 +85,7 @@ class Benchmark:
     async def measure_goodput(self) -> float:
         if self.options.flap_s:
             await self.network.change_link(LINK, LinkChange(state="blackhole"))
-            await asyncio.sleep(self.options.flap_s)
+            await asyncio.sleep(self.options.cut_s or self.options.flap_s)
         start_bytes, start_time = sum(await self.list_statistics("main", "bulk_bytes")), time.monotonic()
         await self.network.change_link(LINK, LinkChange(state="up"))
         await asyncio.sleep(self.options.flap_s or self.options.interval_s)
@@ -196,6 +196,7 @@ def parse_options() -> argparse.Namespace:
         "count": 5,
         "interval-s": 5.0,
         "flap-s": 0.0,
+        "cut-s": 0.0,
         "image-mb": 60.0,
         "message-bytes": 400_000,
         "probe-mb": Settings().link_probe_mb,

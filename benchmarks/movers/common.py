@@ -72,8 +72,8 @@ class PeerLink:
             await asyncio.sleep(0.1)
         return servers
 
-    async def run_clients(self, *commands: Sequence[str]) -> None:
-        for process in [await self.start_program("sender", command) for command in commands]:
+    async def run_clients(self, *commands: Sequence[str], site: str = "sender") -> None:
+        for process in [await self.start_program(site, command) for command in commands]:
             if await process.wait() != 0:
                 log_tail = self.log_path.read_text()[-1000:]
                 raise RuntimeError(f"client failed: exit_status={process.returncode} log={log_tail}")
