@@ -21,12 +21,14 @@ import polaris_relay
 VARIANTS: dict[str, list[tuple[str, str]]] = {
     "unchanged": [],
     "unchanged-again": [],
-    "off": [("LONG_RTT_S < self.rtt_s <= now", "math.inf < self.rtt_s <= now"), ("self.pacer.prepare_write(", "(")],
+    "off": [("if uses_bbr and settings.rate_control", "if False")],
     "no-pacing": [("if limit != self._pacing_limit and", "if False and")],
     "no-fresh-pacing": [("_FRESH_PACING_GAIN = 1.3", "_FRESH_PACING_GAIN = 1000")],
     "no-burst-restart": [("_RESTART_IDLE_S = 2.0", "_RESTART_IDLE_S = 1e9")],
     "no-periodic-restart": [("_MAX_MODEL_AGE_S = 8.0", "_MAX_MODEL_AGE_S = 1e9")],
-    "no-underuse-restart": [("if not stream.is_writable and stream.congestion", "if False and stream.congestion")],
+    "no-underuse-restart": [
+        ("if not stream.is_writable and stream.congestion", "if False and stream.congestion")
+    ],
     "no-early-restart": [("or (underused_count and priority", "or (False and priority")],
     "no-stale-limit": [("_STALE_LIMIT_SAMPLE_COUNT = 12", "_STALE_LIMIT_SAMPLE_COUNT = 10**9")],
     "no-lossy-state": [("LinkLoad.LOSSY if delay_s", "LinkLoad.OVERFLOWING if delay_s")],
@@ -62,7 +64,9 @@ def run_variant(name: str, cores: list[int], workload: list[str]) -> str:
         )
     if result.returncode:
         return f"{name} failed: {result.stderr[-100:]}"
-    figures = re.findall(r"(?:values:|duplicate_mb=|channel_failures=|queue_overflow=)([\d.e+ ]+)", result.stdout)
+    figures = re.findall(
+        r"(?:values:|duplicate_mb=|channel_failures=|queue_overflow=)([\d.e+ ]+)", result.stdout
+    )
     return f"{name} " + " | ".join(figure.strip() for figure in figures)
 
 

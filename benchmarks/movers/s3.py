@@ -1,7 +1,7 @@
 """Parallel S3 PUTs over TLS to MinIO, one object for each file. The Rubin Observatory moves images this way.
 
-curl is the client. It keeps its connections between files, and repeats a PUT that has failed or stalled. MinIO
-checksums and syncs each object. An object counts once it is complete. `minio` must be on PATH.
+curl is the client. It keeps its connections between files, and repeats a PUT that has failed or stalled.
+MinIO checksums and syncs each object. An object counts once it is complete. `minio` must be on PATH.
 """
 
 import contextlib
@@ -41,7 +41,12 @@ async def prepare_transfer(
             [
                 *("env", f"MINIO_ROOT_USER={USER_NAME}", f"MINIO_ROOT_PASSWORD={password}"),
                 *("MINIO_BROWSER=off", "MINIO_UPDATE=off", "minio", "server", str(directory / "objects")),
-                *("--address", f"{link.receiver_address}:{PORT}", "--certs-dir", str(certificate_path.parent)),
+                *(
+                    "--address",
+                    f"{link.receiver_address}:{PORT}",
+                    "--certs-dir",
+                    str(certificate_path.parent),
+                ),
             ]
         )
         bucket_url = f"https://{link.receiver_address}:{PORT}/images"
@@ -53,7 +58,12 @@ async def prepare_transfer(
             *("--speed-limit", "1", "--speed-time", str(stall_timeout_s)),
         ]
         await link.run_clients([*curl, "--request", "PUT", bucket_url], site="receiver")
-        curl += ["--parallel", "--parallel-immediate", "--parallel-max", str(max(connections // processes, 1))]
+        curl += [
+            "--parallel",
+            "--parallel-immediate",
+            "--parallel-max",
+            str(max(connections // processes, 1)),
+        ]
         commands = []
         for index in range(min(processes, len(workload.source_paths))):
             commands.append(list(curl))

@@ -69,7 +69,7 @@ def test_partner_pool_for_a_standin_image_is_independent_of_earlier_traffic(
 ) -> None:
     channel = node.get_channel("main-relay-0", PRIMARY)
     channel.estimator.capacity, channel.estimator.peak_rate = capacity, capacity or 10e6
-    channel.pacer.load.has_overflowed = has_overflowed
+    channel.rate_controller._load.has_overflowed = has_overflowed
     node.receive_feedback(channel)
     node.handler.add_chunks("main-relay-0", [create_chunk(index, block_count=5) for index in range(47)])
     assert count_required_streams(node, channel) == FAST_CHANNEL_STREAM_COUNT

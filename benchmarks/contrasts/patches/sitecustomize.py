@@ -17,7 +17,9 @@ def apply_fifo_at_main() -> None:
 
     rank_object = UrgencyTracker.rank_object
     replace_method(
-        UrgencyTracker, "rank_object", lambda *values: (Urgency.UNPROCESSED, rank_object(*values)[1])
+        UrgencyTracker,
+        "rank_object",
+        lambda *values: rank_object(*values)._replace(urgency=Urgency.UNPROCESSED),
     )
     replace_method(FileSender, "demote_object", lambda *_: None)
     replace_method(FailoverPolicy, "find_reason", lambda *_: None)

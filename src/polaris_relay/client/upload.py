@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import enum
 import logging
-import math
 import os
 import time
 from collections import Counter
@@ -20,6 +19,7 @@ from polaris_relay.client.progress import ProgressCallback, run_with_progress
 from polaris_relay.model.api import Upload
 from polaris_relay.model.errors import ConflictError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.scheduling import StragglerDetector
 from polaris_relay.model.upload_messages import FileStart
 
 logger = logging.getLogger(__name__)
@@ -37,7 +37,6 @@ _HEALTH_CHECK_INTERVAL_S = 0.25
 _STALL_TIMEOUT_S = 10.0
 """Limit on the wait for a relay that passes its health checks, plus the time to sync the file."""
 _MIN_SYNC_BYTES_PER_S = 20e6
-_MIN_STRAGGLER_GRACE_S = 1.0
 
 
 def _choose_concurrency(paths: list[Path]) -> tuple[int, int]:
@@ -109,18 +108,17 @@ class _ShareProgress:
     def __init__(self, uploads: Iterable[Upload]) -> None:
         self._start_time = time.monotonic()
         self._pending_counts = Counter(name for upload in uploads for name in upload.relays[:1])
-        self._straggler_time = math.inf
+        self._stragglers = StragglerDetector()
 
     def record_upload(self, upload: Upload) -> None:
         self._pending_counts[upload.relays[0]] -= 1
-        if 2 * len(+self._pending_counts) <= len(self._pending_counts):
-            now = time.monotonic()
-            grace_s = max(now - self._start_time, _MIN_STRAGGLER_GRACE_S)
-            self._straggler_time = min(self._straggler_time, now + grace_s)
+        now, busy_count = time.monotonic(), len(+self._pending_counts)
+        idle_count = len(self._pending_counts) - busy_count
+        self._stragglers.record_progress(idle_count, busy_count, now - self._start_time, now)
 
     def list_substitutes(self, upload: Upload, relay_name: str) -> set[str]:
         """If `relay_name` is a straggler, return the later relays of `upload` that have finished a share."""
-        if time.monotonic() < self._straggler_time or not self._pending_counts[relay_name]:
+        if not self._stragglers.has_timed_out(time.monotonic()) or not self._pending_counts[relay_name]:
             return set()
         later_names = upload.relays[upload.relays.index(relay_name) + 1 :]
         return {name for name in later_names if self._pending_counts.get(name) == 0}

@@ -7,7 +7,6 @@ Only the standby site needs this, because it publishes in place of a slow primar
 
 import dataclasses
 import logging
-import math
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
@@ -17,6 +16,7 @@ from polaris_relay.model.config import NodeRole, SiteRole
 from polaris_relay.model.custody_messages import FileRequest, Urgency
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
 from polaris_relay.model.network import NetworkView
+from polaris_relay.model.scheduling import StragglerDetector
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.publication.publisher import Publisher
 from polaris_relay.transport.routing import list_neighbors
@@ -25,15 +25,13 @@ logger = logging.getLogger(__name__)
 
 _CHECK_INTERVAL_S = 0.25
 _REQUEST_INTERVAL_S = 1.0
-_MIN_GRACE_S = 2.0
 _MAX_GRACE_DEADLINE_SHARE = 1 / 3
 
 
 @dataclasses.dataclass
 class _ImageProgress:
     check_time: float
-    backup_time: float = math.inf
-    """From this time, the unfinished detectors get backup tasks."""
+    stragglers: StragglerDetector = dataclasses.field(default_factory=StragglerDetector)
     has_backups: bool = False
 
 
@@ -84,8 +82,8 @@ class BackupScheduler:
         # A relay without a share of the image says nothing about the time that a share takes.
         if idle_relays & self._find_owners([entry for entry in manifest.batch_entries if entry.reference]):
             grace_s = min(grace_s, now - results.start_time)
-        progress.backup_time = min(progress.backup_time, now + max(grace_s, _MIN_GRACE_S))
-        if now >= progress.backup_time:
+        progress.stragglers.record_progress(len(idle_relays), len(busy_relays), grace_s, now)
+        if progress.stragglers.has_timed_out(now):
             progress.check_time = now + scale_retry_interval(_REQUEST_INTERVAL_S, len(manifest.batch_entries))
             self._request_files(manifest, unfinished, idle_relays, now)
             if not progress.has_backups:

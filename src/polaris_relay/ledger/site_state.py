@@ -18,6 +18,7 @@ from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.custody_messages import Inventory
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.network import NetworkView, Outbox
+from polaris_relay.model.scheduling import is_within_deadline
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.publication.replicas import ReplicaMonitor
@@ -87,7 +88,7 @@ class SiteState:
         return self.timeline.estimate_manifest_age(manifest, now)
 
     def is_fresh(self, manifest: Manifest, now: float) -> bool:
-        return self.estimate_age(manifest, now) < self.config.cluster.deadline_s
+        return is_within_deadline(self.estimate_age(manifest, now), self.config.cluster)
 
     def is_saved(self, sequence: SequenceNumber) -> bool:
         return self.inventories.is_saved(sequence)

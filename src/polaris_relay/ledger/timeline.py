@@ -5,11 +5,11 @@ from collections.abc import Callable
 
 from cachetools import FIFOCache
 
-from polaris_relay.custody.relay.urgency import MAX_TRACKED_OBJECTS
 from polaris_relay.model.api import Stage, StageEvent
 from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import Exposure, Manifest
+from polaris_relay.model.scheduling import MAX_TRACKED_OBJECTS, ReadoutTracker
 from polaris_relay.model.sequence import SequenceNumber
 
 logger = logging.getLogger(__name__)
@@ -21,7 +21,7 @@ class Timeline:
     def __init__(self, camera_clock: CameraClock, get_wall_time: Callable[[], float]) -> None:
         self.camera_clock = camera_clock
         self._get_wall_time = get_wall_time
-        self._readouts: FIFOCache[ObjectKey, float] = FIFOCache(MAX_TRACKED_OBJECTS)
+        self._readouts: ReadoutTracker[ObjectKey] = ReadoutTracker()
         self._stage_times: FIFOCache[ObjectKey, dict[Stage, float]] = FIFOCache(MAX_TRACKED_OBJECTS)
         self._pending: dict[Stage, FIFOCache[SequenceNumber, ObjectKey]] = {
             "receipt": FIFOCache(_MAX_PENDING_OBJECTS),
@@ -30,10 +30,10 @@ class Timeline:
         """The newest manifests that have not reached each stage that follows from reports and inventories."""
 
     def record_readout(self, key: ObjectKey, readout: float) -> None:
-        self._readouts.setdefault(key, readout)
+        self._readouts.record_readout(key, readout)
 
     def get_monotonic_age(self, key: ObjectKey, now: float) -> float | None:
-        return now - self._readouts[key] if key in self._readouts else None
+        return self._readouts.get_age_s(key, now)
 
     def estimate_age(self, key: ObjectKey, exposure: Exposure, now: float) -> float:
         """Return the monotonic age if it is known, else the age by the camera's clock."""

@@ -40,6 +40,8 @@ class Settings(_Table, frozen=True):
     """Silence after which a link or a node counts as down."""
     link_probe_mb: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 128.0
     """Limit on the padding that measures a long link and opens its TCP windows when it connects."""
+    rate_control: bool = True
+    """Whether nodes pace chunks and restart BBR on long links. If false, TCP alone sets their rate."""
     relay_replacement_timeout_s: PositiveFloat = 600.0
     """Time after which a site fetches again everything that a dead relay held."""
     watchdog_timeout_s: PositiveFloat = 30.0

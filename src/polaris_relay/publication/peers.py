@@ -9,6 +9,7 @@ from functools import lru_cache
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.network import NetworkView, Priority
+from polaris_relay.model.scheduling import is_within_deadline
 from polaris_relay.transport.routing import estimate_transfer_s
 
 HEARTBEATS_PER_TIMEOUT = 4
@@ -36,7 +37,9 @@ def estimate_size_bytes(batch: CommittedBatch) -> int:
 
 def select_priority(config: ClusterConfig, age_s: float | None) -> Priority:
     """Return ALERT for a batch that can still meet its deadline, and otherwise BULK."""
-    return Priority.ALERT if age_s is not None and age_s < config.cluster.deadline_s else Priority.BULK
+    return (
+        Priority.ALERT if age_s is not None and is_within_deadline(age_s, config.cluster) else Priority.BULK
+    )
 
 
 class PeerMonitor:

@@ -30,6 +30,7 @@ from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.network import Envelope, NetworkView, Outbox, Priority
 from polaris_relay.model.publication_messages import BatchAdvertisement, BatchRequest, BatchTransfer
+from polaris_relay.model.scheduling import ReadoutTracker
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.publication.peers import (
     HEARTBEATS_PER_TIMEOUT,
@@ -49,7 +50,6 @@ _RECENT_BATCH_COUNT = 2
 _FETCH_BATCH_COUNT = 8
 """The source loads every batch of a request at once, for each requester (journal/ledger-memory.md)."""
 _MAX_TIMEOUT_DOUBLINGS = 3
-_MAX_READOUT_TIMES = 8192
 _FINGERPRINT_BYTES = 16
 _UNKNOWN_FINGERPRINT = b"?"
 """Matches no set, so a peer answers its acknowledgement with the whole set."""
@@ -130,7 +130,7 @@ class BatchReplicator:
         self._fingerprint = b""
         self._advertised_sets: FIFOCache[bytes, SequenceSet] = FIFOCache(_MAX_ADVERTISED_SETS)
         self._heartbeat_time = self._overdue_time = -math.inf
-        self._readout_times: FIFOCache[SequenceNumber, float] = FIFOCache(_MAX_READOUT_TIMES)
+        self._readouts: ReadoutTracker[SequenceNumber] = ReadoutTracker()
         self._new_batches: list[NewBatch] = []
 
     @property
@@ -178,13 +178,12 @@ class BatchReplicator:
 
     def get_readout_monotonic(self, sequence: SequenceNumber) -> float | None:
         """Return the readout on the monotonic clock, if known. For a late batch it is an upper bound."""
-        return self._readout_times.get(sequence)
+        return self._readouts.get_readout(sequence)
 
     def get_age_s(self, sequence: SequenceNumber, now: float) -> float | None:
         """Return the age, capped at the deadline so that the transport can deduplicate late transfers."""
-        if sequence not in self._readout_times:
-            return None
-        return min(now - self._readout_times[sequence], self._config.cluster.deadline_s)
+        age_s = self._readouts.get_age_s(sequence, now)
+        return None if age_s is None else min(age_s, self._config.cluster.deadline_s)
 
     def add_batch(
         self,
@@ -203,7 +202,7 @@ class BatchReplicator:
         self._batches.put_batch(batch, self._batches.get_commit_time(batch.manifest.object_id) or commit_time)
         self._new_batches.append(NewBatch(batch, readout_monotonic))
         if readout_monotonic is not None:
-            self._readout_times[sequence] = readout_monotonic
+            self._readouts.record_readout(sequence, readout_monotonic)
         age_s = self.get_age_s(sequence, now)
         # A replica that refills its disk is not active, and must not send its gateways every old batch.
         if not self._is_active and select_priority(self._config, age_s) is not Priority.ALERT:

@@ -18,12 +18,11 @@ from polaris_relay.transport.capacity import (
     MAX_STREAM_COUNT,
     SLOW_LINK_BYTES_PER_S,
     CapacityEstimator,
-    compute_limits,
 )
 from polaris_relay.transport.frames import ChunkHeader, Feedback, Frame, LinkReport, Padding
 from polaris_relay.transport.link_monitor import LinkMonitor
-from polaris_relay.transport.pacing import Pacer
 from polaris_relay.transport.peering import ChannelSpec
+from polaris_relay.transport.rate_control import BbrRateController, RateController, SenderState
 from polaris_relay.transport.retirement import StreamRetirement
 from polaris_relay.transport.stream_demand import StreamDemand, count_minimum_streams
 from polaris_relay.transport.transfer import Stream, Transfer
@@ -49,15 +48,18 @@ class Channel:
         self.spec = spec
         self.monitor = LinkMonitor(settings.link_timeout_s)
         self.estimator = CapacityEstimator()
-        self.limits = compute_limits(0.0, 0.0, spec.partner_count, is_measured=False)
+        self.rate_controller = (
+            BbrRateController(self.monitor, self.estimator, spec.partner_count)
+            if uses_bbr and settings.rate_control
+            else RateController(self.monitor, self.estimator, spec.partner_count, uses_bbr=uses_bbr)
+        )
+        self.update_limits()
         self.sent_bytes: Counter[str] = Counter()
         """Payload by class name, and under "duplicate" and "probe"."""
         self.ended_session_count = 0
-        self.lowest_written = Priority.BULK
+        self.lowest_written_priority = Priority.BULK
         """FRESH while the scheduler pauses bulk, so that chunks that are already loaded wait too."""
         self._settings = settings
-        self._uses_bbr = uses_bbr
-        self.pacer = Pacer(self.estimator)
         self._last_transfer_id = 0
         self._control_write_count = 0
         self._clear_session()
@@ -92,7 +94,7 @@ class Channel:
         return self.monitor.rtt_s or 0.0
 
     @property
-    def is_kept_warm(self) -> bool:
+    def keeps_idle_streams(self) -> bool:
         return self.spec.is_partner and self.rtt_s > LONG_RTT_S
 
     @property
@@ -120,7 +122,7 @@ class Channel:
         self.monitor.end_session()
         self.ended_session_count += 1
         self._clear_session()
-        self.pacer.load.clear_session()
+        self.rate_controller.end_session()
         self.update_limits()
         return transfers
 
@@ -131,7 +133,7 @@ class Channel:
         return min(max(self._count_sending_streams(), requested_count), MAX_STREAM_COUNT)
 
     def _count_sending_streams(self) -> int:
-        is_rate_known = self.estimator.capacity is not None or self.pacer.load.has_overflowed
+        is_rate_known = self.estimator.capacity is not None or self.rate_controller.has_overflowed
         rate = self.estimator.peak_rate if is_rate_known else math.inf
         minimum_count = count_minimum_streams(self.spec, self.rtt_s, rate)
         return max(minimum_count, min(self.limits.stream_count, self._demand.stream_count))
@@ -144,24 +146,7 @@ class Channel:
         return max(self.limits.stream_count, math.ceil(LINK_STREAM_COUNT / self.spec.partner_count))
 
     def update_limits(self, sibling_rate: float = 0.0) -> None:
-        """`sibling_rate` is the rate of another channel on the link, assumed until this one is measured."""
-        if self.rtt_s <= LONG_RTT_S and self.pacer.load.max_delivery_rate:
-            # A short channel takes no more samples, so those from a congested start would limit it for good.
-            self.pacer = Pacer(self.estimator)
-            self.pacer.limit_streams(self.data_streams, Priority.FRESH, stream_count=1)
-        # Without BBR, loss limits each stream, so a low rate is no reason to use fewer streams.
-        is_measured = self._uses_bbr and self.estimator.capacity is not None
-        # The receiver's byte count lags TCP's, and jumps when a retransmission arrives.
-        rate = self.pacer.load.max_delivery_rate or self.estimator.peak_rate
-        rate = min(rate, self.estimator.peak_rate) if is_measured else max(rate, sibling_rate)
-        self.limits = compute_limits(
-            rate,
-            self.rtt_s,
-            self.spec.partner_count,
-            is_measured=is_measured,
-            has_overflowed=self.pacer.load.has_overflowed,
-            excess_delay_s=self.monitor.excess_delay_s,
-        )
+        self.limits = self.rate_controller.compute_limits(sibling_rate)
 
     def write_control(self, frame: Frame, copy_count: int = 1) -> bool:
         """Write `frame` to up to `copy_count` control streams, in rotation. False if all are congested."""
@@ -241,18 +226,15 @@ class Channel:
     def observe_load(self, now: float) -> None:
         """Call after each scheduling pass, when free capacity means that there was nothing to send."""
         self._demand.add_sample(self._transfer_counts, self.pending_bytes, self.rtt_s, now)
-        if self.has_capacity(self.lowest_written) and not any(self._ready_ids[: self.lowest_written + 1]):
-            self.estimator.mark_idle()
-            self.pacer.load.mark_application_limited()
+        if self.has_capacity(self.lowest_written_priority) and not any(
+            self._ready_ids[: self.lowest_written_priority + 1]
+        ):
+            state = SenderState.APPLICATION_LIMITED if self.transfers else SenderState.IDLE
         else:
-            self.pacer.load.mark_blocked()
-        if not self.transfers:
-            self.pacer.load.mark_idle()
-        elif LONG_RTT_S < self.rtt_s <= now - self.pacer.load.sample_time:
-            self.pacer.sample_load(self.data_streams, self.lowest_written, now)
-            if self.lowest_written is Priority.BULK:
-                # On a slow link, a stream's next write can be seconds away.
-                self.pacer.limit_streams(self.data_streams, Priority.BULK, self._count_chunk_streams())
+            state = SenderState.BLOCKED
+        self.rate_controller.observe_sender(
+            state, self.data_streams, self.lowest_written_priority, self._count_chunk_streams(), now
+        )
 
     def pad_tails(self, now: float) -> None:
         """Follow unacknowledged urgent data, and the end of bulk data, with empty frames.
@@ -272,7 +254,11 @@ class Channel:
     def create_probe(self, now: float) -> Transfer | None:
         """Return padding, until the session has had enough bytes or time to open its TCP windows."""
         duration_s = _PROBE_DURATION_S if self.estimator.capacity else _UNMEASURED_PROBE_DURATION_S
-        if not self.is_kept_warm or self._probe_bytes <= 0 or now >= self._probe_start_time + duration_s:
+        if (
+            not self.keeps_idle_streams
+            or self._probe_bytes <= 0
+            or now >= self._probe_start_time + duration_s
+        ):
             return None
         # Padding is never queued behind other data, where it would precede the chunks that come later.
         if (
@@ -309,7 +295,7 @@ class Channel:
 
     def write_transfers(self, now: float) -> None:
         """Write each ready transfer to the writable stream with the fewest unacknowledged bytes."""
-        for priority, ready_ids in enumerate(self._ready_ids[: self.lowest_written + 1]):
+        for priority, ready_ids in enumerate(self._ready_ids[: self.lowest_written_priority + 1]):
             stream_count = (
                 self._count_urgent_streams() if priority <= Priority.ALERT else self.limits.stream_count
             )
@@ -331,8 +317,7 @@ class Channel:
         if transfer.priority is Priority.FRESH:
             self._fresh_write_time = now
         stream.set_unsent_limit(self.limits.unsent_bytes)
-        if self.rtt_s > LONG_RTT_S:
-            self.pacer.prepare_write(stream, transfer.priority, self._count_chunk_streams(), now)
+        self.rate_controller.prepare_write(stream, transfer.priority, self._count_chunk_streams(), now)
         stream.write_frame(Frame(transfer.header, transfer.payload, transfer_id))
         if isinstance(transfer.header, Padding):
             self.sent_bytes["probe"] += transfer.size

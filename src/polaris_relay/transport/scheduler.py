@@ -51,11 +51,11 @@ class Scheduler:
         channels = self._table.list_live_channels(peer)
         message_channel = min(channels, key=self._router.is_stalled, default=None)
         for channel in channels:
-            channel.lowest_written = Priority.FRESH
+            channel.lowest_written_priority = Priority.FRESH
             channel.write_transfers(now)
             for priority in _PRIORITIES:
                 if priority is Priority.BULK and self._is_allowed(channel, priority, now):
-                    channel.lowest_written = priority
+                    channel.lowest_written_priority = priority
                     channel.write_transfers(now)
                 while channel.has_capacity(priority) and self._is_allowed(channel, priority, now):
                     transfer = None

@@ -18,7 +18,9 @@ _RECEIVE_BUFFER_BYTES = 4 * 1024**2
 _SEND_BUFFER_BYTES = 4 * 1024**2
 _STALL_TIMEOUT_MS = 15_000
 """Fails a stream that makes no progress while heartbeats still pass on others."""
-_LINUX_TCP_OPTIONS = {"TCP_NOTSENT_LOWAT": 25} if sys.platform == "linux" else {}
+_MAX_RETRANSMISSION_TIMEOUT_MS = 1000
+"""Ends TCP's exponential back-off, so that streams resume soon after a brief cut. Needs Linux 6.15."""
+_LINUX_TCP_OPTIONS = {"TCP_NOTSENT_LOWAT": 25, "TCP_RTO_MAX_MS": 44} if sys.platform == "linux" else {}
 """Values from linux/tcp.h that a Python built against old headers, such as conda's, does not define."""
 
 
@@ -53,6 +55,7 @@ def _configure_socket(connection: socket.socket) -> None:
     set_tcp_option(connection, "TCP_KEEPIDLE", _KEEPALIVE_IDLE_S)
     set_tcp_option(connection, "TCP_KEEPINTVL", _KEEPALIVE_INTERVAL_S)
     set_tcp_option(connection, "TCP_USER_TIMEOUT", _STALL_TIMEOUT_MS)
+    set_tcp_option(connection, "TCP_RTO_MAX_MS", _MAX_RETRANSMISSION_TIMEOUT_MS)
     set_tcp_option(connection, "TCP_NODELAY", 1)
     if _is_large_send_buffer_allowed():
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)

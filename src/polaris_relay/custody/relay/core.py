@@ -42,6 +42,7 @@ from polaris_relay.model.custody_messages import (
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.network import Envelope, Message, NetworkView, Outbox, Priority
 from polaris_relay.model.publication_messages import MarkRequest
+from polaris_relay.model.scheduling import SchedulingKey
 from polaris_relay.storage.space import get_reserved_bytes
 
 MAX_QUERIED_FILES = 16_384
@@ -68,7 +69,7 @@ class RelayCore:
         self._store = store
         self._outbox = outbox
         self._instructions: list[Instruction] = []
-        self._urgencies = UrgencyTracker(config.cluster.deadline_s)
+        self._urgencies = UrgencyTracker(config.cluster)
         self._sender = FileSender(config, node_name, self._urgencies, outbox, self._instructions, rng)
         self._reservation = LinkReservation(config, self._site)
         self._tasks = TaskScheduler(config, node_name, self._urgencies, outbox, self._instructions)
@@ -94,13 +95,12 @@ class RelayCore:
         self._ledgers.send_to_all(message)
 
     def handle_file_ingested(
-        self, file: FileKey, forwarding: Forwarding, urgency: Urgency, readout: float, now: float
+        self, file: FileKey, forwarding: Forwarding, urgency: Urgency, readout_monotonic: float, now: float
     ) -> None:
         """Start moving a file that the camera uploaded and that is now durable."""
         self._unreported_files[file] = None
-        self._sender.push_file(
-            FileCustody(file, file.all_blocks), forwarding, urgency, readout, self._site, now
-        )
+        order = SchedulingKey(urgency, readout_monotonic)
+        self._sender.push_file(FileCustody(file, file.all_blocks), forwarding, order, self._site, now)
 
     def handle_chunk_stored(
         self, peer: str, chunk: Chunk, custody: FileCustody, sent_time: float, now: float
@@ -116,16 +116,19 @@ class RelayCore:
             self._unreported_files[chunk.file] = None
         if custody.refusal is not None or chunk.forwarding is None:
             return
-        key = chunk.file.object_key
-        urgency, readout = self._urgencies.rank_object(key, chunk.urgency, sent_time - chunk.age_s, now)
-        if urgency is Urgency.FRESH:
-            self._reservation.handle_fresh_chunk(chunk, readout, now)
-        self._sender.push_file(
-            custody, chunk.forwarding, urgency, readout, self._config.nodes[peer].site, now
-        )
+        claimed = SchedulingKey(chunk.urgency, sent_time - chunk.age_s)
+        order = self._urgencies.rank_object(chunk.file.object_key, claimed, now)
+        if order.is_fresh:
+            self._reservation.handle_fresh_chunk(chunk, order.readout_monotonic, now)
+        self._sender.push_file(custody, chunk.forwarding, order, self._config.nodes[peer].site, now)
         task = chunk.forwarding.task
-        if task and custody.is_complete and self._processes_on_arrival and urgency <= Urgency.UNPROCESSED:
-            self._tasks.start_task(task, readout, now)
+        if (
+            task
+            and custody.is_complete
+            and self._processes_on_arrival
+            and order.urgency <= Urgency.UNPROCESSED
+        ):
+            self._tasks.start_task(task, order.readout_monotonic, now)
 
     def handle_chunk_lost(self, peer: str, chunk: Chunk) -> None:
         if queue := self._sender.queues.get(peer):

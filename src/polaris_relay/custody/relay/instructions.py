@@ -13,6 +13,7 @@ from polaris_relay.model.custody_messages import FileCustody
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import DetectorTask, Manifest
 from polaris_relay.model.ranges import RangeSet
+from polaris_relay.model.scheduling import SchedulingKey
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.shares import Share, ShareRule
 
@@ -69,7 +70,7 @@ class RunTask:
     """The result is the pipeline's, or the input file that is unusable, or None after any other failure."""
 
     task: DetectorTask
-    order: tuple[int, float]
+    order: SchedulingKey
     callback: Callable[[DetectorResult | FileKey | None, float], None]
 
 

@@ -27,6 +27,7 @@ from polaris_relay.model.custody_messages import (
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.network import NetworkView, Outbox
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
+from polaris_relay.model.scheduling import SchedulingKey
 from polaris_relay.transport.routing import find_tree_path, list_tree_neighbors
 
 MAX_PUSHED_FILES = 16_384
@@ -43,8 +44,7 @@ Otherwise the first relay would get every waiting file, and lack most references
 @dataclass(slots=True)
 class _Push:
     forwarding: Forwarding
-    urgency: Urgency
-    readout: float
+    order: SchedulingKey
     expiry_time: float
     finished_sites: tuple[str, ...]
     """The site that the file came from, and the sites that have taken custody."""
@@ -95,8 +95,7 @@ class FileSender:
         self,
         custody: FileCustody,
         forwarding: Forwarding,
-        urgency: Urgency,
-        readout: float,
+        order: SchedulingKey,
         origin_site: str,
         now: float,
     ) -> None:
@@ -105,10 +104,10 @@ class FileSender:
         push = self._pushes.get(file)
         is_new = push is None
         if push is None:
-            if self._is_archive and not self._downstream_sites and urgency is not Urgency.FRESH:
+            if self._is_archive and not self._downstream_sites and not order.is_fresh:
                 return  # Only a fresh file gains from a detour that opens later.
             forwarding, expiry_time = intern_forwarding(forwarding, file), now + self._push_lifetime_s
-            push = self._pushes[file] = _Push(forwarding, urgency, readout, expiry_time, (origin_site,))
+            push = self._pushes[file] = _Push(forwarding, order, expiry_time, (origin_site,))
         push.available |= custody.blocks
         self._route_push(file, push, now, is_new=is_new)
 
@@ -125,7 +124,8 @@ class FileSender:
     def handle_request(self, request: FileRequest, sent_time: float) -> None:
         for target, files in request.files_by_target.items():
             if target in self._config.nodes:
-                callback = partial(self._send_requested, target, request.urgency, sent_time - request.age_s)
+                claimed = SchedulingKey(request.urgency, sent_time - request.age_s)
+                callback = partial(self._send_requested, target, claimed)
                 self._instructions.append(
                     LookUpCustody(files, callback, request_key=(target, request.urgency))
                 )
@@ -205,10 +205,10 @@ class FileSender:
             if peer in self.queues and push.peers_by_site.get(site) != peer:
                 self.queues[peer].remove_transfer(file)
         for peer in push.peers_by_site.values():
-            urgency, readout = self._urgencies.rank_object(file.object_key, push.urgency, push.readout, now)
+            order = self._urgencies.rank_object(file.object_key, push.order, now)
             # A fresh file that has just arrived cannot be downstream, which saves the query's round trip.
-            acknowledged = EMPTY_RANGES if is_new and urgency is Urgency.FRESH else None
-            transfer = Transfer(file, urgency, readout, push.available, push.forwarding, acknowledged)
+            acknowledged = EMPTY_RANGES if is_new and order.is_fresh else None
+            transfer = Transfer(file, order, push.available, push.forwarding, acknowledged)
             self.queues[peer].add_transfer(transfer)
 
     def _choose_peer(self, file: FileKey, push: _Push, site: str, current_peer: str | None) -> str | None:
@@ -228,17 +228,17 @@ class FileSender:
                 del self._pushes[file]
 
     def _send_requested(
-        self, target: str, claimed: Urgency, claimed_readout: float, held: list[FileCustody], now: float
+        self, target: str, claimed: SchedulingKey, held: list[FileCustody], now: float
     ) -> None:
         if (queue := self._find_request_queue(target, now)) is None:
-            retry = partial(self._send_requested, target, claimed, claimed_readout, held)
+            retry = partial(self._send_requested, target, claimed, held)
             self._early_requests.append(_EarlyRequest(target, retry, now + RECONNECTION_GRACE_S))
             return
         for custody in held:
             if custody.is_complete:
                 key = custody.file.object_key
-                urgency, readout = self._urgencies.rank_object(key, claimed, claimed_readout, now)
-                queue.add_transfer(Transfer(intern_file_key(custody.file), urgency, readout, custody.blocks))
+                order = self._urgencies.rank_object(key, claimed, now)
+                queue.add_transfer(Transfer(intern_file_key(custody.file), order, custody.blocks))
 
     def _find_request_queue(self, target: str, now: float) -> TransferQueue | None:
         site = self._config.nodes[target].site

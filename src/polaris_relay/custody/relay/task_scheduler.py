@@ -22,6 +22,7 @@ from polaris_relay.model.custody_messages import (
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.model.network import Outbox
+from polaris_relay.model.scheduling import SchedulingKey
 from polaris_relay.runtime.host import get_core_count
 
 MAX_CACHED_RESULTS = 2048
@@ -51,19 +52,19 @@ class TaskScheduler:
         self._outbox = outbox
         self._instructions = instructions
         self._unfinished: set[DetectorTask] = set()
-        self._queue: list[tuple[tuple[int, float], int, RunTask]] = []
+        self._queue: list[tuple[SchedulingKey, int, RunTask]] = []
         self._arrival_indexes = itertools.count()
         self._free_run_count = (config.nodes[node_name].worker_count or get_core_count()) + MAX_PREPARED_RUNS
         self._results: FIFOCache[DetectorTask, DetectorResult] = FIFOCache(MAX_CACHED_RESULTS)
         self._unsent: dict[str, dict[DetectorTask, DetectorResult]] = {name: {} for name in self._ledgers}
         """By ledger. A new result goes to every replica, and a repeated one to the replica that asked."""
 
-    def start_task(self, task: DetectorTask, readout: float, now: float) -> None:
-        urgency, readout = self._urgencies.rank_object(task.image_key, Urgency.FRESH, readout, now)
+    def start_task(self, task: DetectorTask, readout_monotonic: float, now: float) -> None:
+        order = self._rank_image(task.image_key, readout_monotonic, now)
         if task not in self._unfinished and task not in self._results:
             task = intern_task(task)
             self._unfinished.add(task)
-            run = RunTask(task, (urgency, readout), partial(self._handle_outcome, task, readout))
+            run = RunTask(task, order, partial(self._handle_outcome, task, order.readout_monotonic))
             heapq.heappush(self._queue, (run.order, next(self._arrival_indexes), run))
             self._issue_runs()
 
@@ -83,8 +84,8 @@ class TaskScheduler:
         if unstarted:
             # After a restart, the request may be the only source of the readout time that orders queries.
             key = next(iter(unstarted.values())).image_key
-            _, readout = self._urgencies.rank_object(key, Urgency.FRESH, sent_time - request.age_s, now)
-            callback = partial(self._start_held_tasks, unstarted, readout)
+            order = self._rank_image(key, sent_time - request.age_s, now)
+            callback = partial(self._start_held_tasks, unstarted, order.readout_monotonic)
             self._instructions.append(LookUpCustody(list(unstarted), callback, request_key=ProcessRequest))
 
     def send_results(self) -> None:
@@ -93,20 +94,31 @@ class TaskScheduler:
                 self._outbox.send(ledger, ProcessResults(list(results.items())))
                 results.clear()
 
+    def _rank_image(self, key: ObjectKey, readout_monotonic: float, now: float) -> SchedulingKey:
+        return self._urgencies.rank_object(key, SchedulingKey(Urgency.FRESH, readout_monotonic), now)
+
     def _issue_runs(self) -> None:
         while self._queue and self._free_run_count:
             self._free_run_count -= 1
             self._instructions.append(heapq.heappop(self._queue)[-1])
 
     def _start_held_tasks(
-        self, tasks: dict[FileKey, DetectorTask], readout: float, held: Iterable[FileCustody], now: float
+        self,
+        tasks: dict[FileKey, DetectorTask],
+        readout_monotonic: float,
+        held: Iterable[FileCustody],
+        now: float,
     ) -> None:
         for custody in held:
             if custody.is_complete:
-                self.start_task(tasks[custody.file], readout, now)
+                self.start_task(tasks[custody.file], readout_monotonic, now)
 
     def _handle_outcome(
-        self, task: DetectorTask, readout: float, outcome: DetectorResult | FileKey | None, now: float
+        self,
+        task: DetectorTask,
+        readout_monotonic: float,
+        outcome: DetectorResult | FileKey | None,
+        now: float,
     ) -> None:
         self._unfinished.discard(task)
         self._free_run_count += 1
@@ -116,8 +128,8 @@ class TaskScheduler:
             for results in self._unsent.values():
                 results[task] = outcome
         elif outcome == task.reference:
-            urgency, _ = self._urgencies.rank_object(task.image_key, Urgency.FRESH, readout, now)
+            urgency = self._rank_image(task.image_key, readout_monotonic, now).urgency
             files_by_target = {self._node_name: [task.reference]}
-            request = FileRequest(files_by_target, min(urgency, Urgency.REFERENCE), now - readout)
+            request = FileRequest(files_by_target, min(urgency, Urgency.REFERENCE), now - readout_monotonic)
             for sibling in self._siblings:
                 self._outbox.send(sibling, request)

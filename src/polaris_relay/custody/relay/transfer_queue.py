@@ -23,6 +23,7 @@ from polaris_relay.model.custody_messages import (
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.network import Priority
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
+from polaris_relay.model.scheduling import SchedulingKey
 
 QUERY_TIMEOUT_S = 2.0
 """For each unanswered query, so that repeats slow down."""
@@ -41,9 +42,7 @@ QUERY_WINDOW_FILES = 2048
 @dataclass(eq=False, slots=True)
 class Transfer:
     file: FileKey
-    urgency: Urgency
-    readout: float
-    """Time of readout on the local monotonic clock."""
+    order: SchedulingKey
     available: RangeSet
     """Blocks that this relay holds."""
     forwarding: Forwarding | None = None
@@ -58,8 +57,12 @@ class Transfer:
     arrival_index: int = 0
 
     @property
-    def order(self) -> tuple[int, float, int]:
-        return self.urgency, self.readout, self.arrival_index
+    def urgency(self) -> Urgency:
+        return self.order.urgency
+
+    @property
+    def heap_entry(self) -> tuple[SchedulingKey, int]:
+        return self.order, self.arrival_index
 
     @property
     def unsent(self) -> RangeSet:
@@ -82,7 +85,7 @@ class _TransferHeap:
     """A priority queue with removal. Stale entries are skipped when they reach the top."""
 
     def __init__(self) -> None:
-        self._heap: list[tuple[int, float, int]] = []
+        self._heap: list[tuple[SchedulingKey, int]] = []
         self._members: dict[int, Transfer] = {}
 
     def __len__(self) -> int:
@@ -93,12 +96,12 @@ class _TransferHeap:
             self._members.pop(transfer.arrival_index, None)
         elif transfer.arrival_index not in self._members:
             self._members[transfer.arrival_index] = transfer
-            heapq.heappush(self._heap, transfer.order)
+            heapq.heappush(self._heap, transfer.heap_entry)
 
     def get_first(self) -> Transfer | None:
         while self._heap:
             transfer = self._members.get(self._heap[0][-1])
-            if transfer is not None and transfer.order == self._heap[0]:
+            if transfer is not None and transfer.heap_entry == self._heap[0]:
                 return transfer
             heapq.heappop(self._heap)
         return None
@@ -154,7 +157,12 @@ class TransferQueue:
         start, stop = transfer.unsent.boundaries[:2]
         stop = min(stop, start + (1 if transfer.is_probing else max(1, max_bytes // BLOCK_BYTES)))
         chunk = Chunk(
-            transfer.file, start, stop, transfer.urgency, now - transfer.readout, transfer.forwarding
+            transfer.file,
+            start,
+            stop,
+            transfer.urgency,
+            now - transfer.order.readout_monotonic,
+            transfer.forwarding,
         )
         transfer.in_flight |= chunk.blocks
         self._timers[transfer] = now + SIGNAL_TIMEOUT_S
@@ -217,7 +225,7 @@ class TransferQueue:
         if transfer.urgency is Urgency.FRESH or len(self._sendable) + len(self._timers) < QUERY_WINDOW_FILES:
             return True
         first_sendable = self._sendable.get_first()
-        if first_sendable is None or first_sendable.order < transfer.order:
+        if first_sendable is None or first_sendable.heap_entry < transfer.heap_entry:
             return False
         return transfer.urgency < first_sendable.urgency or len(self._timers) < QUERY_WINDOW_FILES
 
@@ -249,7 +257,7 @@ class TransferQueue:
     def _set_urgency(self, transfer: Transfer, urgency: Urgency) -> None:
         if urgency is not transfer.urgency:
             self._remove_from_queues(transfer)
-            transfer.urgency = urgency
+            transfer.order = transfer.order._replace(urgency=urgency)
         self._update_queues(transfer)
 
     def _remove_from_queues(self, transfer: Transfer) -> None:
