@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import Any
@@ -31,3 +32,8 @@ async def start_cluster(tmp_path: Path) -> AsyncIterator[StartCluster]:
 @pytest.fixture
 async def tiny_cluster(start_cluster: StartCluster) -> LocalCluster:
     return await start_cluster()
+
+
+def pytest_xdist_auto_num_workers() -> int:
+    """A test cluster runs about 30 processes, so each pytest worker gets several cores."""
+    return max(1, min(8, len(os.sched_getaffinity(0)) // 4))

@@ -32,9 +32,10 @@ class Watch:
             monkeypatch.setattr(module, "time", type("Clock", (), {"time": lambda: start_time + self.now}))
 
     def start(self, reference_names=(), **options):
+        detectors = {name: name[0].upper() for name in reference_names}
         config, options = ClusterConfig({}, {}, {}), WatchOptions(settle_s=2, **options)
         self.planner = ImagePlanner(
-            config, self.directory, options, self.journal, create_declaration, lambda _: reference_names
+            config, self.directory, options, self.journal, create_declaration, lambda _: detectors
         )
         assert self.plan_after(0) == {}
 
@@ -123,6 +124,7 @@ def test_image_with_most_files_goes_before_its_deadline_and_the_last_file_joins_
     assert watch.plan_changes() == {"one": ["c.fits"]}
     first, second = watch.declarations
     assert [file.name for file in first.files] == [f"{name}.fits" for name in expected_names]
+    assert [file.detector for file in first.files[2:]] == ["C"] * bool(reference_names)
     assert (first.adds_files, second.adds_files) == (False, True)
     assert not watch.archive_only_ids
 

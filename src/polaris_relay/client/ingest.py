@@ -260,10 +260,10 @@ class AsyncIngestClient(AsyncClient):
             lambda: self._request_json(request, ObjectStatus), object_key, timeout_s
         )
 
-    async def list_reference_files(self, declaration: Declaration) -> list[str]:
-        """Return the names of the image files in the reference that the summit predicts for `declaration`."""
+    async def list_reference_files(self, declaration: Declaration) -> dict[str, str]:
+        """Return the detector of each file, by name, in the reference that `declaration` would get."""
         request = Request.with_json("POST", "/v1/reference-predictions", declaration)
-        return await self._request_json(request, list[str])
+        return await self._request_json(request, dict[str, str])
 
     async def submit_object(
         self,

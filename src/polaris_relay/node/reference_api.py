@@ -31,7 +31,7 @@ class ReferenceApi:
         declaration = await read_json_body(request, Declaration)
         pin = await self._driver.call_core(lambda core, _: pin_declaration(core.state, declaration, ()))
         entries = pin.reference.entries if pin.reference else ()
-        return create_json_response([entry.file.name for entry in entries if entry.detector is not None])
+        return create_json_response({entry.file.name: entry.detector for entry in entries if entry.detector})
 
     async def _retire_reference(self, request: web.Request) -> web.Response:
         reference_id = request.match_info["id"]

@@ -82,7 +82,7 @@ class ImagePlanner:
         options: WatchOptions,
         journal: WatchJournal,
         describe_files: Callable[..., Declaration],
-        list_reference_files: Callable[[Declaration], Collection[str]],
+        list_reference_files: Callable[[Declaration], dict[str, str]],
     ) -> None:
         """`describe_files` is `create_declaration`, with the operator's options bound."""
         try:
@@ -95,7 +95,7 @@ class ImagePlanner:
         self._list_reference_files = list_reference_files
         self._scanner = DirectoryScanner(directory, options.settle_s, journal.is_file_saved)
         self._inspections: dict[tuple[WatchedFile, FileState], _Inspection] = {}
-        self._reference_files = TTLCache[WatchedFile, Collection[str]](1024, _REFERENCE_CACHE_S)
+        self._reference_files = TTLCache[WatchedFile, dict[str, str]](1024, _REFERENCE_CACHE_S)
         self._retry_times: dict[bytes, float] = {}
         self._recent_file_counts = collections.deque[int](maxlen=_RECENT_EXPOSURE_COUNT)
 
@@ -224,9 +224,9 @@ class ImagePlanner:
         reference_names = self._get_reference_files(next(iter(exposure.images)))
         return len(split_exposures({**earlier, **exposure.images}, lambda _: reference_names)) == 1
 
-    def _get_reference_files(self, file: WatchedFile) -> Collection[str]:
+    def _get_reference_files(self, file: WatchedFile) -> dict[str, str]:
         if file.path.parent == self._directory and self._options.image_id_pattern == ".+":
-            return ()  # A top-level file is a whole image.
+            return {}  # A top-level file is a whole image.
         if file not in self._reference_files:
             declaration = self._declare_files(_PROBE_KEY, [file], time.time())
             self._reference_files[file] = self._list_reference_files(declaration)
@@ -284,11 +284,12 @@ class ImagePlanner:
             declared_files = [msgspec.structs.replace(file, is_image=False) for file in declared_files]
         elif has_complete_image and not adds_files and not declaration.exposure.is_calibration:
             names = {file.path.name for file in exposure.images}
-            reference_names = set(self._get_reference_files(next(iter(exposure.images))))
-            if names < reference_names and len(names) < self._count_expected_images(exposure):
-                declared_files = declared_files + [
-                    DeclaredFile(name) for name in sorted(reference_names - names)
+            detectors = self._get_reference_files(next(iter(exposure.images)))
+            if names < detectors.keys() and len(names) < self._count_expected_images(exposure):
+                absent = [
+                    DeclaredFile(name, True, detectors[name]) for name in sorted(detectors.keys() - names)
                 ]
+                declared_files = declared_files + absent
             self._recent_file_counts.append(len(names))
         submission_id = secrets.token_hex(16)
         declaration = msgspec.structs.replace(

@@ -72,12 +72,12 @@ class DirectoryWatcher:
         """Run until cancelled. `on_held` is called for each image that the summit holds durably."""
         loop = asyncio.get_running_loop()
 
-        def list_reference_files(declaration: Declaration) -> list[str]:
+        def list_reference_files(declaration: Declaration) -> dict[str, str]:
             request = self._client.list_reference_files(declaration)
             try:
                 return asyncio.run_coroutine_threadsafe(request, loop).result()
             except NotFoundError:
-                return []  # The submission reports an unknown reference ID.
+                return {}  # The submission reports an unknown reference ID.
 
         config, journal = self._client.config, self._journal
         planner = ImagePlanner(
