@@ -12,7 +12,7 @@ from polaris_relay.client import event_stream
 from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.subscriber import AsyncSubscriber, Subscriber
 from polaris_relay.model import stream
-from polaris_relay.model.alerts import encode_alerts, list_alerts
+from polaris_relay.model.alert_values import encode_alerts, list_alerts
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult, DetectorStatus
 from polaris_relay.model.credentials import get_ca_path

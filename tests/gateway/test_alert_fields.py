@@ -15,7 +15,8 @@ from blake3 import blake3
 from polaris_relay.cli.batch_formats import format_batch_table
 from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.subscriber import AsyncSubscriber
-from polaris_relay.model.alerts import ALERT_SCHEMA, encode_alerts, pack_column
+from polaris_relay.model.alert_values import encode_alerts, pack_column
+from polaris_relay.model.alerts import ALERT_SCHEMA
 from polaris_relay.model.avro import BlockSplitter
 from polaris_relay.model.batch import (
     DETECTION_FIELDS,

@@ -12,7 +12,8 @@ from hypothesis import strategies as st
 
 from polaris_relay.gateway.columns import AlertColumns
 from polaris_relay.gateway.filters import compile_filter
-from polaris_relay.model.alerts import Alert, list_alerts, pack_column
+from polaris_relay.model.alert_values import list_alerts, pack_column
+from polaris_relay.model.alerts import Alert
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult, DetectorStatus
 from polaris_relay.model.errors import InvalidInputError
 

@@ -8,7 +8,7 @@ import msgspec
 import pytest
 from blake3 import blake3
 
-from polaris_relay.model.alerts import list_alerts
+from polaris_relay.model.alert_values import list_alerts
 from polaris_relay.model.batch import Batch, DetectorResult, DetectorStatus
 from polaris_relay.model.credentials import create_client_context
 from polaris_relay.model.times import format_time

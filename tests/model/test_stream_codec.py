@@ -9,14 +9,8 @@ from blake3 import blake3
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from polaris_relay.model.alerts import (
-    ALERT_SCHEMA,
-    decode_alerts,
-    encode_alerts,
-    list_alerts,
-    pack_column,
-    parse_alert_id,
-)
+from polaris_relay.model.alert_values import encode_alerts, list_alerts, pack_column
+from polaris_relay.model.alerts import ALERT_SCHEMA, decode_alerts, parse_alert_id
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult, DetectorStatus
 from polaris_relay.model.errors import CorruptDataError, ProtocolError

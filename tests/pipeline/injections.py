@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 from scipy import ndimage
 
-from polaris_relay.model.alerts import get_column
+from polaris_relay.model.alert_values import get_column
 from tests.pipeline.frames import get_detections, process_files, write_pair
 
 STAMP_RADIUS = 20

@@ -5,7 +5,7 @@ import pytest
 from astropy.io import fits
 from astropy.modeling.models import Moffat2D
 
-from polaris_relay.model.alerts import get_column
+from polaris_relay.model.alert_values import get_column
 from tests.pipeline.frames import get_detections, process_files
 
 SIDE, ZERO_POINT, MAGNITUDE = 320, 28.0, 16.0

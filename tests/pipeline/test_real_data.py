@@ -10,7 +10,7 @@ from astropy.io import fits
 from astropy.wcs import WCS
 from scipy import ndimage
 
-from polaris_relay.model.alerts import get_column
+from polaris_relay.model.alert_values import get_column
 from tests.pipeline.frames import assert_detections_match, get_detections, process_files, render_gaussians
 from tests.pipeline.injections import assert_reliability_separates
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from polaris_relay.model.alerts import get_column
+from polaris_relay.model.alert_values import get_column
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.pipeline.detection import run_pipeline
 from polaris_relay.pipeline.inputs import open_file_pair

@@ -5,7 +5,6 @@ import time
 from typing import TYPE_CHECKING, Self
 
 import msgspec
-import numpy as np
 
 from polaris_relay.model.alert_fields import ALERT_FIELDS, DTYPES, SCHEMA_VERSION
 from polaris_relay.model.alerts import Alert, decode_alerts, split_records
@@ -67,6 +66,7 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
 
     def to_table(self) -> "Table":
         """Return one row per alert, with the Avro field names as columns. Null values are masked."""
+        import numpy as np
         from astropy.table import Column, MaskedColumn, Table
 
         table = Table(meta={"image_id": self.image_id, "readout_time": self.readout_time, "late": self.late})

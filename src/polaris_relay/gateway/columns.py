@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.model.alert_fields import ALERT_FIELDS, FieldType
-from polaris_relay.model.alerts import TextValues, collect_values
+from polaris_relay.model.alert_values import TextValues, collect_values
 from polaris_relay.model.batch import Batch
 
 Truth = NDArray[np.int8]

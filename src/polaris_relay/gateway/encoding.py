@@ -15,7 +15,7 @@ from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.state import ServedBatch
 from polaris_relay.model import stream_codec
 from polaris_relay.model.alert_fields import LEGACY_SCHEMA_VERSION
-from polaris_relay.model.alerts import create_alerts, encode_records
+from polaris_relay.model.alert_values import create_alerts, encode_records
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.batch import Batch, TimeSource
 from polaris_relay.model.records import decode_record

@@ -13,7 +13,8 @@ from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.encoding import EncodedBatch
 from polaris_relay.gateway.feed import Feed
 from polaris_relay.gateway.scheduler import Account
-from polaris_relay.model.alerts import get_detections, parse_alert_id
+from polaris_relay.model.alert_values import get_detections
+from polaris_relay.model.alerts import parse_alert_id
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.gateway_messages import CUTOUT_KINDS, AlertPosition

@@ -1,31 +1,23 @@
-"""The alerts of a batch: their IDs, their values by field, and their Avro schemas and records.
+"""Alert IDs, the Avro schemas of alerts, and the decoding of their records. Subscribers need no numpy.
 
 A record takes at most 76 bytes plus the image ID, the band, the extension name and twice the detector name.
 """
 
 import io
-import itertools
-from collections.abc import Iterator
-from typing import Any, NamedTuple
+from typing import Any
 
 import fastavro
 import msgspec
-import numpy as np
-from numpy.typing import ArrayLike, NDArray
 
 from polaris_relay.model.alert_fields import (
     ALERT_FIELDS,
-    DTYPES,
     SCHEMA_VERSION,
     SCHEMA_VERSIONS,
-    AlertField,
-    FieldType,
     define_avro_fields,
     list_fields,
 )
 from polaris_relay.model.alert_fields import Alert as Alert
-from polaris_relay.model.avro import encode_long, encode_optional_bytes, encode_string
-from polaris_relay.model.batch import DETECTION_FIELDS, Batch, Column, DetectorResult
+from polaris_relay.model.avro import encode_long, encode_optional_bytes
 from polaris_relay.model.errors import InvalidInputError
 
 SCHEMA_NAMESPACE = "polaris.v1"
@@ -56,7 +48,6 @@ _ARRAY_SCHEMAS = {
     version: fastavro.parse_schema({"type": "array", "items": define_alert_schema(version)})
     for version in SCHEMA_VERSIONS
 }
-_NULL_BRANCH, _VALUE_BRANCH = encode_long(0), encode_long(1)
 
 
 class Packet(Alert, frozen=True, rename="camel", gc=False):
@@ -65,28 +56,6 @@ class Packet(Alert, frozen=True, rename="camel", gc=False):
     cutout_science: bytes | None = None
     cutout_template: bytes | None = None
     cutout_difference: bytes | None = None
-
-
-class TextValues(NamedTuple):
-    """A string field in run-length encoding: `texts[i]` is the value of `counts[i]` consecutive alerts."""
-
-    texts: list[Any]
-    """Strings, and None for null."""
-    counts: list[int]
-    is_numbered: bool = False
-    """Whether each value is the text followed by the alert's index in its run, as an alert ID is."""
-
-    def list_values(self) -> list[Any]:
-        """Return the value of each alert."""
-        if not self.is_numbered:
-            return _expand_runs(self.texts, self.counts)
-        numbers = list(map(str, range(max(self.counts, default=0))))
-        runs = zip(self.texts, self.counts, strict=True)
-        return [text + number for text, count in runs for number in numbers[:count]]
-
-
-AlertValues = dict[str, Any]
-"""By field name, TextValues or an array with one number or boolean for each alert. NaN is null."""
 
 
 def format_alert_id(image_id: str, detector: str, index: int) -> str:
@@ -102,139 +71,6 @@ def parse_alert_id(alert_id: str) -> tuple[str, str, int]:
     return image_id, detector, int(index)
 
 
-def get_detections(result: DetectorResult) -> NDArray[np.void]:
-    return np.frombuffer(result.detections, DETECTION_FIELDS)
-
-
-def concatenate_detections(batch: Batch) -> NDArray[np.void]:
-    return np.frombuffer(b"".join(result.detections for result in batch.results), DETECTION_FIELDS)
-
-
-def pack_column(name: str, values: ArrayLike) -> Column:
-    """Return `values` as the column of the float field `name`. NaN is null."""
-    return Column(name, "<f4", np.asarray(values, "<f4").tobytes())
-
-
-def get_column(result: DetectorResult, name: str) -> NDArray[Any]:
-    """Return the values of the column `name`. They are all NaN if `result` has no such column."""
-    for column in result.columns:
-        if column.name == name:
-            return np.frombuffer(column.data, column.dtype)
-    return np.full(result.alert_count, np.nan, "<f4")
-
-
-def _collect_extensions(results: list[DetectorResult]) -> TextValues:
-    names: list[str | None] = []
-    counts: list[int] = []
-    for result in results:
-        names += result.extension_names or [None]
-        counts += (result.extension_names and result.extension_counts) or [result.alert_count]
-    return TextValues(names, counts)
-
-
-def collect_values(batch: Batch) -> AlertValues:
-    """Return the values of every field of ALERT_FIELDS."""
-    results = [result for result in batch.results if result.detections]
-    counts = [result.alert_count for result in results]
-    detections = concatenate_detections(batch)
-    id_prefixes = [
-        format_alert_id(batch.image_id, result.detector, 0).removesuffix("0") for result in results
-    ]
-    is_located = np.isfinite(detections["ra"] + detections["dec"])
-    values: AlertValues = {name: detections[name] for name, _ in DETECTION_FIELDS} | {
-        "alertId": TextValues(id_prefixes, counts, is_numbered=True),
-        "detector": TextValues([result.detector for result in results], counts),
-        "ra": np.where(is_located, detections["ra"], np.nan),
-        "dec": np.where(is_located, detections["dec"], np.nan),
-        "midpointMjdTai": np.repeat(np.array([result.midpoint_mjd_tai for result in results], "<f8"), counts),
-        "band": TextValues([result.band for result in results], counts),
-        "isNegative": detections["psfFlux"] < 0,
-        "extension": _collect_extensions(results),
-    }
-    for field in ALERT_FIELDS:
-        if field.name not in values:
-            parts = [get_column(result, field.name) for result in results]
-            column = np.concatenate(parts or [np.empty(0)], dtype=DTYPES[field.type])
-            values[field.name] = np.where(np.isfinite(column), column, np.nan)
-    return values
-
-
-def _expand_runs(items: list[Any], counts: list[int]) -> list[Any]:
-    return list(itertools.chain.from_iterable(map(itertools.repeat, items, counts)))
-
-
-def _list_field(field: AlertField, values: TextValues | NDArray[Any]) -> list[Any]:
-    if isinstance(values, TextValues):
-        return values.list_values()
-    items: list[Any] = values.tolist()
-    for index in np.flatnonzero(np.isnan(values)).tolist() if field.is_nullable else ():
-        items[index] = None
-    return items
-
-
-def _encode_texts(field: AlertField, values: TextValues) -> Iterator[list[bytes]]:
-    """Yield the parts of the Avro encoding of a string field, each with one item for each alert."""
-    texts = [None if text is None else text.encode() for text in values.texts]
-    if not values.is_numbered:
-        encoded = map(encode_optional_bytes, texts) if field.is_nullable else map(encode_string, values.texts)
-        yield _expand_runs(list(encoded), values.counts)
-        return
-    numbers = [b"%d" % index for index in range(max(values.counts, default=0))]
-    prefixes: list[bytes] = []
-    for text, count in zip(map(str.encode, values.texts), values.counts, strict=True):
-        for digit_count, group in itertools.groupby(numbers[:count], len):
-            prefixes += [encode_long(len(text) + digit_count) + text] * len(list(group))
-    yield prefixes
-    yield list(itertools.chain.from_iterable(numbers[:count] for count in values.counts))
-
-
-def _encode_numbers(fields: list[AlertField], values: AlertValues) -> list[bytes]:
-    """Return the Avro encoding of adjacent `fields`. Alerts with the same nulls share one numpy layout."""
-    null_masks = np.zeros(len(values[fields[0].name]), np.int64)
-    for bit, field in enumerate(fields):
-        if field.is_nullable:
-            null_masks[np.isnan(values[field.name])] |= 1 << bit
-    rows = np.empty(len(null_masks), object)
-    for null_mask in np.unique(null_masks):
-        indexes = np.flatnonzero(null_masks == null_mask)
-        parts: list[Any] = []
-        for bit, field in enumerate(fields):
-            is_null = null_mask >> bit & 1
-            parts += [np.void(_NULL_BRANCH if is_null else _VALUE_BRANCH)] * field.is_nullable
-            parts += [] if is_null else [values[field.name][indexes]]
-        table = np.empty(len(indexes), [(f"f{index}", part.dtype) for index, part in enumerate(parts)])
-        for index, part in enumerate(parts):
-            table[f"f{index}"] = part
-        rows[indexes] = table.view(f"V{table.itemsize}").astype(object)
-    encoded: list[bytes] = rows.tolist()
-    return encoded
-
-
-def create_alerts(values: AlertValues) -> list[Alert]:
-    return list(map(Alert, *(_list_field(field, values[field.name]) for field in ALERT_FIELDS)))
-
-
-def encode_records(values: AlertValues, schema_version: int) -> list[bytes]:
-    """Return the Avro record of each alert."""
-    parts: list[list[bytes]] = []
-    groups = itertools.groupby(list_fields(schema_version), lambda field: field.type is FieldType.STRING)
-    for is_text, fields in groups:
-        if is_text:
-            parts += [part for field in fields for part in _encode_texts(field, values[field.name])]
-        else:
-            parts.append(_encode_numbers(list(fields), values))
-    return list(map(b"".join, zip(*parts, strict=True)))
-
-
-def list_alerts(batch: Batch) -> list[Alert]:
-    return create_alerts(collect_values(batch))
-
-
-def encode_alerts(batch: Batch, schema_version: int = SCHEMA_VERSION) -> list[bytes]:
-    """Return the Avro record of each alert, in the order of `list_alerts`."""
-    return encode_records(collect_values(batch), schema_version)
-
-
 def decode_alerts(records: bytes, alert_count: int, schema_version: int = SCHEMA_VERSION) -> list[Alert]:
     """Decode `alert_count` concatenated Avro records. Fields that `schema_version` lacks are None."""
     array = io.BytesIO(encode_long(alert_count) + records + encode_long(0))
@@ -246,7 +82,7 @@ def decode_alerts(records: bytes, alert_count: int, schema_version: int = SCHEMA
 def split_records(records: bytes, alert_count: int, schema_version: int) -> list[tuple[str, bytes]]:
     """Return the alert ID and the ALERT_SCHEMA record of each of the concatenated `records`."""
     source, pairs = io.BytesIO(records), []
-    nulls = _NULL_BRANCH * (len(ALERT_FIELDS) - len(list_fields(schema_version)))
+    nulls = encode_optional_bytes(None) * (len(ALERT_FIELDS) - len(list_fields(schema_version)))
     for _ in range(alert_count):
         offset = source.tell()
         fields = fastavro.schemaless_reader(source, _PARSED_SCHEMAS[schema_version], None)

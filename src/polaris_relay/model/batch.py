@@ -60,7 +60,7 @@ class Problem(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Column(msgspec.Struct, frozen=True, array_like=True):
-    """One value for each detection of a result, in the same order. `model.alerts.pack_column` creates it."""
+    """One value for each detection of a result, in the same order. `pack_column` creates it."""
 
     name: str
     """The name of the alert field."""

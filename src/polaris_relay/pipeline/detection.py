@@ -8,7 +8,7 @@ from functools import cache, partial
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.model.alerts import pack_column
+from polaris_relay.model.alert_values import pack_column
 from polaris_relay.model.batch import DETECTION_FIELDS, DetectorResult, DetectorStatus, Problem, TimeSource
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.model.keywords import find_band

@@ -4,7 +4,7 @@ import time
 
 import numpy as np
 
-from polaris_relay.model.alerts import pack_column
+from polaris_relay.model.alert_values import pack_column
 from polaris_relay.model.batch import (
     DETECTION_FIELDS,
     Batch,
