@@ -26,7 +26,7 @@ Wrong guesses:
 
 ## Results
 
-All runs shared 32 cores with other tests, at load averages of 57 to 88. They used network
+All runs shared 32 cores with other tests, at load averages of 57 to 92. They used network
 namespaces with an MTU of 1500, and ext4 images on a RAM disk. They are shorter than the default of 500 images, and allowed 70 to
 150 s instead of 300 s for the final repair. No failed run was repeated on unchanged code.
 
@@ -41,6 +41,7 @@ namespaces with an MTU of 1500, and ext4 images on a RAM disk. They are shorter 
 | 7a26efb | 111 | 1 | 200 | 89 | Fails: fault 6 |
 | 7a26efb | 112 | 1 | 200 | 89 | Fails: faults 6 and 7, with 22 late images |
 | 7a26efb | 113 | 1 | 200 | 89 | Passes. One image waited 69 s with a path up. |
+| 687b203 | 105 | 3, four hosts die and are replaced after 30 s | 200 | 73 | Fails: fault 6 only. The longest wait with a path up was 33 s. |
 
 The audit has therefore not passed on three seeds of one commit. In no run on 0.4 did a subscriber see two versions of a
 batch or a detector's alerts twice, and every false "saved" came from fault 1.
@@ -49,7 +50,7 @@ batch or a detector's alerts twice, and every false "saved" came from fault 1.
 
 | | Fault | State |
 | --- | --- | --- |
-| 1 | The watcher declared only the files that were present. An image with late detectors was "saved" and not partial, and the late files became an unrelated image. | Changed in 7a26efb. It did not recur in three runs. |
+| 1 | The watcher declared only the files that were present. An image with late detectors was "saved" and not partial, and the late files became an unrelated image. | Changed in 7a26efb. It did not recur in four runs. |
 | 2 | With three ledgers that start seconds apart after a power cut in an outage, new images waited for `main`. | Fixed, with tests in the simulator. |
 | 3 | An image that reached `base` on a full disk stayed in memory, and unsaved, until its batch was committed. | Fixed in 5b97a0b. The reduced case is saved 1 s after space returns. |
 | 4 | With a dead host at `base` and one at `main`, a restart of their siblings left no ledger of any site able to recover. Every later restart stranded the images in flight: 45 of 206 batches were missing with all links up. | Open. The recovery rules need the host to be replaced. `--host-replacement-s` adds that operator. |
