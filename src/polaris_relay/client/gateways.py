@@ -7,6 +7,7 @@ import random
 import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -15,7 +16,7 @@ import msgspec
 from yarl import URL
 
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
-from polaris_relay.client.tls_sessions import TlsContexts, TlsPeer
+from polaris_relay.client.tls_sessions import TlsContexts, TlsPeer, is_handshake_refused
 from polaris_relay.model.alert_fields import SCHEMA_VERSION
 from polaris_relay.model.errors import AuthenticationError, InvalidInputError, PolarisError, RetryableError
 from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_error
@@ -266,19 +267,24 @@ class GatewayPool:
             connector = aiohttp.TCPConnector(keepalive_timeout=_KEEPALIVE_TIMEOUT_S)
             self._session = aiohttp.ClientSession(connector=connector, headers=self._headers)
         target, peer = URL(url + path, encoded=True).with_query(query), self._tls_peers[url]
-        is_fast = peer.accepts_fast_group
-        context = self._contexts.fast_context if is_fast else self._contexts.default_context
-        try:
-            with peer.resume_sessions():
-                response = await self._session.get(
-                    target, headers=headers, allow_redirects=False, ssl=context, timeout=timeout
+        send_request = partial(
+            self._session.get, target, headers=headers, allow_redirects=False, timeout=timeout
+        )
+        contexts = self._contexts
+        with peer.resume_sessions():
+            try:
+                response = await send_request(
+                    ssl=contexts.fast_context if peer.accepts_fast_group else contexts.default_context
                 )
-        except aiohttp.ClientConnectorSSLError as error:
-            is_refused = "HANDSHAKE_FAILURE" in str(error.os_error)
-            if not (is_refused and is_fast and self._contexts.is_restricted):
-                raise
-            peer.accepts_fast_group = False
-            return await self._open_response(url, path, query, headers, timeout)
+            except aiohttp.ClientConnectorError as error:
+                if not (
+                    contexts.is_restricted
+                    and peer.accepts_fast_group
+                    and is_handshake_refused(error.os_error)
+                ):
+                    raise
+                response = await send_request(ssl=contexts.default_context)
+                peer.accepts_fast_group = False
         self._connected_urls.add(url)
         if response.status == 200:
             return response

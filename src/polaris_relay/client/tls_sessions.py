@@ -83,6 +83,11 @@ def should_offer_x25519(groups: tuple[int, ...]) -> bool:
     )
 
 
+def is_handshake_refused(error: OSError) -> bool:
+    """A server that accepts none of the offered groups sends an alert, or only closes the connection."""
+    return isinstance(error, ConnectionResetError) or "HANDSHAKE_FAILURE" in str(error)
+
+
 class TlsContexts:
     """The client contexts for one CA certificate. Any number of subscribers can share them."""
 

@@ -1,0 +1,84 @@
+import asyncio
+import os
+import shutil
+import signal
+import socket
+import ssl
+from collections import Counter
+from unittest.mock import Mock
+
+import pytest
+import uvloop
+
+from polaris_relay.client.gateways import GatewayPool
+from polaris_relay.gateway import handshakes
+from polaris_relay.gateway.handshakes import HandshakeQueue
+from polaris_relay.model.stream import STATUS_PATH
+from tests.gateway.session import list_processes
+from tests.polling import wait_until
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+
+def create_handshake(log, name):
+    return Mock(continue_handshake=lambda: log.append(name), abort=lambda: log.append(f"closed {name}"))
+
+
+async def test_started_handshakes_go_first_then_the_newest_and_the_oldest_excess_is_closed(monkeypatch):
+    monkeypatch.setattr(handshakes, "MAX_WAITING_HANDSHAKES", 3)
+    queue, log = HandshakeQueue(lambda: False, Counter()), []
+    for name in ("a", "b", "started", "c", "health check"):
+        queue.add_handshake(create_handshake(log, name), name == "started")
+    await wait_until(lambda: len(log) == 5)
+    assert log == ["closed a", "started", "health check", "c", "b"]
+    assert queue.counters == {"refused_handshakes": 1}
+
+
+async def test_one_step_runs_in_each_iteration_while_a_fresh_batch_is_encoded():
+    queue, log = HandshakeQueue(lambda: True, Counter()), []
+    for index in range(5):
+        queue.add_handshake(create_handshake(log, index), False)
+    for step_count in range(1, 6):
+        await asyncio.sleep(0)
+        assert len(log) == step_count
+
+
+async def test_session_resumes_at_every_worker(gateway):
+    """The kernel spreads the connections, so all 30 reach one of the two workers once in 2**29 runs."""
+    node = gateway.harness.config.nodes[gateway.name]
+    context = ssl.create_default_context(cafile=gateway.ca_path)
+
+    def request_health(session):
+        with (
+            socket.create_connection((node.host, node.http_port)) as connection,
+            context.wrap_socket(connection, server_hostname=node.host, session=session) as stream,
+        ):
+            stream.sendall(b"GET /healthz HTTP/1.1\r\nHost: gateway\r\n\r\n")
+            assert stream.recv(4096).startswith(b"HTTP/1.1 200")
+            return stream.session, stream.session_reused
+
+    session, _ = await asyncio.to_thread(request_health, None)
+    assert [(await asyncio.to_thread(request_health, session))[1] for _ in range(30)] == [True] * 30
+    await gateway.wait_for_counter("polaris_resumed_handshakes_total", 30)
+
+
+@pytest.mark.parametrize("run_loop", [asyncio.run, uvloop.run])
+async def test_library_resumes_its_session_on_each_further_connection(gateway, run_loop):
+    async def list_resumptions():
+        pool, resumptions = GatewayPool(*gateway.harness.access), []
+        for _ in range(3):
+            await pool.fetch_body(STATUS_PATH, {})
+            await pool.close()
+            resumptions.append(pool._tls_peers[gateway.url].connection.session_reused)
+        return resumptions
+
+    assert await asyncio.to_thread(run_loop, list_resumptions()) == [False, True, True]
+
+
+@pytest.mark.skipif(shutil.which("ps") is None, reason="ps is not installed")
+async def test_workers_are_replaced_after_the_fork_server_has_died(gateway):
+    worker_pids = gateway.list_worker_pids()
+    for pid in (list_processes()[worker_pids[0]], *worker_pids):
+        os.kill(pid, signal.SIGKILL)
+    await wait_until(lambda: len(set(gateway.list_worker_pids()).difference(worker_pids)) == 2)
+    await gateway.commit_image("after-fork-server-restart")

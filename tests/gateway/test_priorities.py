@@ -1,0 +1,144 @@
+"""Streams of a real Feed that write to a mock transport, with the worker's load under the test's control."""
+
+import asyncio
+import contextlib
+import json
+import re
+import time
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from polaris_relay.gateway import feed as feed_module
+from polaris_relay.gateway import subscription as subscription_module
+from polaris_relay.gateway.encoding import get_event_stream_format
+from polaris_relay.gateway.feed import Feed
+from polaris_relay.gateway.filters import compile_filter
+from polaris_relay.gateway.state import GatewayState, ServedBatch
+from polaris_relay.gateway.subscription import Subscription
+from polaris_relay.gateway.tls_transport import TlsTransport
+from polaris_relay.model.cursor import Cursor
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.tokens import TokenClaims
+from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
+from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
+from tests.polling import wait_until
+
+CLAIMS = TokenClaims("token", "token", 2**40, 10_000, 50, False)
+
+
+class Worker:
+    def __init__(self):
+        self.batches = {}
+        backend = Mock(call_method=AsyncMock(side_effect=lambda method, sequence: self.batches[sequence]))
+        self.feed = Feed(plan_cluster(ClusterOptions()).config, "main-gateway-0", backend, Mock())
+        self.output = bytearray()
+        self.transport = Mock(spec=TlsTransport, write=self.output.extend)
+        self.transport.is_closing.return_value = False
+        self.transport.get_write_buffer_size.return_value = 0
+        self.tasks = []
+
+    async def add_batch(self, image_id, is_fresh, alert_count=3):
+        sequence = SequenceNumber(1, len(self.batches))
+        batch = create_committed_batch(
+            create_random_batch(image_id, alert_count, 0, 1), sequence, time.time()
+        )
+        self.batches[sequence] = served = ServedBatch.from_batch(batch, time.monotonic())
+        held, fresh = SequenceSet.from_numbers(self.batches), self.feed.state.fresh + (sequence,) * is_fresh
+        await self.feed.apply_update(GatewayState(held, held, fresh, is_current=True), [served] * is_fresh)
+
+    async def open_stream(self):
+        request = Mock(transport=self.transport, version=(1, 0))
+        position, stream_format = (
+            self.feed.positions.intern_cursor(Cursor()),
+            get_event_stream_format(False, 2),
+        )
+        stream = Subscription(self.feed, request, CLAIMS, position, compile_filter(""), stream_format, None)
+        self.tasks.append(asyncio.create_task(stream.send_batches()))
+        await wait_until(lambda: self.output)
+
+    def list_image_ids(self):
+        return [json.loads(data)["image_id"] for data in re.findall(rb"data: (.*)\n\n", self.output)]
+
+    def list_reported_delays(self):
+        return list(map(float, re.findall(rb'"delivery_delay_s":([^}]*)', self.output)))
+
+    @contextlib.asynccontextmanager
+    async def block_replay(self):
+        async with self.feed.scheduler.get_account(CLAIMS, is_bulk=True).acquire_turn():
+            yield
+
+
+@pytest.fixture
+async def worker(monkeypatch):
+    monkeypatch.setattr(feed_module, "read_public_key", Mock())
+    worker = Worker()
+    worker.tasks.append(asyncio.create_task(worker.feed.scheduler.run_jobs()))
+    yield worker
+    for task in worker.tasks:
+        assert task.cancel()
+
+
+async def test_fresh_batch_reaches_a_stream_that_waits_for_a_replay_turn(worker):
+    await worker.add_batch("stored", is_fresh=False)
+    async with worker.block_replay():
+        await worker.open_stream()
+        await worker.add_batch("fresh", is_fresh=True)
+        await wait_until(lambda: worker.list_image_ids() == ["fresh"])
+    await wait_until(lambda: worker.list_image_ids() == ["fresh", "stored"])
+
+
+async def test_fresh_batch_completes_a_stalled_replay_that_waits_for_a_turn(worker, monkeypatch):
+    monkeypatch.setattr(subscription_module, "_STALL_TIMEOUT_S", 0)
+    is_reading = asyncio.Event()
+    worker.transport.drain = is_reading.wait
+    worker.transport.get_write_buffer_size = lambda: len(worker.output) > 10_000 and not is_reading.is_set()
+    await worker.add_batch("stored", is_fresh=False, alert_count=500)
+    await worker.open_stream()
+    await wait_until(lambda: worker.feed.counters["stalled_deliveries"])
+    async with worker.block_replay():
+        is_reading.set()
+        await wait_until(lambda: worker.feed.scheduler.get_account(CLAIMS, is_bulk=True).waiting_count == 2)
+        await worker.add_batch("fresh", is_fresh=True)
+        await wait_until(lambda: worker.list_image_ids() == ["stored", "fresh"])
+
+
+@pytest.fixture
+def advance_clock(monkeypatch):
+    """Simulates a worker that is busy for the given time."""
+    offsets_s, read_clock = [], time.monotonic
+    monkeypatch.setattr(time, "monotonic", lambda: read_clock() + sum(offsets_s))
+    return offsets_s.append
+
+
+async def test_batch_that_waits_in_the_worker_is_reported_on_the_stream_and_in_the_status(
+    worker, advance_clock
+):
+    await worker.open_stream()
+    await worker.add_batch("delayed", is_fresh=True)
+    advance_clock(100)
+    await wait_until(worker.list_reported_delays)
+    assert worker.list_image_ids() == ["delayed"]
+    assert worker.list_reported_delays()[0] == worker.feed.create_status().delivery_delay_s >= 100
+    for image_id in ("second", "third"):
+        await worker.add_batch(image_id, is_fresh=True)
+    await wait_until(lambda: len(worker.list_image_ids()) == 3)
+    assert worker.feed.create_status().delivery_delay_s < 100
+
+
+async def test_delay_of_a_late_connection_or_a_slow_reader_is_not_reported(
+    worker, advance_clock, monkeypatch
+):
+    monkeypatch.setattr(subscription_module, "OVERLOAD_DELAY_S", 100)
+    is_reading = asyncio.Event()
+    worker.transport.drain = is_reading.wait
+    await worker.add_batch("before-connection", is_fresh=True)
+    advance_clock(100)
+    await worker.open_stream()
+    await wait_until(worker.list_image_ids)
+    await worker.add_batch("during-stall", is_fresh=True)
+    advance_clock(100)
+    is_reading.set()
+    await wait_until(lambda: len(worker.list_image_ids()) == 2)
+    assert not worker.list_reported_delays()
+    assert worker.feed.create_status().delivery_delay_s < 100
