@@ -26,6 +26,8 @@ ControlEvent = Checkpoint | Heartbeat | StreamFailure
 _DEFLATE_STEP_BYTES = 128 * 1024
 _ALERT_MEMORY_BYTES = 1000
 """The memory of one alert's columns, Avro record and JSON object."""
+_OBJECT_STARTS = (b'{"alertId":', b'{"detector":')
+"""The start of an alert and of a DetectorProblem. JSON escapes quotes, so no string contains either."""
 _GZIP_HEADER = b"\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
 """RFC 1952, section 2.3: deflate, with no optional field."""
 
@@ -152,17 +154,23 @@ class AvroFormat:
 
 
 class _EventStreamFormat:
-    """Server-sent events. Heartbeats and failures are comments, so every `data:` line is a batch."""
+    """Server-sent events. Heartbeats and failures are comments, so every event with data is a batch."""
 
     is_checkpoint_first = True
 
-    def __init__(self, schema_version: int) -> None:
+    def __init__(self, schema_version: int, is_multiline: bool) -> None:
+        """With `is_multiline`, each alert has its own `data:` line. A reader joins them with newlines."""
         self.schema_version = schema_version
+        self._is_multiline = is_multiline
         self.headers = {"Content-Type": "text/event-stream; charset=utf-8"}
         self.preamble = b""
 
     def encode_batch(self, batch: EncodedBatch, indexes: NDArray[np.intp], is_late: bool) -> Steps[bytes]:
-        return b"data: %b\n\n" % (yield from batch.encode_json(indexes, is_late, self.schema_version))
+        data = yield from batch.encode_json(indexes, is_late, self.schema_version)
+        for start in _OBJECT_STARTS if self._is_multiline else ():
+            yield
+            data = data.replace(start, b"\ndata: " + start)
+        return b"data: %b\n\n" % data
 
     def encode_event(self, event: ControlEvent) -> bytes:
         fields = msgspec.structs.asdict(event)
@@ -180,8 +188,8 @@ class _EventStreamFormat:
 class _GzipEventStreamFormat(_EventStreamFormat):
     """One unbounded gzip member, made of deflate segments that refer to no earlier segment."""
 
-    def __init__(self, schema_version: int) -> None:
-        super().__init__(schema_version)
+    def __init__(self, schema_version: int, is_multiline: bool) -> None:
+        super().__init__(schema_version, is_multiline)
         self.headers["Content-Encoding"] = "gzip"
         self.preamble = _GZIP_HEADER
 
@@ -210,8 +218,10 @@ def get_avro_format(codec: Codec, schema_version: int) -> AvroFormat:
 
 
 @cache
-def get_event_stream_format(is_compressed: bool, schema_version: int) -> StreamFormat:
-    return _GzipEventStreamFormat(schema_version) if is_compressed else _EventStreamFormat(schema_version)
+def get_event_stream_format(
+    is_compressed: bool, schema_version: int, is_multiline: bool = False
+) -> StreamFormat:
+    return (_GzipEventStreamFormat if is_compressed else _EventStreamFormat)(schema_version, is_multiline)
 
 
 @lru_cache(maxsize=256)

@@ -10,6 +10,7 @@ from weakref import WeakValueDictionary
 from cachetools import LRUCache
 
 from polaris_relay.gateway.backend import GatewayBackend
+from polaris_relay.gateway.browser_access import TicketIssuer
 from polaris_relay.gateway.cache import LoadingCache
 from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
 from polaris_relay.gateway.filters import AlertFilter
@@ -67,6 +68,7 @@ class Feed:
         ]
         self._gateway_urls = [node.url for node in others]
         self._standby_urls = [node.url for node in others if node.site != config.nodes[node_name].site]
+        self.tickets = TicketIssuer(config, node_name)
         self.public_key = read_public_key(config)
         self._verify_token = lru_cache(maxsize=16_384)(
             partial(verify_claims, public_key=self.public_key, audience=TOKEN_AUDIENCE)

@@ -21,7 +21,14 @@ SCHEMAS = {"alert": define_alert_schema, "packet": define_packet_schema, "stream
 
 _Json = dict[str, Any]
 _REFERENCE_TEMPLATE = "#/components/schemas/{name}"
-_BODY_TYPES = (Alert, stream.BatchEnvelope, stream.Heartbeat, stream.ImageListing, ErrorBody)
+_BODY_TYPES = (
+    Alert,
+    stream.BatchEnvelope,
+    stream.Heartbeat,
+    stream.ImageListing,
+    stream.StreamTicket,
+    ErrorBody,
+)
 
 
 def _refer_to_type(body_type: type) -> _Json:
@@ -75,6 +82,7 @@ _BATCH_PARAMETERS = (
 _STREAM_PARAMETERS = (
     _describe_parameter("query", "start", "earliest, latest or an ISO 8601 readout time.", default="latest"),
     _describe_parameter("header", stream.CURSOR_HEADER, "A cursor from any gateway. Overrides start."),
+    _describe_parameter("query", "cursor", f"The cursor if there is no {stream.CURSOR_HEADER} header."),
     *_BATCH_PARAMETERS,
 )
 _PATHS = {
@@ -82,7 +90,8 @@ _PATHS = {
         "streamBatches",
         "An unbounded stream with each batch once.",
         {"text/event-stream": {}, **_AVRO},
-        _describe_format("sse", "avro"),
+        _describe_format("sse", "sse-multiline", "avro"),
+        _describe_parameter("query", "ticket", f"From {stream.TICKETS_PATH}, in place of the token."),
         *_STREAM_PARAMETERS,
     ),
     stream.PACKET_STREAM_PATH: _describe_get(
@@ -140,6 +149,13 @@ _PATHS = {
         security=[],
     ),
     stream.OPENAPI_PATH: _describe_get("getOpenApi", "This description.", _describe_json({}), security=[]),
+    stream.TICKETS_PATH: {
+        "post": _describe_get(
+            "createStreamTicket",
+            "A short-lived ticket with which a browser opens this gateway's stream.",
+            _describe_json(_refer_to_type(stream.StreamTicket)),
+        )["get"]
+    },
     stream.REVOCATIONS_PATH: {
         "post": {
             "operationId": "revokeToken",
@@ -154,8 +170,8 @@ _PATHS = {
 
 @cache
 def get_query_schemas(path: str) -> dict[str, _Json]:
-    """Return the JSON schema of each query parameter of the GET route `path`, by name."""
-    parameters = _PATHS[path]["get"]["parameters"]
+    """Return the JSON schema of each query parameter of the route `path`, by name."""
+    parameters = [parameter for operation in _PATHS[path].values() for parameter in operation["parameters"]]
     return {parameter["name"]: parameter["schema"] for parameter in parameters if parameter["in"] == "query"}
 
 

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from aiohttp import web
 
 from polaris_relay.gateway.backend import GatewayBackend
+from polaris_relay.gateway.browser_access import allow_cross_origin_requests
 from polaris_relay.gateway.encoding import AvroFormat, StreamFormat, get_avro_format, get_event_stream_format
 from polaris_relay.gateway.feed import Feed
 from polaris_relay.gateway.filters import AlertFilter, compile_filter
@@ -45,6 +46,8 @@ _MAX_BODY_BYTES = 4096
 _MAX_REQUESTED_VERSION = 999
 _DEFAULT_ERROR_STATUS = 503
 """A corrupt record is a fault of this gateway, so the subscriber tries another."""
+_STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}
+"""The second turns off the response buffer of nginx, which would hold back the events."""
 _FEED = web.AppKey("feed", Feed)
 _routes = web.RouteTableDef()
 
@@ -55,6 +58,7 @@ def create_application(feed: Feed) -> web.Application:
     )
     app[_FEED] = feed
     app.add_routes(_routes)
+    allow_cross_origin_requests(app)
     return app
 
 
@@ -73,15 +77,18 @@ class _Admission(NamedTuple):
 async def _admit_request(request: web.Request, path: str) -> _Admission:
     """Check the token and its rate, and check the query against the description of the route `path`."""
     feed = request.app[_FEED]
+    schemas = get_query_schemas(path)
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-    if scheme.lower() != "bearer":
+    if scheme.lower() == "bearer":
+        claims = feed.authenticate_token(token.strip())
+    elif "ticket" in schemas and "ticket" in request.query:
+        feed.check_claims(claims := feed.tickets.verify_ticket(request.query["ticket"]))
+    else:
         raise AuthenticationError("expected the header 'Authorization: Bearer TOKEN'")
-    claims = feed.authenticate_token(token.strip())
     if not feed.state.is_ready:
         raise RetryableError("the gateway is starting")
     await feed.backend.call_method(GatewayBackend.admit_request, claims)
     feed.scheduler.admit_request(claims)
-    schemas = get_query_schemas(path)
     query = {name: str(schema["default"]) for name, schema in schemas.items() if "default" in schema}
     for name, value in request.query.items():
         schema = schemas[_check_choice("query parameter", name, schemas)]
@@ -116,7 +123,7 @@ async def _compile_filter(admission: _Admission) -> AlertFilter:
 
 async def _find_start_position(request: web.Request, admission: _Admission) -> Position:
     feed, claims, query = admission
-    if cursor := request.headers.get(stream.CURSOR_HEADER, "").strip():
+    if cursor := request.headers.get(stream.CURSOR_HEADER, "").strip() or query.get("cursor"):
         return await admission.get_account(is_bulk=False).run_call(
             partial(feed.positions.parse_position, cursor)
         )
@@ -148,7 +155,8 @@ async def _handle_batch_stream(request: web.Request) -> web.StreamResponse:
     if admission.query["format"] == "avro":
         return await _serve_stream(request, admission, _choose_avro_format(request, admission.query), None)
     codings = request.headers.get("Accept-Encoding", "").lower().replace(" ", "").split(",")
-    stream_format = get_event_stream_format("gzip" in codings, _get_schema_version(request))
+    is_multiline = admission.query["format"] == "sse-multiline"
+    stream_format = get_event_stream_format("gzip" in codings, _get_schema_version(request), is_multiline)
     return await _serve_stream(request, admission, stream_format, None)
 
 
@@ -168,7 +176,7 @@ async def _serve_stream(
     position = await _find_start_position(request, admission)
     alert_filter = await _compile_filter(admission)
     subscription = Subscription(feed, request, claims, position, alert_filter, stream_format, packet_codec)
-    response = web.StreamResponse(headers=stream_format.headers | {"Cache-Control": "no-store"})
+    response = web.StreamResponse(headers=stream_format.headers | _STREAM_HEADERS)
     try:
         await feed.backend.call_method(GatewayBackend.open_stream, os.getpid(), id(request), claims)
         await response.prepare(request)
@@ -254,6 +262,12 @@ async def _handle_schema(request: web.Request) -> web.Response:
 @_routes.get(stream.OPENAPI_PATH)
 async def _handle_openapi(request: web.Request) -> web.Response:
     return create_json_response(create_description())
+
+
+@_routes.post(stream.TICKETS_PATH)
+async def _handle_ticket(request: web.Request) -> web.Response:
+    feed, claims, _ = await _admit_request(request, stream.TICKETS_PATH)
+    return create_json_response(feed.tickets.issue_ticket(claims), headers={"Cache-Control": "no-store"})
 
 
 @_routes.post(stream.REVOCATIONS_PATH)

@@ -31,6 +31,8 @@ STATUS_PATH = "/v1/status"
 SCHEMA_PATH = "/v1/schemas/{name}"
 """`name` is alert, packet or stream."""
 OPENAPI_PATH = "/v1/openapi.json"
+TICKETS_PATH = "/v1/stream-tickets"
+"""POST. Returns a StreamTicket."""
 REVOCATIONS_PATH = "/v1/revocations"
 
 CURSOR_HEADER = "Last-Event-ID"
@@ -132,6 +134,12 @@ class BatchDelivery(msgspec.Struct, frozen=True):
     deadline_monotonic: float | None = None
     schema_version: int = SCHEMA_VERSION
     """The version of `records`."""
+
+
+class StreamTicket(msgspec.Struct, frozen=True):
+    ticket: str
+    """Replaces the Authorization header as the query parameter `ticket` of this gateway's STREAM_PATH."""
+    lifetime_s: int
 
 
 class BatchState(enum.StrEnum):
