@@ -16,17 +16,19 @@ import uvloop
 from blake3 import blake3
 from cpu_time import read_cpu_time
 
+from polaris_relay.model.block_digests import compute_block_digests
 from polaris_relay.model.custody_messages import Chunk, ChunkData, Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
+from polaris_relay.runtime.buffers import allocate_buffer
 from polaris_relay.storage.file_store import FileStore
-from polaris_relay.storage.files.digests import compute_block_digests
 
 CONCURRENT_CHUNKS = 32
 
 
 def create_chunks(file_count: int, file_bytes: int, chunk_bytes: int) -> list[tuple[Chunk, ChunkData]]:
     """Return the chunks of files that repeat one random payload, so that any size fits in memory."""
-    payload = os.urandom(chunk_bytes)
+    payload = allocate_buffer(chunk_bytes)
+    payload[:] = os.urandom(chunk_bytes)
     sizes = {offset: min(chunk_bytes, file_bytes - offset) for offset in range(0, file_bytes, chunk_bytes)}
     data = {
         size: ChunkData(compute_block_digests(payload[:size]), payload[:size]) for size in set(sizes.values())

@@ -19,7 +19,6 @@ from polaris_relay.model.batch import DETECTION_FIELDS, DetectorStatus
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.pipeline.cutout_format import CutoutPosition
 from polaris_relay.pipeline.pool import (
-    _MAX_UNUSED_INTERVALS,
     MAX_ATTEMPTS,
     MAX_CRASHED_EXTENSIONS,
     CorruptInputError,
@@ -90,39 +89,14 @@ async def test_results_are_identical_for_any_worker_count_and_order(pairs):
     assert all(result.alert_count > 0 for result in expected)
 
 
-async def test_worker_is_replaced_only_while_other_workers_run_every_job(tmp_path, pairs, monkeypatch):
-    monkeypatch.setattr("polaris_relay.pipeline.pool._USAGE_INTERVAL_S", 0.2)
-    monkeypatch.setattr("polaris_relay.pipeline.pool._MIN_UNUSED_S", 0.2)
-    interval_ended, sleep = asyncio.Event(), asyncio.sleep
-
-    async def signal_intervals(delay_s):
-        await sleep(delay_s)
-        if asyncio.current_task().get_coro().__name__ == "_replace_unused_workers":
-            interval_ended.set()
-
-    monkeypatch.setattr(asyncio, "sleep", signal_intervals)
-    log_path = tmp_path / "calls"
-    async with start_pool(2, {"logging": {"log_path": str(log_path)}}) as pool, asyncio.timeout(300):
-
-        async def run_jobs(job_count):
-            """Return the process IDs of the workers that ran them."""
-            await asyncio.gather(*(run_pair(pool, pair, "logging") for pair in pairs[:job_count]))
-            return {call[0] for call in read_calls(log_path)[-job_count:]}
-
-        while len(peak_ids := await run_jobs(2)) < 2:
-            pass
-        # This many intervals would replace a worker if the pool counted idle ones.
-        for _ in range(2 * _MAX_UNUSED_INTERVALS):
-            interval_ended.clear()
-            await interval_ended.wait()
-        assert len(pool._last_used_intervals) == 2
-        assert all(map(is_running, peak_ids))
-        active_ids = await run_jobs(1)
-        (unused_id,) = peak_ids - active_ids
-        while is_running(unused_id) or len(pool._idle_workers) < 2:
-            assert await run_jobs(1) == active_ids
-        assert await run_jobs(1) == active_ids
-        assert len(await run_jobs(2)) == 2
+async def test_worker_reads_the_memory_copy_in_place_of_the_stored_file(tmp_path, pairs):
+    task, (science_path, reference_path) = create_task(*pairs[0]), pairs[0]
+    async with start_pool() as pool:
+        expected = await run_pair(pool, pairs[0])
+        copy_path = science_path.rename(tmp_path / "copy")
+        assert await pool.run_task(task, science_path, reference_path, (0, 0.0), copy_path) == expected
+        with pytest.raises(CorruptInputError):
+            await pool.run_task(task, science_path, reference_path, (0, 0.0))
 
 
 async def test_queued_tasks_run_in_order_and_cancelled_ones_do_not_run(tmp_path, pairs):
@@ -282,23 +256,6 @@ async def test_site_pipeline_differs_by_site_and_is_absent_by_default(tmp_path, 
 def test_invalid_timeout_names_its_key():
     with pytest.raises(ConfigError, match=r"pipelines\.sep-1\.timeout_s"):
         WorkerPool(1, {"sep-1": {"timeout_s": "long"}})
-
-
-async def test_single_jobs_between_images_do_not_replace_the_workers_of_each_image(
-    tmp_path, pairs, monkeypatch
-):
-    monkeypatch.setattr("polaris_relay.pipeline.pool._USAGE_INTERVAL_S", 0.2)
-    log_path = tmp_path / "calls"
-    async with start_pool(2, {"logging": {"log_path": str(log_path)}}) as pool:
-        process_ids = set()
-        while len(process_ids) < 2:
-            await asyncio.gather(*(run_pair(pool, pair, "logging") for pair in pairs[:2]))
-            process_ids = {call[0] for call in read_calls(log_path)[-2:]}
-        for _ in range(4):
-            await asyncio.sleep(0.3)
-            await run_pair(pool, pairs[0], "logging")
-        await asyncio.sleep(0.2)
-        assert all(map(is_running, process_ids))
 
 
 def write_mosaic(path, healthy_flags):

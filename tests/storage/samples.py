@@ -7,12 +7,12 @@ from pathlib import Path
 
 from blake3 import blake3
 
+from polaris_relay.model.block_digests import compute_block_digests
 from polaris_relay.model.custody_messages import Chunk, ChunkData, Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, FileEntry, Manifest
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.storage.file_store import FileStore
-from polaris_relay.storage.files.digests import compute_block_digests
 
 IMAGE_KEY = ObjectKey(ObjectKind.IMAGE, "image-1")
 

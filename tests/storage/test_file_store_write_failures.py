@@ -14,6 +14,7 @@ from polaris_relay.storage.catalog import SqliteCatalog
 from polaris_relay.storage.files import transit_cache
 from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.storage.reserve import SpaceReserve
+from tests.polling import wait_until
 from tests.storage.samples import (
     SampleFile,
     create_manifest,
@@ -148,6 +149,15 @@ async def test_new_store_on_a_full_disk_resumes_when_space_returns(small_file_sy
     (small_file_system / "filler").unlink()
     _, manifest = await store_image(store)
     assert manifest.sequence in (await open_store()).claims.stored
+
+
+async def test_fault_of_a_full_disk_ends_when_space_returns(small_file_system, open_store):
+    store = await open_store()
+    fill_file_system(small_file_system)
+    (fault,) = (await store.confirm_share(create_manifest([SampleFile()]), False, {})).faults
+    assert "No space" in fault.cause and store.faults == (fault,)
+    (small_file_system / "filler").unlink()
+    await wait_until(lambda: not store.faults, timeout_s=30)
 
 
 def test_catalog_commit_succeeds_after_the_reserve_is_released(small_file_system):

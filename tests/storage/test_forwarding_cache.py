@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 
 from polaris_relay.model.identifiers import BLOCK_BYTES
-from polaris_relay.storage.files import forwarding_cache
+from polaris_relay.storage.files import chunk_cache
 from tests.polling import wait_until
 from tests.storage.samples import SampleFile
 
@@ -16,7 +16,7 @@ async def write_and_cache_chunk(store, chunk, data):
 
 async def test_blocks_are_read_from_memory_once_with_any_boundaries(open_store, monkeypatch):
     store, sample = await open_store(), SampleFile(size=6 * BLOCK_BYTES - 1)
-    monkeypatch.setattr(forwarding_cache, "BLOCK_TIMEOUT_S", 1000)
+    monkeypatch.setattr(chunk_cache, "BLOCK_TIMEOUT_S", 1000)
     for read_range in itertools.combinations(range(7), 2):
         for written_range in ((4, 6), (0, 2), (1, 4)):
             await write_and_cache_chunk(store, *sample.create_chunk(*written_range))
@@ -45,8 +45,8 @@ async def test_blocks_of_a_file_that_failed_its_digest_are_not_forwarded(open_st
 
 
 async def test_unread_blocks_expire(open_store, monkeypatch):
-    monkeypatch.setattr(forwarding_cache, "BLOCK_TIMEOUT_S", 0)
+    monkeypatch.setattr(chunk_cache, "BLOCK_TIMEOUT_S", 0)
     store = await open_store()
     await write_and_cache_chunk(store, *SampleFile().create_chunk())
-    assert store._cache._entries
-    await wait_until(lambda: not store._cache._entries)
+    assert store._cache.used_bytes
+    await wait_until(lambda: not store._cache.used_bytes)

@@ -10,7 +10,7 @@ import gc
 import importlib
 from pathlib import Path
 
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.node.allocator import retain_freed_buffers
 from polaris_relay.pipeline.pool import WorkerPool
 from polaris_relay.runtime.host import get_core_count
@@ -22,16 +22,19 @@ async def run_relay(config: ClusterConfig, node_name: str) -> None:
     node = config.nodes[node_name]
     capacity_bytes = None if node.capacity_gb is None else int(node.capacity_gb * 1e9)
     async with contextlib.AsyncExitStack() as stack:
-        pool = None
+        pool, hot_worker_count = None, 0
         if node.site in config.processing_sites:
-            pool = WorkerPool(node.worker_count or get_core_count(), config.pipelines, config.keywords)
+            worker_count = node.worker_count or get_core_count()
+            if config.sites[node.site].role is SiteRole.PRIMARY or config.cluster.standby_mode == "hot":
+                hot_worker_count = worker_count
+            pool = WorkerPool(worker_count, config.pipelines, config.keywords)
             await pool.start()
             stack.push_async_callback(pool.close)
         import_task = asyncio.create_task(
             asyncio.to_thread(importlib.import_module, "polaris_relay.node.relay_server")
         )
         store = await stack.enter_async_context(
-            await FileStore.open(Path(node.data_directory), capacity_bytes)
+            await FileStore.open(Path(node.data_directory), capacity_bytes, hot_worker_count)
         )
         relay_server = await import_task
         gc.freeze()  # Excludes these imports from collections too, as `start_periodic_collection` does.

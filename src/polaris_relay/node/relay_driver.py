@@ -210,7 +210,10 @@ class RelayDriver:
             if (reference_path := await self._store.get_path(task.reference)) is None:
                 return task.reference
             try:
-                return await self._pool.run_task(task, science_path, reference_path, instruction.order)
+                copy = self._store.take_memory_copy(task.science)
+                return await self._pool.run_task(
+                    task, science_path, reference_path, instruction.order, copy.path if copy else None
+                )
             except CorruptInputError as error:
                 await self._store.verify_file(error.file)
                 return error.file

@@ -40,16 +40,19 @@ def _name_file_in_errors(file: FileKey) -> Iterator[None]:
         raise InvalidInputError(f"{file.object_key.kind} file {file.name}: {error}") from error
 
 
-def _open_verified(file: FileKey, path: Path, keywords: KeywordMap, stack: ExitStack) -> FitsFile:
+def _open_verified(
+    file: FileKey, path: Path, keywords: KeywordMap, stack: ExitStack, copy_path: str | None = None
+) -> FitsFile:
     try:
-        stream = stack.enter_context(path.open("rb"))
+        source = Path(copy_path or path)
+        stream = stack.enter_context(source.open("rb"))
         is_empty = os.fstat(stream.fileno()).st_size == 0
         data = b"" if is_empty else mmap.mmap(stream.fileno(), 0, _MAP_FLAGS, mmap.PROT_READ)
     except OSError as error:
         if error.errno in (errno.ENOMEM, errno.EMFILE, errno.ENFILE):
             raise RetryableError(f"cannot open {file}: {error}") from error
         raise CorruptInputError(file) from error
-    if blake3(memoryview(data)).digest() != file.digest:
+    if copy_path is None and blake3(memoryview(data)).digest() != file.digest:
         raise CorruptInputError(file)
     with _name_file_in_errors(file):
         return FitsFile(path, stream, data, keywords)
@@ -166,9 +169,13 @@ class FilePair:
 
 @contextmanager
 def open_file_pair(
-    task: DetectorTask, science_path: Path, reference_path: Path, keywords: KeywordMap = COMMON_KEYWORDS
+    task: DetectorTask,
+    science_path: Path,
+    reference_path: Path,
+    keywords: KeywordMap = COMMON_KEYWORDS,
+    science_copy_path: str | None = None,
 ) -> Iterator[FilePair]:
     """Raises CorruptInputError for an absent or altered file, and InvalidInputError for unusable content."""
     with ExitStack() as stack:
-        science = _open_verified(task.science, science_path, keywords, stack)
+        science = _open_verified(task.science, science_path, keywords, stack, science_copy_path)
         yield FilePair(task, science, _open_verified(task.reference, reference_path, keywords, stack))

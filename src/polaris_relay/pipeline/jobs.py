@@ -42,6 +42,8 @@ class Job(msgspec.Struct, frozen=True, array_like=True):
     keywords: KeywordMap = COMMON_KEYWORDS
     failed_extensions: dict[int, str] = {}
     """By index, the reason for each extension that crashed an earlier attempt and is not run again."""
+    science_copy_path: str | None = None
+    """The relay's verified copy of the science file in memory, which the worker uses without hashing it."""
 
 
 class FailureKind(enum.Enum):

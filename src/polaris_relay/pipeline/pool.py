@@ -11,7 +11,6 @@ import asyncio
 import heapq
 import itertools
 import logging
-import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -44,11 +43,6 @@ _MEMORY_PER_FILE_BYTE = 8.5
 """Four float32 images and smaller arrays, for a file of 16 bits a pixel."""
 _MIN_PREFAULT_BYTES = 16 * 1024**2
 _MAX_PREFAULT_BYTES = 320 * 1024**2
-_USAGE_INTERVAL_S = 5.0
-_MAX_UNUSED_INTERVALS = 3
-"""Intervals in which the pool ran no job do not count, so a pause of the camera replaces no worker."""
-_MIN_UNUSED_S = 45.0
-"""Above the camera's cadence, so that cutouts between two images replace no worker that both need."""
 
 Order = tuple[int, float]
 
@@ -73,10 +67,6 @@ class WorkerPool:
         self._workers = [WorkerProcess(self._fork_server, index) for index in range(worker_count)]
         self._idle_workers: list[WorkerProcess] = []
         """A stack: under light load, the same few workers stay in the processor's caches."""
-        self._interval_index = 0
-        self._last_used_intervals: dict[WorkerProcess, int] = {}
-        """For each worker that has run a job since its start, the `_interval_index` of its last one."""
-        self._last_used_times: dict[WorkerProcess, float] = {}
         self._queue: list[tuple[Order, int, Job, asyncio.Future[Reply]]] = []
         self._arrival_counter = itertools.count()
         self._tasks = TaskSet(is_essential=True)
@@ -92,7 +82,6 @@ class WorkerPool:
         """Start the workers in the background. Jobs queue until one is ready."""
         for worker in self._workers:
             self._tasks.start_task(self._start_worker(worker))
-        self._tasks.start_task(self._replace_unused_workers())
 
     def get_errors(self) -> dict[str, str]:
         """Return why this pool cannot run a pipeline, by pipeline ID."""
@@ -136,7 +125,12 @@ class WorkerPool:
                 return
 
     async def run_task(
-        self, task: DetectorTask, science_path: Path, reference_path: Path, order: Order
+        self,
+        task: DetectorTask,
+        science_path: Path,
+        reference_path: Path,
+        order: Order,
+        science_copy_path: Path | None = None,
     ) -> DetectorResult:
         """Return the result of `task`, which is FAILED for an unusable file or after MAX_ATTEMPTS crashes.
 
@@ -149,6 +143,7 @@ class WorkerPool:
             str(reference_path),
             self._parameters.get(task.pipeline_id, {}),
             keywords=self._keywords,
+            science_copy_path=str(science_copy_path) if science_copy_path else None,
         )
         reply = await self._submit_job(job, order)
         return reply.result or DetectorResult(task.detector, DetectorStatus.FAILED, reply.reason)
@@ -238,29 +233,7 @@ class WorkerPool:
                 raise
             if not future.cancelled():
                 future.set_result(reply)
-            self._last_used_intervals[worker] = self._interval_index
-            self._last_used_times[worker] = time.monotonic()
-        is_used = worker in self._last_used_intervals
-        self._idle_workers.insert(len(self._idle_workers) if is_used else 0, worker)
-
-    async def _replace_unused_workers(self) -> None:
-        """Fork again each worker that only a peak needed. Nothing else frees the pages that it has copied."""
-        while True:
-            await asyncio.sleep(_USAGE_INTERVAL_S)
-            if self._interval_index not in self._last_used_intervals.values():
-                continue
-            for worker in list(self._last_used_intervals):
-                if worker in self._idle_workers and self._is_unused(worker):
-                    del self._last_used_intervals[worker]
-                    self._idle_workers.remove(worker)
-                    worker.disconnect()
-                    self._tasks.start_task(self._start_worker(worker))
-            self._interval_index += 1
-
-    def _is_unused(self, worker: WorkerProcess) -> bool:
-        interval_count = self._interval_index - self._last_used_intervals[worker]
-        unused_s = time.monotonic() - self._last_used_times[worker]
-        return interval_count >= _MAX_UNUSED_INTERVALS and unused_s >= _MIN_UNUSED_S
+        self._idle_workers.append(worker)
 
     async def _run_with_retries(self, worker: WorkerProcess, job: Job) -> Reply:
         """After MAX_ATTEMPTS, each crash inside an extension fails that extension, and the rest run again."""

@@ -37,7 +37,10 @@ def _describe_failure(failure: FailureKind, reason: str) -> Reply:
 def run_job(job: Job, report_extension: Callable[[int], None] | None = None) -> Reply:
     try:
         paths = Path(job.science_path), Path(job.reference_path)
-        with open_file_pair(job.task, *paths, job.keywords) as files, np.errstate(all="ignore"):
+        with (
+            open_file_pair(job.task, *paths, job.keywords, job.science_copy_path) as files,
+            np.errstate(all="ignore"),
+        ):
             if job.cutout_positions is not None:
                 return Reply(cutouts=compute_cutouts(files, job.cutout_positions))
             pipeline = _get_pipeline(job.task.pipeline_id)

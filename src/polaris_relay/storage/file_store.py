@@ -12,6 +12,7 @@ from pathlib import Path
 
 from cachetools import FIFOCache
 
+from polaris_relay.model.block_digests import Buffer
 from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, Refusal, Urgency
 from polaris_relay.model.durable import create_directory, open_descriptor
 from polaris_relay.model.errors import CorruptDataError, PolarisError, RetryableError
@@ -22,10 +23,10 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, Sequen
 from polaris_relay.model.shares import Share, ShareClaims, ShareRule, StorageFault
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.files import shares
+from polaris_relay.storage.files.chunk_cache import count_blocks, join_parts
 from polaris_relay.storage.files.chunk_store import ChunkStore
-from polaris_relay.storage.files.digests import Buffer
-from polaris_relay.storage.files.forwarding_cache import ForwardingCache
 from polaris_relay.storage.files.maintenance import Maintenance
+from polaris_relay.storage.files.memory_copies import MemoryCopy
 from polaris_relay.storage.files.small_files import SmallFileWriter
 from polaris_relay.storage.files.upload import Upload
 from polaris_relay.storage.reserve import SpaceReserve
@@ -42,28 +43,39 @@ _PATH_LOOKUP_ORDER = -1.0
 class FileStore:
     """Unless stated otherwise, a method raises RetryableError (or StorageFullError) on an I/O error."""
 
-    def __init__(self, pools: ThreadPools, directory: Path, capacity_bytes: int | None) -> None:
+    def __init__(
+        self, pools: ThreadPools, directory: Path, capacity_bytes: int | None, worker_count: int
+    ) -> None:
         """Use `open`. This blocks, also while another store has `directory` open."""
         with contextlib.ExitStack() as resources:
             create_directory(directory)
             fcntl.flock(resources.enter_context(open_descriptor(directory)), fcntl.LOCK_EX)
             reserve = SpaceReserve(directory, _RESERVE_BYTES)
             reserve.maintain()
-            self._store = resources.enter_context(contextlib.closing(ChunkStore(directory, capacity_bytes)))
+            self._store = resources.enter_context(
+                contextlib.closing(ChunkStore(directory, capacity_bytes, worker_count))
+            )
             self._maintenance = Maintenance(self._store, reserve)
             self._resources = resources.pop_all()
         self._pools = pools
         self._small_files = SmallFileWriter(self._store)
-        self._cache = ForwardingCache()
+        self._cache = self._store.forwarding_cache
         self._readouts: FIFOCache[ObjectKey, float] = FIFOCache(_MAX_TRACKED_READOUTS)
         self._tasks = TaskSet(is_essential=True)
 
     @classmethod
-    async def open(cls, directory: Path, capacity_bytes: int | None = None) -> "FileStore":
-        """Open or create the store. `capacity_bytes` limits its files; None means the file system's space."""
+    async def open(
+        cls, directory: Path, capacity_bytes: int | None = None, worker_count: int = 0
+    ) -> "FileStore":
+        """Open or create the store. `capacity_bytes` limits its files; None means the file system's space.
+
+        The files that `worker_count` pipeline workers are about to read stay in memory.
+        """
         pools = ThreadPools()
         try:
-            store = await pools.submit_call(PoolName.QUERY, cls, pools, directory, capacity_bytes)
+            store = await pools.submit_call(
+                PoolName.QUERY, cls, pools, directory, capacity_bytes, worker_count
+            )
         except BaseException:
             pools.stop()
             raise
@@ -128,13 +140,13 @@ class FileStore:
             order=order,
         )
         if custody.refusal is Refusal.CHECKSUM_MISMATCH:
-            self._cache.remove_files({chunk.file})
+            self._cache.remove_keys([chunk.file])
         return custody
 
     def cache_chunk(self, chunk: Chunk, data: ChunkData, custody: FileCustody) -> None:
         """Serve the next read of `chunk` from memory, if `write_chunk` returned a durable `custody`."""
         if custody.is_durable and custody.refusal is None:
-            self._cache.add_chunk(chunk, data, time.monotonic())
+            self._cache.add_chunk(chunk.file, chunk.start_block, data)
 
     async def write_file(self, file: FileKey, parts: AsyncIterator[Buffer]) -> None:
         """Store `parts` durably as `file`. Each part is written while the next one arrives.
@@ -170,10 +182,11 @@ class FileStore:
 
         The receiver checks the block digests. Call `verify_file` when it reports a mismatch.
         """
-        if data := self._cache.take_chunk(chunk):
-            return data
         pool = PoolName.URGENT_READ if chunk.urgency is Urgency.FRESH else PoolName.BULK_READ
-        return await self._pools.submit_call(pool, self._store.read_chunk, chunk)
+        parts = self._cache.take_parts(chunk.file, chunk.start_block, chunk.stop_block)
+        if sum(map(count_blocks, parts)) < chunk.stop_block - chunk.start_block:
+            return await self._pools.submit_call(pool, self._store.read_chunk, chunk)
+        return parts[0] if len(parts) == 1 else await self._pools.submit_call(pool, join_parts, parts)
 
     async def get_custody(
         self, files: Iterable[FileKey], accepts_transit: bool = True, *, order: float = 0.0
@@ -192,9 +205,16 @@ class FileStore:
             PoolName.URGENT_READ, self._store.get_paths, file, order=_PATH_LOOKUP_ORDER
         )
 
+    def take_memory_copy(self, file: FileKey) -> MemoryCopy | None:
+        """Return the verified copy of a science file that has just arrived, at most once.
+
+        Its path is valid while the caller keeps a reference to it.
+        """
+        return self._store.memory_copies.take_copy(file)
+
     async def verify_file(self, file: FileKey) -> bool:
         """Read `file` from the device. Returns False if it is absent, quarantined, or lost corrupt blocks."""
-        self._cache.remove_files({file})
+        self._cache.remove_keys([file])
         return await self._pools.submit_call(PoolName.VERIFICATION, self._store.verify_file, file)
 
     async def confirm_share(
@@ -216,7 +236,7 @@ class FileStore:
     async def delete_files(self, files: Iterable[FileKey], evicted: SequenceSet = EMPTY_SEQUENCES) -> None:
         """Record the manifests `evicted`, and delete every copy of exactly `files`. Works on a full disk."""
         files = list(files)
-        self._cache.remove_files(set(files))
+        self._cache.remove_keys(files)
         await self._pools.submit_call(PoolName.QUERY, shares.delete_files, self._store, files, evicted)
 
     async def _abort_upload(self, upload: Upload, last_call: "asyncio.Future[None]") -> None:
@@ -228,6 +248,7 @@ class FileStore:
     async def _run_maintenance(self) -> None:
         while True:
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
-            self._cache.remove_expired_blocks(time.monotonic())
+            self._cache.remove_expired_chunks()
+            self._store.reorder_cache.remove_expired_chunks()
             with contextlib.suppress(RetryableError):
                 await self._pools.submit_call(PoolName.QUERY, self._maintenance.run_cycle)

@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable, Iterable
 
 from polaris_relay.model.api import LinkStatus
+from polaris_relay.model.block_digests import convert_to_blake3_digests
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.credentials import get_peer_generation
 from polaris_relay.model.custody_messages import Chunk, ChunkData
@@ -25,7 +26,7 @@ from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelStatus, ChannelTable, sum_sent_bytes
 from polaris_relay.transport.chunk_handler import ChunkHandler
 from polaris_relay.transport.chunk_receiver import ChunkReceiver
-from polaris_relay.transport.connector import Connector
+from polaris_relay.transport.connector import ALPN_PROTOCOL, Connector
 from polaris_relay.transport.data_stream import DataStream
 from polaris_relay.transport.frames import (
     ChunkHeader,
@@ -75,6 +76,8 @@ class Mesh:
         self._router = MessageRouter(config, node_name, self._table, self._link_state, random.Random())
         self._scheduler = Scheduler(self._table, self._router, chunk_handler, self._start_read)
         self._connector = Connector(config, node_name, self._table, self.generations, self._add_stream)
+        self._blake3_peers: set[str] = set()
+        """Peers of release 0.3.0, which accept only BLAKE3 block digests."""
         self._session_generations: dict[Channel, int] = {}
         """The generation in the peer's certificate, for each channel's latest session."""
         announce = functools.partial(self._write_feedback, self._table.channels)
@@ -149,6 +152,10 @@ class Mesh:
         if channel.session_id is None:
             channel.start_session(hello.session_id, time.monotonic())
             self._session_generations[channel] = get_peer_generation(connection)
+        if connection.selected_alpn_protocol() == ALPN_PROTOCOL:
+            self._blake3_peers.discard(channel.spec.peer)
+        else:
+            self._blake3_peers.add(channel.spec.peer)
         stream: SocketStream
         callbacks = StreamCallbacks(
             on_received=lambda byte_count, frames: self._handle_frames(channel, stream, byte_count, frames),
@@ -284,6 +291,8 @@ class Mesh:
         data = None
         try:
             data = None if self._handler is None else await self._handler.read_chunk(chunk)
+            if data is not None and channel.spec.peer in self._blake3_peers:
+                data = await asyncio.to_thread(convert_to_blake3_digests, data)
         finally:
             self._scheduler.handle_chunk_read(channel, transfer_id, data, time.monotonic())
             self.notify_chunks(channel.spec.peer)

@@ -19,15 +19,16 @@ from pathlib import Path
 from blake3 import blake3
 from msgspec.structs import replace
 
+from polaris_relay.model.block_digests import compute_block_digests
 from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, Refusal, Urgency
 from polaris_relay.model.durable import convert_os_error, open_descriptor
 from polaris_relay.model.errors import CorruptDataError, RetryableError, StorageFullError
-from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.ranges import EMPTY_RANGES
+from polaris_relay.storage.files.chunk_cache import ChunkCache
 from polaris_relay.storage.files.complete_files import CompleteFiles
 from polaris_relay.storage.files.counters import StoreCounters
 from polaris_relay.storage.files.digests import (
-    compute_block_digests,
     hash_file,
     is_chunk_valid,
     read_chunk_data,
@@ -38,6 +39,7 @@ from polaris_relay.storage.files.file_index import FileIndex
 from polaris_relay.storage.files.layout import StoreLayout, format_partial_name, list_directory
 from polaris_relay.storage.files.locks import FileLocks
 from polaris_relay.storage.files.manifest_files import read_manifest
+from polaris_relay.storage.files.memory_copies import MemoryCopies
 from polaris_relay.storage.files.partial_file import ChunkWrite, PartialFile
 from polaris_relay.storage.files.partial_store import PartialStore
 from polaris_relay.storage.files.transit_cache import TransitCache
@@ -47,6 +49,9 @@ logger = logging.getLogger(__name__)
 
 _STORAGE_ERRORS = (OSError, RetryableError, CorruptDataError)
 _BLOCKS_PER_COPY = 64
+_REORDER_CACHE_BYTES = 128 * 1024**2
+_FORWARDING_CACHE_BYTES = 320 * 1024**2
+_COPY_BYTES_PER_WORKER = 64 * 1024**2
 _MIN_FILES_PER_LISTING = 32
 """Fewer files are looked up one by one, because their directory may have thousands of entries."""
 
@@ -54,13 +59,18 @@ _MIN_FILES_PER_LISTING = 32
 class ChunkStore:
     """FileStore documents the methods that it exposes."""
 
-    def __init__(self, directory: Path, capacity_bytes: int | None) -> None:
+    def __init__(self, directory: Path, capacity_bytes: int | None, worker_count: int = 0) -> None:
+        self._has_workers = worker_count > 0
         self.layout = StoreLayout(directory)
         self.counters = StoreCounters()
         self.faults = FaultLog()
         self.locks = FileLocks()
-        self.partials = PartialStore(self.layout, self.locks)
-        self.transit = TransitCache(self.locks)
+        self.reorder_cache = ChunkCache(_REORDER_CACHE_BYTES)
+        self.forwarding_cache = ChunkCache(_FORWARDING_CACHE_BYTES)
+        """Under a FileKey, it has only blocks that are verified and synced."""
+        self.memory_copies = MemoryCopies(worker_count * _COPY_BYTES_PER_WORKER)
+        self.partials = PartialStore(self.layout, self.locks, self.reorder_cache)
+        self.transit = TransitCache(self.locks, self.reorder_cache)
         self.index = FileIndex(self.layout)
         self.complete = CompleteFiles(self.layout, self.index, self.counters)
         self.space = DiskSpace(
@@ -206,6 +216,7 @@ class ChunkStore:
 
     def close(self) -> None:
         self.transit.evict_idle_files(idle_s=0)
+        self.memory_copies.close()
         self.index.close()
 
     def _report_failure(self, error: Exception, file: FileKey) -> Refusal:
@@ -243,7 +254,9 @@ class ChunkStore:
             raise CorruptDataError(f"the received chunk does not have the digest of file {file}")
         with self.space.admit_file(file, chunk.urgency):
             try:
-                path = self.partials.write_whole_file(file, data.payload)
+                path = self.partials.write_whole_file(
+                    file, data.payload, is_direct=not self._is_read_by_workers(chunk)
+                )
                 self.complete.install_file(file, path, data.block_digests)
             except _STORAGE_ERRORS:
                 self.partials.delete_partial(file)
@@ -253,7 +266,20 @@ class ChunkStore:
 
     def _create_partial(self, chunk: Chunk) -> PartialFile:
         with self.space.admit_file(chunk.file, chunk.urgency):
-            return self.partials.create_partial(chunk.file)
+            partial = self.partials.create_partial(chunk.file)
+        if self._is_read_by_workers(chunk):
+            if chunk.forwarding is not None and chunk.forwarding.task is not None:
+                partial.memory_copy = self.memory_copies.allocate_copy(chunk.file.size)
+            partial.is_direct = partial.memory_copy is not None
+        return partial
+
+    def _is_read_by_workers(self, chunk: Chunk) -> bool:
+        """Return whether the file should stay in memory: as a copy, or else in the page cache."""
+        is_calibration = chunk.forwarding is not None and chunk.forwarding.task is None
+        is_reference = chunk.file.object_key.kind is ObjectKind.REFERENCE
+        return self._has_workers and (
+            is_reference or (is_needed_for_alerts(chunk.urgency) and not is_calibration)
+        )
 
     def _finalize_partial(self, partial: PartialFile) -> FileCustody | None:
         """Install `partial` if it has every block. Returns None if another thread has closed it."""
@@ -270,6 +296,8 @@ class ChunkStore:
             self.partials.delete_partial(file)
             raise
         self.partials.unload_partial(file)
+        if partial.memory_copy is not None:
+            self.memory_copies.offer_copy(file, partial.memory_copy)
         return FileCustody(file, file.all_blocks)
 
     def _get_durable_custody(self, file: FileKey) -> FileCustody:

@@ -35,12 +35,12 @@ class DiskSpace:
         return self._get_used_bytes() + self._admitted_bytes
 
     def measure_usage(self) -> SpaceUsage:
-        return self._compute_usage(self._measure_available_bytes())
+        return self._compute_usage(self.measure_available_bytes())
 
     @contextmanager
     def admit_file(self, file: FileKey, urgency: Urgency) -> Iterator[None]:
         """Count `file` against the limit while the context is active, or raise StorageFullError."""
-        available_bytes = self._measure_available_bytes()
+        available_bytes = self.measure_available_bytes()
         with self._mutex:
             free_bytes, capacity_bytes = self._compute_usage(available_bytes)
             reserved_bytes = 0 if is_needed_for_alerts(urgency) else get_reserved_bytes(capacity_bytes)
@@ -56,7 +56,8 @@ class DiskSpace:
             with self._mutex:
                 self._admitted_bytes -= file.size
 
-    def _measure_available_bytes(self) -> int:
+    def measure_available_bytes(self) -> int:
+        """Return the file system's space for image files, whatever `limit_bytes` is."""
         try:
             status = os.statvfs(self._directory)
         except OSError:

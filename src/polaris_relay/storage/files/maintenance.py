@@ -39,6 +39,8 @@ class Maintenance:
     def run_cycle(self) -> None:
         try:
             self._reserve.maintain()
+            if self._store.space.measure_available_bytes():
+                self._store.faults.clear_disk_full_faults()
             self._store.index.commit()
             if self._skipped_audit_count:
                 self._skipped_audit_count -= 1

@@ -6,6 +6,8 @@ Invariants:
   power loss persisted the two does not matter.
 - A held block is never written again, and at most one thread writes a given block.
 - Each write opens its own descriptor, because Linux reports a writeback error once per descriptor.
+- The file digest covers each byte once, in order. A chunk that arrives early waits in `reorder_cache`, and
+  is read back from the file only if that cache was full or has expired it.
 
 Every method requires `lock`, and may release it during I/O.
 """
@@ -19,18 +21,24 @@ from pathlib import Path
 
 from blake3 import blake3
 
+from polaris_relay.model.block_digests import Buffer, get_digest_slice, has_valid_blocks
 from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody
 from polaris_relay.model.durable import drop_cached_pages, open_descriptor, sync_file, write_at_offset
 from polaris_relay.model.identifiers import BLOCK_BYTES, BLOCK_DIGEST_BYTES, FileKey
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.storage.files import digests
+from polaris_relay.storage.files.chunk_cache import ChunkCache
+from polaris_relay.storage.files.direct_io import read_payload, write_payload
 from polaris_relay.storage.files.locks import FileLock
+from polaris_relay.storage.files.memory_copies import MemoryCopy
 
 ChunkWrite = tuple[Chunk, ChunkData]
 
 
 class PartialFile:
-    def __init__(self, file: FileKey, path: Path, lock: FileLock, *, is_durable: bool) -> None:
+    def __init__(
+        self, file: FileKey, path: Path, lock: FileLock, reorder_cache: ChunkCache, *, is_durable: bool
+    ) -> None:
         self.file = file
         self.path = path
         self.lock = lock
@@ -39,6 +47,11 @@ class PartialFile:
         self.last_use_time = time.monotonic()
         self.is_closed = False
         """Set by the owner once `path` no longer names this file."""
+        self.is_direct = is_durable
+        """Whether large writes bypass the page cache."""
+        self.memory_copy: MemoryCopy | None = None
+        """Receives the bytes that are hashed. The owner may set it before the first write."""
+        self._reorder_cache = reorder_cache
         self._is_durable = is_durable
         self._table_offset = file.block_count * BLOCK_BYTES
         self._blocks_in_flight = EMPTY_RANGES
@@ -74,10 +87,11 @@ class PartialFile:
             self._blocks_in_flight -= missing
             self.lock.notify_all()
         # A payload that overlaps held blocks may differ from them, so the digest must come from the file.
-        sized_writes = zip(writes, written_sizes, strict=True)
-        self._hash_prefix(
-            {chunk.offset: data.payload for (chunk, data), size in sized_writes if size == chunk.size}
-        )
+        for (chunk, data), size in zip(writes, written_sizes, strict=True):
+            if size == chunk.size:
+                is_next = chunk.offset < self._get_prefix_bytes() and not self._is_hashing
+                self._reorder_cache.add_chunk(self, chunk.start_block, data, is_forced=is_next)
+        self._hash_prefix()
         return sum(written_sizes)
 
     def read_chunk(self, chunk: Chunk) -> ChunkData | None:
@@ -97,7 +111,7 @@ class PartialFile:
                 self.verify_blocks()
                 self._has_failed_write = False
             elif self._hashed_bytes < self.file.size:
-                self._hash_prefix({})
+                self._hash_prefix()
             else:
                 return self._hasher.digest() == self.file.digest
         return None
@@ -127,6 +141,7 @@ class PartialFile:
             self.blocks = self._find_valid_blocks(expected)
         if self.blocks != expected:
             self._hasher, self._hashed_bytes = blake3(), 0
+            self._reorder_cache.remove_keys([self])
         return self.blocks == expected
 
     def _write_and_sync(self, descriptor: int, blocks: RangeSet, writes: Sequence[ChunkWrite]) -> list[int]:
@@ -148,10 +163,10 @@ class PartialFile:
         for start_block, stop_block in blocks.ranges:
             start, stop = start_block - chunk.start_block, stop_block - chunk.start_block
             payload = memoryview(data.payload)[start * BLOCK_BYTES : stop * BLOCK_BYTES]
-            entries = data.block_digests[digests.get_digest_slice(start, stop)]
-            table_slice = digests.get_digest_slice(start_block, stop_block)
+            entries = data.block_digests[get_digest_slice(start, stop)]
+            table_slice = get_digest_slice(start_block, stop_block)
             self.block_digests[table_slice] = entries
-            write_at_offset(descriptor, payload, start_block * BLOCK_BYTES)
+            write_payload(descriptor, payload, start_block * BLOCK_BYTES, is_direct=self.is_direct)
             if needs_record:
                 write_at_offset(descriptor, entries, self._table_offset + table_slice.start)
             written_bytes += len(payload)
@@ -160,26 +175,36 @@ class PartialFile:
     def _get_prefix_bytes(self) -> int:
         return min(self.blocks.boundaries[1] * BLOCK_BYTES, self.file.size) if 0 in self.blocks else 0
 
-    def _hash_prefix(self, payloads_by_offset: dict[int, digests.Buffer]) -> None:
+    def _hash_prefix(self) -> None:
         """Extend the file digest over the contiguous blocks, so that little is left after the last chunk."""
         if self._is_hashing:
             return
         self._is_hashing = True
         try:
             while not self.is_closed and (remaining_bytes := self._get_prefix_bytes() - self._hashed_bytes):
-                payload = payloads_by_offset.get(self._hashed_bytes)
-                if payload and len(payload) <= remaining_bytes:
-                    size = len(payload)
+                start_block = self._hashed_bytes // BLOCK_BYTES
+                if parts := self._reorder_cache.take_parts(self, start_block, self.blocks.boundaries[1]):
                     with self.lock.release_temporarily():
-                        self._hasher.update(payload)
-                else:
-                    size = min(remaining_bytes, digests.READ_BYTES)
-                    with open_descriptor(self.path) as descriptor, self.lock.release_temporarily():
-                        self._hasher.update(os.pread(descriptor, size, self._hashed_bytes))
-                self._hashed_bytes += size
+                        for part in parts:
+                            self._hash_payload(part.payload, len(part.payload))
+                    continue
+                size = min(remaining_bytes, digests.READ_BYTES)
+                with open_descriptor(self.path) as descriptor, self.lock.release_temporarily():
+                    payload = read_payload(descriptor, size, self._hashed_bytes, is_direct=self.is_direct)
+                    self._hash_payload(payload, size)
         finally:
             self._is_hashing = False
             self.lock.notify_all()
+
+    def _hash_payload(self, payload: Buffer, expected_size: int) -> None:
+        """A truncated file yields less than `expected_size`, and then fails its digest."""
+        self._hasher.update(payload)
+        if self.memory_copy is not None:
+            try:
+                write_at_offset(self.memory_copy.descriptor, payload, self._hashed_bytes)
+            except OSError:
+                self.memory_copy = None
+        self._hashed_bytes += expected_size
 
     def _find_valid_blocks(self, candidates: RangeSet) -> RangeSet:
         boundaries: list[int] = []
@@ -195,7 +220,9 @@ class PartialFile:
         return RangeSet(tuple(boundaries))
 
     def _is_block_valid(self, descriptor: int, index: int) -> bool:
-        expected = self.block_digests[digests.get_digest_slice(index, index + 1)]
+        expected = self.block_digests[get_digest_slice(index, index + 1)]
         offset = index * BLOCK_BYTES
         size = min(BLOCK_BYTES, self.file.size - offset)
-        return any(expected) and digests.compute_block_digests(os.pread(descriptor, size, offset)) == expected
+        return any(expected) and has_valid_blocks(
+            ChunkData(bytes(expected), os.pread(descriptor, size, offset))
+        )

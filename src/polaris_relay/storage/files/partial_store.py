@@ -6,16 +6,17 @@ import threading
 import time
 from pathlib import Path
 
+from polaris_relay.model.block_digests import Buffer
 from polaris_relay.model.durable import (
     TEMPORARY_SUFFIX,
     create_directory,
     open_descriptor,
     sync_directory,
     sync_file,
-    write_at_offset,
 )
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.storage.files.digests import Buffer
+from polaris_relay.storage.files.chunk_cache import ChunkCache
+from polaris_relay.storage.files.direct_io import write_payload
 from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.storage.files.locks import FileLocks
 from polaris_relay.storage.files.partial_file import PartialFile
@@ -27,12 +28,13 @@ IDLE_TIMEOUT_S = 600.0
 class PartialStore:
     """A method that takes a file requires that file's lock."""
 
-    def __init__(self, layout: StoreLayout, locks: FileLocks) -> None:
+    def __init__(self, layout: StoreLayout, locks: FileLocks, reorder_cache: ChunkCache) -> None:
         self.total_bytes = 0
         """The final size of the files in progress."""
         self._total_mutex = threading.Lock()
         self._layout = layout
         self._locks = locks
+        self._reorder_cache = reorder_cache
         self._partials: dict[FileKey, PartialFile] = {}
         for path in layout.partial_directory.glob(f"*{TEMPORARY_SUFFIX}"):
             path.unlink()
@@ -47,18 +49,20 @@ class PartialStore:
             self.unload_partial(file)
             return None
         if partial is None:
-            partial = PartialFile(file, path, self._locks.get_lock(file), is_durable=True)
+            partial = PartialFile(
+                file, path, self._locks.get_lock(file), self._reorder_cache, is_durable=True
+            )
             partial.recover_blocks()
             sync_directory(path.parent)
             self._add_partial(partial)
         return partial
 
-    def write_whole_file(self, file: FileKey, content: Buffer) -> Path:
+    def write_whole_file(self, file: FileKey, content: Buffer, *, is_direct: bool) -> Path:
         """Write and sync `content`. It gets no table and its name is not synced, as it is renamed at once."""
         path = self._layout.get_partial_path(file)
         create_directory(self._layout.partial_directory)
         with open_descriptor(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL) as descriptor:
-            write_at_offset(descriptor, content, 0)
+            write_payload(descriptor, content, 0, is_direct=is_direct)
             sync_file(descriptor)
         return path
 
@@ -67,7 +71,9 @@ class PartialStore:
         create_directory(self._layout.partial_directory)
         os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666))
         sync_directory(self._layout.partial_directory)
-        return self._add_partial(PartialFile(file, path, self._locks.get_lock(file), is_durable=True))
+        return self._add_partial(
+            PartialFile(file, path, self._locks.get_lock(file), self._reorder_cache, is_durable=True)
+        )
 
     def _add_partial(self, partial: PartialFile) -> PartialFile:
         self._partials[partial.file] = partial
@@ -78,6 +84,7 @@ class PartialStore:
     def unload_partial(self, file: FileKey) -> None:
         if partial := self._partials.pop(file, None):
             partial.is_closed = True
+            self._reorder_cache.remove_keys([partial])
             with self._total_mutex:
                 self.total_bytes -= file.size
 

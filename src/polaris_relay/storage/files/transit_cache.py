@@ -12,6 +12,7 @@ from pathlib import Path
 
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.runtime.shared_memory import create_memory_file
+from polaris_relay.storage.files.chunk_cache import ChunkCache
 from polaris_relay.storage.files.locks import FileLocks
 from polaris_relay.storage.files.partial_file import PartialFile
 
@@ -27,8 +28,9 @@ _IDLE_TIMEOUT_S = 600.0
 class TransitCache:
     """A method that takes a file requires that file's lock."""
 
-    def __init__(self, locks: FileLocks) -> None:
+    def __init__(self, locks: FileLocks, reorder_cache: ChunkCache) -> None:
         self._locks = locks
+        self._reorder_cache = reorder_cache
         self._entries: dict[FileKey, tuple[PartialFile, int]] = {}
         self._allocation_mutex = threading.Lock()
 
@@ -46,7 +48,9 @@ class TransitCache:
                     return None
             descriptor = create_memory_file()
             path = Path(f"/proc/{os.getpid()}/fd/{descriptor}")
-            partial = PartialFile(file, path, self._locks.get_lock(file), is_durable=False)
+            partial = PartialFile(
+                file, path, self._locks.get_lock(file), self._reorder_cache, is_durable=False
+            )
             self._entries[file] = (partial, descriptor)
         return partial
 

@@ -5,11 +5,13 @@ import os
 import secrets
 
 from polaris_relay.model import durable
-from polaris_relay.model.custody_messages import Urgency
+from polaris_relay.model.block_digests import Buffer
+from polaris_relay.model.custody_messages import ChunkData, Urgency
 from polaris_relay.model.errors import CorruptDataError
-from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
 from polaris_relay.storage.files.chunk_store import ChunkStore
-from polaris_relay.storage.files.digests import Buffer, FileHasher
+from polaris_relay.storage.files.digests import FileHasher
+from polaris_relay.storage.files.direct_io import write_payload
 
 
 class Upload:
@@ -20,10 +22,10 @@ class Upload:
         self._file = file
         self._path = store.layout.partial_directory / f"{secrets.token_hex(16)}{durable.TEMPORARY_SUFFIX}"
         self._hasher = FileHasher()
-        self._offset = 0
         self._descriptor: int | None = None
         """Stays None if the store already holds the file: the body is then only checked."""
         self._resources = contextlib.ExitStack()
+        self._resources.callback(store.forwarding_cache.remove_keys, [self])
 
     def finish_file(self, last_part: Buffer) -> None:
         """Append `last_part`, check the digest and make the file durable under its final name."""
@@ -38,17 +40,24 @@ class Upload:
             if self._descriptor is not None:
                 durable.sync_file(self._descriptor)
                 self._store.install_upload(self._file, self._path, actual.block_digests)
+                self._store.forwarding_cache.rename_key(self, self._file)
 
     def close(self) -> None:
         self._resources.close()
 
     def write_part(self, part: Buffer) -> None:
-        if self._offset == 0 and self._descriptor is None and self._store.is_upload_needed(self._file):
+        offset = self._hasher.size
+        if offset == 0 and self._descriptor is None and self._store.is_upload_needed(self._file):
             self._descriptor = self._create_file()
         self._hasher.add_part(part)
-        if self._descriptor is not None:
-            durable.write_at_offset(self._descriptor, part, self._offset)
-        self._offset += len(part)
+        if self._descriptor is None:
+            return
+        write_payload(self._descriptor, part, offset, is_direct=True)
+        if offset % BLOCK_BYTES == 0 and (
+            len(part) % BLOCK_BYTES == 0 or self._hasher.size == self._file.size
+        ):
+            data = ChunkData(self._hasher.get_block_digests(offset // BLOCK_BYTES), part)
+            self._store.forwarding_cache.add_chunk(self, offset // BLOCK_BYTES, data)
 
     def _create_file(self) -> int:
         self._resources.enter_context(self._store.space.admit_file(self._file, Urgency.FRESH))

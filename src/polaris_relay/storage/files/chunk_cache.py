@@ -1,0 +1,104 @@
+"""Chunks that are kept in memory for one more use, which then needs no read of the file.
+
+A block leaves the cache when it is read. A full cache refuses new chunks, because the oldest are read next.
+"""
+
+import threading
+import time
+from collections.abc import Hashable, Iterable, Sequence
+from dataclasses import dataclass
+
+from polaris_relay.model.block_digests import get_digest_slice
+from polaris_relay.model.custody_messages import ChunkData
+from polaris_relay.model.identifiers import BLOCK_BYTES, BLOCK_DIGEST_BYTES
+from polaris_relay.runtime.buffers import allocate_buffer
+
+BLOCK_TIMEOUT_S = 2.0
+"""A block that is unread for this long is limited by its link, so reading it from the file delays nothing."""
+
+
+def count_blocks(data: ChunkData) -> int:
+    return len(data.block_digests) // BLOCK_DIGEST_BYTES
+
+
+def join_parts(parts: Sequence[ChunkData]) -> ChunkData:
+    payload = unfilled = allocate_buffer(sum(len(part.payload) for part in parts))
+    for part in parts:
+        unfilled[: len(part.payload)] = part.payload
+        unfilled = unfilled[len(part.payload) :]
+    return ChunkData(b"".join(part.block_digests for part in parts), payload)
+
+
+@dataclass(slots=True)
+class _Entry:
+    start_block: int
+    stop_block: int
+    unread_block: int
+    """The first block that has not been read or skipped."""
+    data: ChunkData
+    expiry_time: float
+
+    def get_blocks(self, start_block: int, stop_block: int) -> ChunkData:
+        start, stop = start_block - self.start_block, stop_block - self.start_block
+        payload = memoryview(self.data.payload)[start * BLOCK_BYTES : stop * BLOCK_BYTES]
+        return ChunkData(self.data.block_digests[get_digest_slice(start, stop)], payload)
+
+
+class ChunkCache:
+    """Thread-safe. A key stands for one copy of one file."""
+
+    def __init__(self, limit_bytes: int) -> None:
+        self.used_bytes = 0
+        self._limit_bytes = limit_bytes
+        self._entries: dict[Hashable, list[_Entry]] = {}
+        self._mutex = threading.Lock()
+
+    def add_chunk(self, key: Hashable, start_block: int, data: ChunkData, *, is_forced: bool = False) -> None:
+        """With `is_forced` the limit does not apply. Use it for a chunk that is about to be read."""
+        block_count, expiry_time = count_blocks(data), time.monotonic() + BLOCK_TIMEOUT_S
+        with self._mutex:
+            if is_forced or self.used_bytes + block_count * BLOCK_BYTES <= self._limit_bytes:
+                self.used_bytes += block_count * BLOCK_BYTES
+                entry = _Entry(start_block, start_block + block_count, start_block, data, expiry_time)
+                self._entries.setdefault(key, []).append(entry)
+
+    def take_parts(self, key: Hashable, start_block: int, stop_block: int) -> list[ChunkData]:
+        """Return the consecutive cached parts from `start_block` on. They may end before `stop_block`."""
+        parts, next_block = [], start_block
+        with self._mutex:
+            entries = sorted(self._entries.get(key, ()), key=lambda entry: entry.unread_block)
+            for entry in entries:
+                end_block = min(entry.stop_block, stop_block)
+                if entry.unread_block <= next_block < end_block:
+                    parts.append(entry.get_blocks(next_block, end_block))
+                    next_block = end_block
+                if max(entry.unread_block, start_block) < end_block <= next_block:
+                    entry.unread_block = end_block
+            self._keep_entries(key, [entry for entry in entries if entry.unread_block < entry.stop_block])
+        return parts
+
+    def rename_key(self, old_key: Hashable, new_key: Hashable) -> None:
+        with self._mutex:
+            self._keep_entries(new_key, [])
+            if entries := self._entries.pop(old_key, None):
+                self._entries[new_key] = entries
+
+    def remove_keys(self, keys: Iterable[Hashable]) -> None:
+        with self._mutex:
+            for key in keys:
+                self._keep_entries(key, [])
+
+    def remove_expired_chunks(self) -> None:
+        now = time.monotonic()
+        with self._mutex:
+            for key, entries in list(self._entries.items()):
+                self._keep_entries(key, [entry for entry in entries if entry.expiry_time > now])
+
+    def _keep_entries(self, key: Hashable, kept: list[_Entry]) -> None:
+        self.used_bytes -= _measure_entries(self._entries.pop(key, ())) - _measure_entries(kept)
+        if kept:
+            self._entries[key] = kept
+
+
+def _measure_entries(entries: Iterable[_Entry]) -> int:
+    return sum(entry.stop_block - entry.start_block for entry in entries) * BLOCK_BYTES

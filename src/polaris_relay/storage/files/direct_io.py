@@ -1,0 +1,62 @@
+"""Reads and writes of large payloads that bypass the page cache, where the file system allows it.
+
+Filling the page cache costs more processor time than all other work of a hop. Direct I/O is no substitute
+for a sync. A small or unaligned transfer, and one that the file system rejects, uses the page cache.
+"""
+
+import errno
+import fcntl
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from polaris_relay.model.block_digests import Buffer
+from polaris_relay.model.durable import write_at_offset
+from polaris_relay.runtime.buffers import PAGE_BYTES, allocate_buffer, is_page_aligned
+
+MIN_DIRECT_BYTES = 512 * 1024
+"""Each direct transfer waits for the device, whereas small buffered writes share one writeback."""
+_O_DIRECT = getattr(os, "O_DIRECT", 0)
+
+
+def write_payload(descriptor: int, payload: Buffer, offset: int, *, is_direct: bool) -> None:
+    """Write all of `payload`, without syncing it. No other thread may use `descriptor`."""
+    view, written_bytes = memoryview(payload), 0
+    if is_direct and _is_eligible(len(view), offset) and is_page_aligned(view):
+        with _try_direct_io(descriptor):
+            pages = view[: len(view) - len(view) % PAGE_BYTES]
+            write_at_offset(descriptor, pages, offset)
+            written_bytes = len(pages)
+    write_at_offset(descriptor, view[written_bytes:], offset + written_bytes)
+
+
+def read_payload(descriptor: int, size: int, offset: int, *, is_direct: bool) -> Buffer:
+    """Return `size` bytes, or fewer at the end of the file. No other thread may use `descriptor`."""
+    if size < MIN_DIRECT_BYTES:
+        return os.pread(descriptor, size, offset)
+    buffer = allocate_buffer(size + -size % PAGE_BYTES)
+    if is_direct and _is_eligible(size, offset):
+        with _try_direct_io(descriptor):
+            return buffer[: min(os.preadv(descriptor, [buffer], offset), size)]
+    return buffer[: os.preadv(descriptor, [buffer[:size]], offset)]
+
+
+def _is_eligible(size: int, offset: int) -> bool:
+    return bool(_O_DIRECT) and size >= MIN_DIRECT_BYTES and offset % PAGE_BYTES == 0
+
+
+@contextmanager
+def _try_direct_io(descriptor: int) -> Iterator[None]:
+    """Suppress EINVAL, with which a file system rejects the flag or the alignment of a transfer."""
+    try:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, _O_DIRECT)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+    try:
+        yield
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+    finally:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)

@@ -1,0 +1,83 @@
+"""Copies of arriving science files in memory, which pipeline workers use in place of the stored files.
+
+The memory files are reused, because the first touch of a page costs more than the copy.
+
+Invariants:
+- A copy receives exactly the bytes that the file digest covers, and is offered only after that digest
+  matched. A worker therefore need not hash it again.
+- A memory file is reused only after the last reference to its MemoryCopy is dropped.
+"""
+
+import contextlib
+import os
+import sys
+import threading
+import weakref
+from collections import deque
+from pathlib import Path
+
+from cachetools import TTLCache
+
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.runtime.shared_memory import create_memory_file
+
+MIN_COPY_BYTES = 4 * 1024**2
+"""A worker reads a smaller file from the page cache, and hashes it within a millisecond."""
+_OFFER_TIMEOUT_S = 20.0
+"""Below the camera's cadence, so that the copies of cancelled tasks are free for the next image."""
+
+
+class MemoryCopy:
+    def __init__(self, descriptor: int) -> None:
+        self.descriptor = descriptor
+        self.path = Path(f"/proc/{os.getpid()}/fd/{descriptor}")
+
+
+class MemoryCopies:
+    """Thread-safe. Outside Linux there are no copies."""
+
+    def __init__(self, limit_bytes: int) -> None:
+        self._limit_bytes = limit_bytes if sys.platform == "linux" else 0
+        self._sizes: dict[int, int] = {}
+        """The size of every memory file, by descriptor."""
+        self._idle_descriptors: deque[int] = deque()
+        """A finalizer can interrupt any code, so it appends to this queue without `_mutex`."""
+        self._offers: TTLCache[FileKey, MemoryCopy] = TTLCache(sys.maxsize, _OFFER_TIMEOUT_S)
+        self._mutex = threading.Lock()
+
+    def allocate_copy(self, size: int) -> MemoryCopy | None:
+        """Return a file of `size` bytes with arbitrary content, or None if no memory is left for it."""
+        if not MIN_COPY_BYTES <= size <= self._limit_bytes:
+            return None
+        with self._mutex, contextlib.suppress(OSError):
+            self._offers.expire()
+            descriptor = self._idle_descriptors.pop() if self._idle_descriptors else create_memory_file()
+            self._sizes[descriptor] = size
+            while self._idle_descriptors and sum(self._sizes.values()) > self._limit_bytes:
+                self._close_file(self._idle_descriptors.popleft())
+            if sum(self._sizes.values()) > self._limit_bytes:
+                self._close_file(descriptor)
+                return None
+            copy = MemoryCopy(descriptor)
+            weakref.finalize(copy, self._idle_descriptors.append, descriptor).atexit = False
+            os.ftruncate(descriptor, size)
+            return copy
+        return None
+
+    def offer_copy(self, file: FileKey, copy: MemoryCopy) -> None:
+        with self._mutex:
+            self._offers[file] = copy
+
+    def take_copy(self, file: FileKey) -> MemoryCopy | None:
+        with self._mutex:
+            return self._offers.pop(file, None)
+
+    def close(self) -> None:
+        with self._mutex:
+            self._offers.clear()
+            while self._idle_descriptors:
+                self._close_file(self._idle_descriptors.pop())
+
+    def _close_file(self, descriptor: int) -> None:
+        del self._sizes[descriptor]
+        os.close(descriptor)

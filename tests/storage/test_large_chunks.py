@@ -1,0 +1,180 @@
+"""Direct I/O, the single pass of the file digest, and the copies that the next hop and the workers use."""
+
+import errno
+import fcntl
+import os
+import subprocess
+import sys
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.model.block_digests import convert_to_blake3_digests
+from polaris_relay.model.custody_messages import Forwarding, Refusal, Urgency
+from polaris_relay.model.identifiers import BLOCK_BYTES
+from polaris_relay.model.manifest import DetectorTask, Exposure
+from polaris_relay.runtime.buffers import allocate_buffer
+from polaris_relay.storage.files import chunk_cache, chunk_store
+from polaris_relay.storage.files.digests import is_chunk_valid
+from polaris_relay.storage.files.layout import StoreLayout
+from tests.storage.samples import SampleFile, flip_bit, list_held_blocks, read_content
+from tests.storage.test_file_store_write_failures import fail_system_calls
+
+pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="requires O_DIRECT and /proc")
+
+CHUNK_BLOCKS = 16
+FILE_BYTES = 5 * CHUNK_BLOCKS * BLOCK_BYTES - 1001
+SAMPLE = SampleFile(size=FILE_BYTES)
+
+
+@pytest.fixture(autouse=True)
+def disable_expiry(monkeypatch):
+    monkeypatch.setattr(chunk_cache, "BLOCK_TIMEOUT_S", 1000)
+
+
+@pytest.fixture
+def read_calls(monkeypatch):
+    calls = Mock()
+    for name in ("pread", "preadv"):
+        calls.attach_mock(Mock(wraps=getattr(os, name)), name)
+        monkeypatch.setattr(os, name, getattr(calls, name))
+    return calls.mock_calls
+
+
+def create_chunk(index, sample=SAMPLE):
+    """Return a pushed chunk of a science file in an aligned buffer, as a data stream delivers it."""
+    chunk, data = sample.create_chunk(index * CHUNK_BLOCKS, (index + 1) * CHUNK_BLOCKS, Urgency.FRESH)
+    payload = allocate_buffer(chunk.size)
+    payload[:] = data.payload
+    task = DetectorTask(sample.key, sample.key, "detector", "pipeline", Exposure(1.0))
+    return replace(chunk, forwarding=Forwarding(0, task)), replace(data, payload=payload)
+
+
+async def write_chunks(store, indexes=range(5), sample=SAMPLE):
+    return [await store.write_chunk(*create_chunk(index, sample)) for index in indexes][-1]
+
+
+def is_direct(descriptor):
+    return bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT)
+
+
+async def test_pages_of_large_chunks_are_written_directly(open_store, tmp_path, monkeypatch):
+    try:
+        os.close(os.open(tmp_path / "probe", os.O_CREAT | os.O_WRONLY | os.O_DIRECT))
+    except OSError:
+        pytest.skip("the file system has no direct I/O")
+    store, direct_sizes, pwrite = await open_store(), [], os.pwrite
+
+    def record_write(descriptor, data, offset):
+        direct_sizes.append(len(data) * is_direct(descriptor))
+        return pwrite(descriptor, data, offset)
+
+    monkeypatch.setattr(os, "pwrite", record_write)
+    assert (await write_chunks(store)).is_complete
+    assert sum(direct_sizes) == FILE_BYTES - FILE_BYTES % os.sysconf("SC_PAGE_SIZE")
+    assert await read_content(store, SAMPLE) == SAMPLE.content
+
+
+@pytest.mark.parametrize("rejected_step", ["flag", "transfer"])
+async def test_file_system_without_direct_io_stores_and_reads(open_store, monkeypatch, rejected_step):
+    rejections = []
+
+    def reject_calls(module, name, is_rejected):
+        original = getattr(module, name)
+
+        def call(*arguments):
+            if is_rejected(*arguments):
+                rejections.append(name)
+                raise OSError(errno.EINVAL, "injected rejection")
+            return original(*arguments)
+
+        monkeypatch.setattr(module, name, call)
+
+    store = await open_store()
+    if rejected_step == "flag":
+        reject_calls(fcntl, "fcntl", lambda _, *arguments: arguments == (fcntl.F_SETFL, os.O_DIRECT))
+    else:
+        for name in ("pwrite", "preadv"):
+            reject_calls(os, name, lambda descriptor, *_: is_direct(descriptor))
+    assert (await write_chunks(store)).is_complete
+    chunk, data = create_chunk(4)
+    assert await store.read_chunk(chunk) == data and await store.verify_file(SAMPLE.key)
+    assert rejections or rejected_step == "transfer"  # The file system may have rejected the flag itself.
+
+
+@pytest.mark.parametrize("cache_bytes", [0, FILE_BYTES])
+async def test_early_chunks_are_read_back_only_if_memory_is_full(
+    open_store, monkeypatch, read_calls, cache_bytes
+):
+    monkeypatch.setattr(chunk_store, "_REORDER_CACHE_BYTES", cache_bytes)
+    store = await open_store(worker_count=1)
+    assert (await write_chunks(store, [4, 1, 0, 3, 2])).is_complete
+    assert bool(read_calls) == (cache_bytes == 0)
+    assert await read_content(store, SAMPLE) == SAMPLE.content
+    copy = store.take_memory_copy(SAMPLE.key)
+    assert subprocess.check_output(["cat", copy.path]) == SAMPLE.content
+
+
+async def test_failed_sync_and_bit_rot_cost_only_their_blocks(open_store, tmp_path):
+    store = await open_store(worker_count=1)
+    await write_chunks(store, [0, 3])
+    with fail_system_calls("fdatasync"):
+        chunk, data = create_chunk(1)
+        custody = await store.write_chunk(replace(chunk, urgency=Urgency.BACKLOG), data)
+    assert custody.refusal is Refusal.STORAGE_FAILURE and not custody.blocks & chunk.blocks
+    flip_bit(StoreLayout(tmp_path).get_partial_path(SAMPLE.key), 50 * BLOCK_BYTES)
+    assert list(SAMPLE.key.all_blocks - (await write_chunks(store, [1, 2, 4])).blocks) == [50]
+    assert store.take_memory_copy(SAMPLE.key) is None
+    assert (await write_chunks(store, [3])).is_complete
+    copy = store.take_memory_copy(SAMPLE.key)
+    assert copy.path.read_bytes() == await read_content(store, SAMPLE) == SAMPLE.content
+
+
+async def test_file_of_other_content_has_no_memory_copy(open_store):
+    store = await open_store(worker_count=1)
+    await store.write_chunk(create_chunk(2)[0], create_chunk(3)[1])
+    assert (await write_chunks(store, [0, 1, 3, 4])).refusal is Refusal.CHECKSUM_MISMATCH
+    assert store.take_memory_copy(SAMPLE.key) is None
+
+
+async def test_memory_copy_is_reused_only_after_its_release(open_store, monkeypatch):
+    monkeypatch.setattr(chunk_store, "_COPY_BYTES_PER_WORKER", FILE_BYTES)
+    store = await open_store(worker_count=1)
+    second, third = SampleFile("second", FILE_BYTES), SampleFile("third", FILE_BYTES - 9000)
+    await write_chunks(store)
+    copy = store.take_memory_copy(SAMPLE.key)
+    assert (await write_chunks(store, sample=second)).is_complete
+    assert store.take_memory_copy(second.key) is None and copy.path.read_bytes() == SAMPLE.content
+    inode = copy.path.stat().st_ino
+    del copy
+    await write_chunks(store, sample=third)
+    copy = store.take_memory_copy(third.key)
+    assert (copy.path.stat().st_ino, copy.path.read_bytes()) == (inode, third.content)
+
+
+async def test_upload_is_forwarded_from_memory_only_after_its_digest_matched(open_store, read_calls):
+    store, (chunk, data) = await open_store(), SAMPLE.create_chunk(10, 80)
+
+    async def stream_parts():
+        for index in range(5):
+            yield create_chunk(index)[1].payload
+            assert await store.read_chunk(create_chunk(0)[0]) is None
+
+    await store.write_file(SAMPLE.key, stream_parts())
+    assert await store.read_chunk(chunk) == data and not read_calls
+    assert await store.read_chunk(chunk) == data and read_calls
+
+
+async def test_blocks_with_the_digests_of_release_0_3_0_are_stored_and_recovered(open_store):
+    store, (chunk, data) = await open_store(), create_chunk(0)
+    old_data = convert_to_blake3_digests(data)
+    assert old_data.block_digests != data.block_digests
+    await store.write_chunk(chunk, old_data)
+    await write_chunks(store, [1])
+    store = await open_store()
+    assert await list_held_blocks(store, SAMPLE) == list(range(2 * CHUNK_BLOCKS))
+    chunk, data = SAMPLE.create_chunk(10, 20)
+    assert convert_to_blake3_digests(await store.read_chunk(chunk)) == convert_to_blake3_digests(data)
+    assert not is_chunk_valid(chunk, convert_to_blake3_digests(replace(data, payload=bytes(chunk.size))))
+    assert (await write_chunks(store, [2, 3, 4])).is_complete
