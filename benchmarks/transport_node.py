@@ -22,7 +22,6 @@ from polaris_relay.model.custody_messages import Chunk, ChunkData, InventoryUpda
 from polaris_relay.model.identifiers import BLOCK_BYTES, BLOCK_DIGEST_BYTES, FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.network import Envelope, Priority
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
-from polaris_relay.node.allocator import retain_freed_buffers
 from polaris_relay.transport.mesh import Mesh
 
 CONTENT = random.Random(1).randbytes(80 * 1024**2)
@@ -128,5 +127,4 @@ async def run_node(config_path: str, name: str) -> None:
 
 
 if __name__ == "__main__":
-    retain_freed_buffers()
     uvloop.run(run_node(*sys.argv[1:]))

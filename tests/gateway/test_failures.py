@@ -1,5 +1,4 @@
 import os
-import platform
 import shutil
 import signal
 from pathlib import Path
@@ -18,14 +17,6 @@ requires_ps = pytest.mark.skipif(shutil.which("ps") is None, reason="ps is not i
 async def wait_for_exit(pids):
     assert pids
     await wait_until(lambda: not list_processes().keys() & pids)
-
-
-@requires_ps
-@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="requires glibc")
-async def test_only_the_main_process_allocates_objects_with_malloc(gateway):
-    pids = [gateway.process.pid, *gateway.list_worker_pids()]
-    environments = [Path(f"/proc/{pid}/environ").read_bytes().split(b"\0") for pid in pids]
-    assert [b"PYTHONMALLOC=malloc" in environment for environment in environments] == [True, False, False]
 
 
 async def test_heartbeats_report_a_partition_and_its_end(gateway):

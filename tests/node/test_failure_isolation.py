@@ -45,7 +45,6 @@ async def test_failed_loop_of_a_relay_is_fatal(function_name, error_contexts, tm
         raise ZeroDivisionError
 
     monkeypatch.setattr(f"polaris_relay.{function_name}", raise_error)
-    monkeypatch.setattr("polaris_relay.node.relay.retain_freed_buffers", lambda: None)
     monkeypatch.chdir(tmp_path)
     config = replace(CONFIG, cluster=Settings(credentials_directory=str(tmp_path / "credentials")))
     with contextlib.closing(reserve_address_block(str(tmp_path))) as addresses:

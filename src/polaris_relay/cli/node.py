@@ -6,9 +6,7 @@ from typing import Annotated
 import typer
 
 from polaris_relay.cli.options import ConfigOption, create_app
-from polaris_relay.model.config import NodeRole
-from polaris_relay.model.config_file import get_node, load_config
-from polaris_relay.node.allocator import reexecute_with_malloc
+from polaris_relay.model.config_file import load_config
 
 app = create_app()
 
@@ -29,8 +27,6 @@ def start_node(
 ) -> None:
     """Run one relay, ledger or gateway until SIGINT or SIGTERM. Logs are JSON lines on stderr."""
     config = load_config(config_path)
-    if get_node(config, name).role is not NodeRole.RELAY:
-        reexecute_with_malloc()
-    from polaris_relay.node.main import run_node  # Imported here so that only the final process pays for it.
+    from polaris_relay.node.main import run_node  # Imported here so that other commands start faster.
 
     run_node(config, name, log_level)

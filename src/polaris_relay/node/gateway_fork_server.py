@@ -66,12 +66,8 @@ class ForkServer:
             await process.wait()
 
     async def _start_process(self) -> None:
-        # Only the main process reports to systemd. A worker uses no BLAS threads, and the faster pymalloc.
-        environment = os.environ | {
-            "NOTIFY_SOCKET": "",
-            "OPENBLAS_NUM_THREADS": "1",
-            "PYTHONMALLOC": "default",
-        }
+        # Only the main process reports to systemd. A worker uses no BLAS threads.
+        environment = os.environ | {"NOTIFY_SOCKET": "", "OPENBLAS_NUM_THREADS": "1"}
         command = sys.executable, "-P", "-m", "polaris_relay.node.gateway_worker"
         log_level = logging.getLevelName(logger.getEffectiveLevel())
         self._socket, server_socket = socket.socketpair()

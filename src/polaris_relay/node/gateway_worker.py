@@ -22,7 +22,7 @@ from polaris_relay.model.api import NodeStatus
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.credentials import create_server_context
 from polaris_relay.model.cursor import MAX_CURSOR_LENGTH
-from polaris_relay.node.allocator import start_periodic_collection
+from polaris_relay.node.garbage_collection import start_periodic_collection
 from polaris_relay.node.gateway_fork_server import serve_fork_requests
 from polaris_relay.node.logs import configure_logging
 from polaris_relay.node.main import run_under_watchdog

@@ -21,7 +21,7 @@ from polaris_relay.model.config_file import get_node
 from polaris_relay.model.credentials import create_server_context
 from polaris_relay.model.errors import ConfigError, ConflictError
 from polaris_relay.model.generations import GenerationTable
-from polaris_relay.node.allocator import start_heap_trimming, start_periodic_collection
+from polaris_relay.node.garbage_collection import start_periodic_collection
 from polaris_relay.node.logs import configure_logging, exit_after_crash, handle_loop_exception
 from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.watchdog import monitor_event_loop, monitor_progress, start_watchdog
@@ -55,7 +55,6 @@ def run_node(config: ClusterConfig, node_name: str, log_level: str = "info") -> 
 def run_under_watchdog(run_role: Callable[[], Awaitable[None]], watchdog_timeout_s: float) -> None:
     """Run `run_role` under the watchdog, and cancel it on SIGINT or SIGTERM."""
     threading.excepthook = lambda arguments: exit_after_crash(arguments.exc_value)
-    start_heap_trimming()
     start_watchdog(watchdog_timeout_s)
     with contextlib.ExitStack() as shutdown_monitor:
 

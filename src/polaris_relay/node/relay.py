@@ -11,14 +11,12 @@ import importlib
 from pathlib import Path
 
 from polaris_relay.model.config import ClusterConfig, SiteRole
-from polaris_relay.node.allocator import retain_freed_buffers
 from polaris_relay.pipeline.pool import WorkerPool
 from polaris_relay.runtime.host import get_core_count
 from polaris_relay.storage.file_store import FileStore
 
 
 async def run_relay(config: ClusterConfig, node_name: str) -> None:
-    retain_freed_buffers()
     node = config.nodes[node_name]
     capacity_bytes = None if node.capacity_gb is None else int(node.capacity_gb * 1e9)
     async with contextlib.AsyncExitStack() as stack:

@@ -9,6 +9,7 @@ Invariants:
 """
 
 import asyncio
+import contextlib
 import enum
 import heapq
 import itertools
@@ -195,10 +196,14 @@ class ThreadPools:
             result = call.function(*call.arguments)
         except OSError as error:
             converted = convert_os_error(error, f"files ({call.function.__name__})")
-            self._loop.call_soon_threadsafe(call.set_error, converted)
+            self._call_on_loop(call.set_error, converted)
         except Exception as error:
-            self._loop.call_soon_threadsafe(call.set_error, error)
+            self._call_on_loop(call.set_error, error)
             if not isinstance(error, PolarisError):
                 raise  # The store's state is unknown, and `threading.excepthook` ends a node.
         else:
-            self._loop.call_soon_threadsafe(call.set_results, [result] if call.batch_key is None else result)
+            self._call_on_loop(call.set_results, [result] if call.batch_key is None else result)
+
+    def _call_on_loop(self, callback: Callable[[T], None], argument: T) -> None:
+        with contextlib.suppress(RuntimeError):  # A cancelled start-up may have closed the loop.
+            self._loop.call_soon_threadsafe(callback, argument)
