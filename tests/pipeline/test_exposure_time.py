@@ -147,6 +147,11 @@ def test_mapping_replaces_the_conventions():
     assert not unmapped.is_from_header and "NIGHT" in unmapped.problem
 
 
+def test_result_has_the_time_source_date_if_the_header_has_only_a_date(tmp_path):
+    fits.writeto(path := tmp_path / "a.fits", np.ones((64, 64)), fits.Header({"DATE-OBS": "2003-01-01"}))
+    assert process_files(path, path).result.time_source is TimeSource.DATE
+
+
 def test_extension_with_another_time_is_named(tmp_path):
     frames = np.random.default_rng(0).normal(1000, 10, (3, 64, 64))
     hdus = [

@@ -54,6 +54,7 @@ def _split_card(card: str) -> tuple[str, str]:
     return value.strip(), comment.strip()
 
 
+@functools.lru_cache(maxsize=1024)  # The files of an image repeat most of their numbers.
 def parse_number(text: str) -> float | None:
     """Return the finite number that `text` spells in FITS notation, with an E or D exponent, or None."""
     if not _NUMBER_PATTERN.fullmatch(text := text.upper()):

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.model.alert_values import pack_column
-from polaris_relay.model.batch import DETECTION_FIELDS, DetectorResult, DetectorStatus, Problem, TimeSource
+from polaris_relay.model.batch import DETECTION_FIELDS, DetectorResult, DetectorStatus, Problem
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.model.keywords import find_band
 from polaris_relay.pipeline.builtin import register_reference
@@ -247,5 +247,5 @@ def run_pipeline(
             pack_column(name, rows[name]) for name in _COLUMN_NAMES if not np.isnan(rows[name]).all()
         ),
         problems=tuple(problems),
-        time_source=TimeSource.HEADER if time.is_from_header else TimeSource.READOUT,
+        time_source=time.source,
     )

@@ -262,7 +262,7 @@ class ImagePlanner:
 
     def _declare_files(self, key: ObjectKey, files: list[WatchedFile], readout_time: float) -> Declaration:
         with link_files(name_files([file.path for file in files], self._directory)) as paths:
-            return self._describe_files(key, paths, readout_time=readout_time)
+            return self._describe_files(key, paths, readout_time=readout_time, keywords=self._config.keywords)
 
     def _create_image(
         self, image_id: str, exposure: ExposureFiles, is_version: bool, *, adds_files: bool
