@@ -64,6 +64,7 @@ instruction counters. Alert counts were equal.
 | Profile | Ratio of total CPU time, three runs | Peak resident memory of a worker |
 | --- | --- | --- |
 | `standin`, 735 files | 1.15, 1.15, 1.10 | 217 MiB against 209 |
+| `standin`, with parsed header numbers cached | 1.09, 1.07, 1.11 | 218 MiB against 209 |
 | `full`, 30 files | 0.97, 0.93, 0.98 | 525 MiB against 397 |
 
 The 128 MiB are the two filtered images. Release 0.3.0 filtered in place, and reliability needs the unfiltered pixels.
