@@ -253,6 +253,7 @@ class Subscription:
                     await self._urgent_account.run_call(lambda: None)
                 uninterrupted_s = 0.0
             start_time, stop = time.monotonic(), offset + _SLICE_BYTES
+            self._transport.set_cork(size > _SLICE_BYTES // 2)
             self._write_chunk(
                 (b"" if offset else prefix) + self._payload[offset:stop] + (b"" if stop < size else suffix)
             )
@@ -260,6 +261,7 @@ class Subscription:
             account.budget.charge_time(self._write_time - start_time, self._write_time)
             if not account.is_bulk and not account.budget.get_delay_s(self._write_time):
                 self._feed.scheduler.extend_pause(self._write_time)
+        self._transport.set_cork(False)
         self._feed.counters["delivered_bytes"] += size
 
     async def _wait_for_reader(self, key: PayloadKey) -> None:

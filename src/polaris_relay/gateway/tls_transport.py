@@ -49,6 +49,7 @@ class TlsTransport(asyncio.Transport):
         self._is_drained = asyncio.Event()
         self._is_closing = False
         self._has_started = False
+        self._is_corked = False
         self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.abort)
         self._loop.add_reader(self._descriptor, self._queue_handshake)
 
@@ -109,10 +110,17 @@ class TlsTransport(asyncio.Transport):
         if self._unsent:
             self._unsent += data
         elif (offset := self._send_available(memoryview(data))) < len(data) and not self._is_closing:
+            self.set_cork(False)
             self._unsent += data[offset:]
             self._loop.add_writer(self._descriptor, self._send_unsent)
             self._is_drained.clear()
             self._protocol.pause_writing()
+
+    def set_cork(self, is_corked: bool) -> None:
+        """While corked, the kernel joins TLS records into full packets. A write that blocks uncorks."""
+        if is_corked != self._is_corked and not self._is_closing:
+            self._is_corked = is_corked
+            set_tcp_option(self._socket, "TCP_CORK", is_corked)
 
     def _send_unsent(self) -> None:
         with memoryview(self._unsent) as unsent:
