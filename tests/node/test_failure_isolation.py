@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import socket
+from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from polaris_relay.deployment.certificates import create_credentials
-from polaris_relay.gateway.tls_transport import HandshakeQueue
+from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.model.config import Settings
 from polaris_relay.model.errors import InvariantError, RetryableError
 from polaris_relay.node.ledger_driver import LedgerDriver, open_ledger_stores
@@ -57,9 +59,9 @@ async def test_failed_loop_of_a_relay_is_fatal(function_name, error_contexts, tm
 
 
 async def test_handshakes_continue_after_one_has_raised(error_contexts):
-    handshakes, has_run = HandshakeQueue(), asyncio.Event()
-    handshakes.add_step(lambda: 1 / 0)
-    handshakes.add_step(has_run.set)
+    handshakes, has_run = HandshakeQueue(lambda: False, Counter()), asyncio.Event()
+    handshakes.add_handshake(Mock(continue_handshake=lambda: 1 / 0), has_started=True)
+    handshakes.add_handshake(Mock(continue_handshake=has_run.set), has_started=True)
     await wait_until(has_run.is_set)
     assert len(error_contexts) == 1
 

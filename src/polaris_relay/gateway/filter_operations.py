@@ -55,7 +55,7 @@ def convert_to_number(value: Any) -> Any:
 def compare_values(compare: Comparison, left: Any, right: Any) -> Truth:
     """Compare two numbers or two truth values."""
     left, right = convert_to_number(left), convert_to_number(right)
-    truth: Truth = TRUE * compare(left, right)
+    truth: Truth = TRUE * compare(left, right).view(np.int8)  # A view avoids the slower mixed-type loop.
     if np.isnan(left).any() or np.isnan(right).any():
         return np.where(np.isnan(left) | np.isnan(right), UNKNOWN, truth)
     return truth

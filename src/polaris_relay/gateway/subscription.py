@@ -253,7 +253,7 @@ class Subscription:
                     await self._urgent_account.run_call(lambda: None)
                 uninterrupted_s = 0.0
             start_time, stop = time.monotonic(), offset + _SLICE_BYTES
-            self._transport.set_cork(size > _SLICE_BYTES // 2)
+            self._transport.set_cork(size > _SLICE_BYTES)
             self._write_chunk(
                 (b"" if offset else prefix) + self._payload[offset:stop] + (b"" if stop < size else suffix)
             )
