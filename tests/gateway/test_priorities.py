@@ -8,8 +8,9 @@ import time
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
-from polaris_relay.gateway import feed as feed_module
+from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.gateway import subscription as subscription_module
 from polaris_relay.gateway.encoding import get_event_stream_format
 from polaris_relay.gateway.feed import Feed
@@ -17,6 +18,7 @@ from polaris_relay.gateway.filters import compile_filter
 from polaris_relay.gateway.state import GatewayState, ServedBatch
 from polaris_relay.gateway.subscription import Subscription
 from polaris_relay.gateway.tls_transport import TlsTransport
+from polaris_relay.model.config import Settings
 from polaris_relay.model.cursor import Cursor
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.tokens import TokenClaims
@@ -28,10 +30,10 @@ CLAIMS = TokenClaims("token", "token", 2**40, 10_000, 50, False)
 
 
 class Worker:
-    def __init__(self):
+    def __init__(self, config):
         self.batches = {}
         backend = Mock(call_method=AsyncMock(side_effect=lambda method, sequence: self.batches[sequence]))
-        self.feed = Feed(plan_cluster(ClusterOptions()).config, "main-gateway-0", backend, Mock())
+        self.feed = Feed(config, "main-gateway-0", backend, Mock())
         self.output = bytearray()
         self.transport = Mock(spec=TlsTransport, write=self.output.extend)
         self.transport.is_closing.return_value = False
@@ -70,9 +72,11 @@ class Worker:
 
 
 @pytest.fixture
-async def worker(monkeypatch):
-    monkeypatch.setattr(feed_module, "read_public_key", Mock())
-    worker = Worker()
+async def worker(tmp_path):
+    settings = Settings(credentials_directory=str(tmp_path))
+    config = replace(plan_cluster(ClusterOptions()).config, cluster=settings)
+    create_credentials(config)
+    worker = Worker(config)
     worker.tasks.append(asyncio.create_task(worker.feed.scheduler.run_jobs()))
     yield worker
     for task in worker.tasks:
