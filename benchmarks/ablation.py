@@ -37,6 +37,9 @@ VARIANTS: dict[str, list[tuple[str, str]]] = {
     "no-duplicates": [("_DUPLICATION_DELAY_RTT_COUNT = 3.5", "_DUPLICATION_DELAY_RTT_COUNT = 1e9")],
     "no-starting-gain": [("if not has_overflowed and rtt_s > LONG_RTT_S:", "if False:")],
     "no-receive-buffer": [("        enlarge_receive_buffer(connection)\n", "")],
+    "fixed-window-cap": [("max(_MAX_WINDOW_BYTES, int(", "max(_MAX_WINDOW_BYTES, 0 * int(")],
+    "64-idle-streams": [("FAST_CHANNEL_STREAM_COUNT = 32", "FAST_CHANNEL_STREAM_COUNT = 64")],
+    "128-idle-streams": [("FAST_CHANNEL_STREAM_COUNT = 32", "FAST_CHANNEL_STREAM_COUNT = 128")],
 }
 """Replacements in the source of `polaris_relay.transport`. Each text must occur exactly once."""
 
@@ -74,7 +77,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("variants", nargs="*", metavar="VARIANT", help=f"default: {' '.join(VARIANTS)}")
     separator_index = sys.argv.index("--") if "--" in sys.argv else len(sys.argv)
-    names = parser.parse_args(sys.argv[1:separator_index]).variants or list(VARIANTS)
+    names = parser.parse_args(sys.argv[1:separator_index]).variants or list(VARIANTS)[:16]
     workload, cores = sys.argv[separator_index + 1 :], sorted(os.sched_getaffinity(0))
     core_count = len(cores) // len(names)
     if not core_count:

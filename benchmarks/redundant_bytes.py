@@ -19,7 +19,6 @@ from polaris_relay.client.connections import Request
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.model.api import Milestone
-from polaris_relay.model.config import NodeRole
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
 
@@ -29,8 +28,8 @@ BYTE_COUNTER = re.compile(r"(?m)^polaris_(\S*(?:sent|duplicate|stored|received)_
 
 async def sum_byte_counters(operator: AsyncOperatorClient, site: str) -> Counter[str]:
     totals: Counter[str] = Counter()
-    for relay in operator.config.list_nodes(site, NodeRole.RELAY):
-        page = await operator.connections.send_request(relay, Request("GET", "/metrics"))
+    for node in (name for name, node in operator.config.nodes.items() if node.site == site):
+        page = await operator.connections.send_request(node, Request("GET", "/metrics"))
         for name, value in BYTE_COUNTER.findall(page.decode()):
             totals[name] += int(float(value))
     return totals

@@ -2,6 +2,9 @@
 
 The clock includes reconnection and reconciliation, and stops when main has issued its last receipt. Bytes
 count once they are verified and durable. The cluster has no archive site, so only one hop uses the machine.
+
+With `connected=1` that link is up beforehand, and the backlog waits at the summit instead. The clock starts
+when base has its first byte, so it includes base's work as a forwarding hop.
 """
 
 import asyncio
@@ -26,17 +29,20 @@ from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.network.conditions import LinkChange
 
 LINK_NAME = "base-main-primary"
+UPSTREAM_LINK_NAME = "summit-base"
+LINK_PROBE_DURATION_S = 6
 BACKLOG_AGE_S = 3600
 
 
 @contextlib.asynccontextmanager
 async def prepare_transfer(
-    workload: Workload, relays: int = 2, files_per_image: int = 189
+    workload: Workload, relays: int = 2, files_per_image: int = 189, connected: int = 0
 ) -> AsyncIterator[PreparedTransfer]:
     topology_path = workload.run_directory / "topology.toml"
-    topology_path.write_text(
-        tomli_w.dumps({"links": {LINK_NAME: asdict(workload.conditions) | {"state": "down"}}})
-    )
+    links = {LINK_NAME: asdict(workload.conditions), UPSTREAM_LINK_NAME: {"mtu": workload.conditions.mtu}}
+    held_link_name = UPSTREAM_LINK_NAME if connected else LINK_NAME
+    links[held_link_name]["state"] = "down"
+    topology_path.write_text(tomli_w.dumps({"links": links}))
     options = ClusterOptions(
         profile="full",
         network="netns",
@@ -50,16 +56,23 @@ async def prepare_transfer(
         LocalCluster(workload.run_directory / "cluster", options) as cluster,
         AsyncOperatorClient(cluster.config) as operator,
     ):
-        object_keys = await _ingest_backlog(cluster.config, workload, files_per_image)
+        milestone = Milestone.HELD if connected else Milestone.SAVED
+        object_keys = await _ingest_backlog(cluster.config, workload, files_per_image, milestone)
+        if connected:
+            await asyncio.sleep(LINK_PROBE_DURATION_S)
+            await cluster.change_link(held_link_name, LinkChange(state="up"))
+            while not await _count_stored_bytes(operator, "base"):
+                await asyncio.sleep(0.01)
 
         async def run_transfer() -> None:
-            await cluster.change_link(LINK_NAME, LinkChange(state="up"))
+            if not connected:
+                await cluster.change_link(held_link_name, LinkChange(state="up"))
             for object_key in object_keys:
                 await _wait_for_receipt(operator, object_key)
 
         yield PreparedTransfer(
             run_transfer,
-            lambda: _count_stored_bytes(operator),
+            lambda: _count_stored_bytes(operator, "main"),
             lambda change: cluster.change_link(LINK_NAME, change),
             cluster.list_data_directories("main"),
         )
@@ -70,11 +83,13 @@ def _remove_other_routes(config: ClusterConfig) -> ClusterConfig:
         config,
         sites={name: site for name, site in config.sites.items() if name != "archive"},
         nodes={name: node for name, node in config.nodes.items() if node.site != "archive"},
-        links={name: config.links[name] for name in ("summit-base", LINK_NAME)},
+        links={name: config.links[name] for name in (UPSTREAM_LINK_NAME, LINK_NAME)},
     )
 
 
-async def _ingest_backlog(config: ClusterConfig, workload: Workload, files_per_image: int) -> list[ObjectKey]:
+async def _ingest_backlog(
+    config: ClusterConfig, workload: Workload, files_per_image: int, milestone: Milestone
+) -> list[ObjectKey]:
     object_keys = []
     async with AsyncIngestClient(config, workload.run_directory / "journal") as client:
         for offset in range(0, len(workload.source_paths), files_per_image):
@@ -83,7 +98,7 @@ async def _ingest_backlog(config: ClusterConfig, workload: Workload, files_per_i
                 f"image-{len(object_keys)}",
                 readout_time=time.time() - BACKLOG_AGE_S,
                 is_calibration=True,
-                wait=Milestone.SAVED,
+                wait=milestone,
                 timeout_s=600,
             )
             object_keys.append(status.summary.object_key)
@@ -100,8 +115,8 @@ async def _wait_for_receipt(operator: AsyncOperatorClient, object_key: ObjectKey
             await asyncio.sleep(0.1)
 
 
-async def _count_stored_bytes(operator: AsyncOperatorClient) -> int:
+async def _count_stored_bytes(operator: AsyncOperatorClient, site: str) -> int:
     request = Request("GET", "/metrics")
-    relays = operator.config.list_nodes("main", NodeRole.RELAY)
+    relays = operator.config.list_nodes(site, NodeRole.RELAY)
     pages = await asyncio.gather(*(operator.connections.send_request(relay, request) for relay in relays))
     return int(sum(map(float, re.findall(rb"(?m)^polaris_stored_bytes_total\S* (\S+)", b"\n".join(pages)))))

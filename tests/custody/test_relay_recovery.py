@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from polaris_relay.custody.placement import Placement
 from polaris_relay.custody.relay.core import RelayCore
-from polaris_relay.custody.relay.sender import RECONNECTION_GRACE_S
+from polaris_relay.custody.relay.sender import RECONNECTION_GRACE_S, RESUMPTION_TIMEOUT_S
 from polaris_relay.model.custody_messages import (
     Chunk,
     CustodyQuery,
@@ -176,3 +176,19 @@ def test_request_that_just_precedes_its_target_is_queried_urgently(connection_ti
     core.handle_view(create_view(OWNER), connection_time)
     queries = take_messages(core, outbox, CustodyQuery, connection_time)
     assert [query.priority for query in queries.values()] == expected_priorities
+
+
+@pytest.mark.parametrize(("outage_s", "is_resumed"), [(3.0, True), (RESUMPTION_TIMEOUT_S, False)])
+def test_requested_file_resumes_after_a_brief_outage_without_a_new_request(outage_s, is_resumed):
+    core, outbox = create_core("summit-relay-0")
+    file = SampleFile().key
+    core.handle_view(create_view(OWNER), 0.0)
+    core.handle_message(Envelope("base-ledger", FileRequest({OWNER: [file]}, Urgency.BACKLOG, 0.0), 0.0), 0.0)
+    (lookup,) = core.take_instructions(0.0)
+    lookup.callback([FileCustody(file, file.all_blocks)], 0.0)
+    assert take_messages(core, outbox, CustodyQuery, 0.0)
+    core.handle_view(create_view(), 1.0)
+    core.handle_tick(1.0 + outage_s)
+    core.handle_view(create_view(OWNER), 1.0 + outage_s)
+    queries = take_messages(core, outbox, CustodyQuery, 1.0 + outage_s)
+    assert [query.files for query in queries.values()] == ([[file]] if is_resumed else [])

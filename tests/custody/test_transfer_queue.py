@@ -128,3 +128,50 @@ def test_refused_file_is_probed_with_one_block_until_the_peer_accepts_it(queue):
         assert take_blocks() == [1]
     queue.handle_custody(FileCustody(file, RangeSet((0, 1))), None, now)
     assert take_blocks() == [63]
+
+
+def confirm_file(queue, file, now):
+    assert queue.handle_custody(FileCustody(file, file.all_blocks), None, now)
+
+
+def test_slow_peer_is_not_queried_for_chunks_that_wait_in_its_write_queue(queue):
+    files = [add_file(queue, f"image-{index}") for index in range(8)]
+    take_chunks(queue)
+    for index, file in enumerate(files, start=1):
+        now = index * 0.9 * SIGNAL_TIMEOUT_S
+        queue.handle_tick(now)
+        assert not list(queue.take_queries(now))
+        confirm_file(queue, file, now)
+
+
+def test_lost_signal_is_noticed_while_the_peer_confirms_later_chunks(queue):
+    unconfirmed = add_file(queue, "unconfirmed")
+    take_chunks(queue)
+    queried_files = []
+    for now in range(1, int(2 * SIGNAL_TIMEOUT_S) + 1):
+        file = add_file(queue, f"image-{now}")
+        take_chunks(queue, now)
+        confirm_file(queue, file, now)
+        queue.handle_tick(now)
+        queried_files += [file for query in queue.take_queries(now) for file in query.files]
+    assert set(queried_files) == {unconfirmed}
+
+
+def test_later_image_waits_for_the_query_of_an_earlier_one(queue):
+    earlier = add_file(queue, "earlier", readout=1)
+    queue.handle_chunk_lost(*take_chunks(queue))
+    later = add_file(queue, "later", readout=2)
+    (query,) = queue.take_queries(0.0)
+    assert take_chunks(queue) == []
+    queue.handle_custody(FileCustody(earlier, EMPTY_RANGES), query.query_id, 0.0)
+    assert [chunk.file for chunk in take_chunks(queue)] == [earlier, later]
+
+
+def test_unanswered_queries_delay_a_later_image_only_for_a_bounded_time(queue):
+    add_file(queue, "earlier", readout=1)
+    queue.handle_chunk_lost(*take_chunks(queue))
+    later = add_file(queue, "later", readout=2)
+    for now in range(13):
+        queue.handle_tick(now)
+        list(queue.take_queries(now))
+    assert [chunk.file for chunk in take_chunks(queue)] == [later]

@@ -26,9 +26,13 @@ def channel(node: VirtualNode) -> Channel:
     return node.get_channel(PEER, PRIMARY)
 
 
-def test_pool_is_open_before_the_first_image_unless_the_link_measured_slow(channel: Channel) -> None:
+def test_pool_is_open_before_the_first_image_unless_the_link_measured_slow(
+    node: VirtualNode, channel: Channel
+) -> None:
     assert channel.count_required_streams(is_control=False) == FAST_CHANNEL_STREAM_COUNT
     channel.estimator.capacity = 1e6
+    node.now = 10.0
+    node.receive_feedback(channel)
     assert channel.count_required_streams(is_control=False) == 16
 
 
@@ -100,3 +104,42 @@ def test_paced_bulk_stream_restarts_at_the_first_underused_sample(
     for node.now, stream.congestion.statistics in enumerate((overflow, overflow, underuse)):
         node.take_frames(channel)
     assert stream.congestion.restart_count == 1
+
+
+@pytest.mark.parametrize("rate_control", [True, False])
+def test_rate_control_setting_decides_whether_sockets_are_tuned(rate_control: bool) -> None:
+    node = VirtualNode("base-relay-0", data_stream_count=1, rate_control=rate_control)
+    node.handler.add_chunks(PEER, [create_chunk(index, Urgency.BACKLOG) for index in range(1000)])
+    channel = node.get_channel(PEER, PRIMARY)
+    (stream,) = channel.data_streams
+    stream.congestion.statistics = TcpStatistics(1000, 200, 0.05, 1_000_000)
+    for node.now in range(10):
+        assert node.take_frames(channel)
+        node.receive_feedback(channel, acknowledged_ids=list(channel.transfers))
+    assert bool(stream.congestion.pacing_limit) == bool(stream.congestion.restart_count) == rate_control
+
+
+def test_stall_does_not_lower_the_measured_capacity(node: VirtualNode, channel: Channel) -> None:
+    received_bytes = 0
+    for node.now in range(8):
+        node.take_frames(channel)
+        if node.now < 5:
+            received_bytes += 1_000_000
+        else:
+            for _ in range(3):
+                channel.monitor.check_timeout(channel.monitor._check_time + 1)
+            node.take_frames(channel)
+            channel.handle_bytes(1, node.now)
+        node.receive_feedback(channel, received_bytes=received_bytes)
+    assert channel.estimator.capacity == 1_000_000
+
+
+def test_slow_link_opens_the_streams_for_chunks_before_the_rest_of_the_pool(
+    node: VirtualNode, channel: Channel
+) -> None:
+    channel.estimator.capacity = channel.estimator.peak_rate = 500_000
+    node.receive_feedback(channel)
+    assert channel.count_required_streams(is_control=False) == channel.limits.stream_count + 1 == 3
+    node.now = 4.0
+    node.receive_feedback(channel)
+    assert channel.count_required_streams(is_control=False) == 16

@@ -54,8 +54,12 @@ class RecordingStream:
 class VirtualNode:
     """Every channel starts up, with two control streams."""
 
-    def __init__(self, name: str, link_probe_mb: float = 0, data_stream_count: int = 2) -> None:
-        config = replace(CONFIG, cluster=replace(CONFIG.cluster, link_probe_mb=link_probe_mb))
+    def __init__(
+        self, name: str, link_probe_mb: float = 0, data_stream_count: int = 2, *, rate_control: bool = True
+    ) -> None:
+        config = replace(
+            CONFIG, cluster=replace(CONFIG.cluster, link_probe_mb=link_probe_mb, rate_control=rate_control)
+        )
         self.now = 0.0
         self.handler = MemoryChunkHandler()
         self.table = ChannelTable(config, name, uses_bbr=True)

@@ -29,7 +29,10 @@ MAX_STREAM_WINDOW_BYTES = 1024**2
 """Loss recovery lets a stream use about 1.7 MB of the stock 4 MiB send buffer in each round trip."""
 _INITIAL_LINK_WINDOW_BYTES = 512 * 1024
 _MAX_WINDOW_BYTES = 256 * 1024**2
-"""Bounds what waits in the socket buffers of a receiver that is short of processor time."""
+"""Bounds what waits in the socket buffers of a receiver that is short of processor time.
+
+A channel may exceed it by delivering that much in _WINDOW_RTT_COUNT round trips.
+"""
 _CHUNK_DURATION_S = 0.1
 _UNSENT_DURATION_S = 0.04
 _WINDOW_RTT_COUNT = 4
@@ -86,12 +89,13 @@ def compute_limits(
         window_rate = window_rate if is_measured else max(window_rate, gain * rate_bytes_per_s)
     stream_rate = rate / stream_count
     window_s = _WINDOW_RTT_COUNT * rtt_s + _SCHEDULING_DELAY_S + 2 * excess_delay_s
+    max_window_bytes = max(_MAX_WINDOW_BYTES, int(_WINDOW_RTT_COUNT * rate_bytes_per_s * rtt_s))
     return TransferLimits(
         # A low rate may be that of one slow stream, so it must not confine a short channel to that stream.
         stream_count if rtt_s > LONG_RTT_S else max(stream_count, SHORT_CHANNEL_STREAM_COUNT),
         chunk_bytes,
         bulk_chunk_bytes=_compute_chunk_bytes(max(rate, window_rate / _WINDOW_TO_CHUNK_RATE) / stream_count),
-        window_bytes=min(max(int(window_rate * window_s), 2 * BLOCK_BYTES), _MAX_WINDOW_BYTES),
+        window_bytes=min(max(int(window_rate * window_s), 2 * BLOCK_BYTES), max_window_bytes),
         unsent_bytes=int(min(max(stream_rate * _UNSENT_DURATION_S, 16 * 1024), MAX_PAYLOAD_BYTES)),
     )
 

@@ -30,6 +30,7 @@ from polaris_relay.transport.transfer import Stream, Transfer
 _TAIL_PADDING_INTERVAL_S = 0.02
 _CHUNK_TRANSMISSION_S = 0.15
 """On a link that is not slow, a stream has transmitted a chunk this long after the write."""
+_SLOW_LINK_STREAMS_PER_S = 4
 _PROBE_PAYLOAD = bytes(64 * 1024)
 _PROBE_DURATION_S = 4.0
 _UNMEASURED_PROBE_DURATION_S = 30.0
@@ -130,7 +131,13 @@ class Channel:
         if is_control:
             return 1 if self.spec.link is None else 4 if self.spec.is_partner else 3
         requested_count = self.peer_feedback.stream_count if self.peer_feedback else 0
-        return min(max(self._count_sending_streams(), requested_count), MAX_STREAM_COUNT)
+        stream_count = min(max(self._count_sending_streams(), requested_count), MAX_STREAM_COUNT)
+        if (self.estimator.capacity or math.inf) * self.spec.partner_count < SLOW_LINK_BYTES_PER_S:
+            # The handshakes of a whole pool would overflow a slow link's queue, and delay those of the
+            # streams that chunks wait for.
+            added_count = int(self.monitor.session_age_s * _SLOW_LINK_STREAMS_PER_S)
+            return min(stream_count, self.limits.stream_count + 1 + added_count)
+        return stream_count
 
     def _count_sending_streams(self) -> int:
         is_rate_known = self.estimator.capacity is not None or self.rate_controller.has_overflowed

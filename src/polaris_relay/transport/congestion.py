@@ -15,8 +15,10 @@ from typing import NamedTuple
 from polaris_relay.transport.capacity import LONG_RTT_S
 from polaris_relay.transport.sockets import is_bbr_available, set_tcp_option
 
-_TCP_INFO = struct.Struct("=16xI8xI36xI28xI16xQ20xI4xI")
-"""snd_mss, sacked, rtt, total_retrans, bytes_acked, min_rtt and data_segs_out of tcp_info in linux/tcp.h."""
+_TCP_INFO = struct.Struct("=xB14xI8xI36xI28xI16xQ20xI4xI")
+"""ca_state, snd_mss, sacked, rtt, total_retrans, bytes_acked, min_rtt and data_segs_out of tcp_info."""
+_TCP_CA_LOSS = 4
+"""The ca_state from a retransmission timeout until everything sent before it is acknowledged."""
 _TCP_CC_INFO = 26
 _BBR_INFO = struct.Struct("=12xI4x")
 """bbr_pacing_gain of struct tcp_bbr_info in linux/inet_diag.h, in units of 1/256."""
@@ -43,6 +45,8 @@ _STALE_LIMIT_SAMPLE_COUNT = 12
 _STALE_LIMIT_GROWTH = 1.25
 _BACKGROUND_LOSS_RATIO = 0.025
 _MAX_RANDOM_LOSS_RATIO = 0.07
+_IGNORED_LOSS_COUNT = 2
+"""In a sample of a few segments, one random loss would look like overflow, and keep a low limit low."""
 _EMPTY_QUEUE_DELAY_S = 0.005
 _SHORT_QUEUE_DELAY_S = 0.025
 
@@ -73,7 +77,7 @@ def classify_load(samples: list[TcpStatistics], previous_sent_count: int) -> Lin
         return LinkLoad.FULL
     # At the end of a burst, few segments are sent besides the retransmissions of the previous round trip.
     retransmitted_count = sum(sample.retransmitted_segments for sample in samples)
-    loss_ratio = retransmitted_count / max(sent_count, previous_sent_count)
+    loss_ratio = (retransmitted_count - _IGNORED_LOSS_COUNT) / max(sent_count, previous_sent_count)
     delay_s = sum(sample.queue_delay_s * sample.sent_segments for sample in samples) / sent_count
     if loss_ratio >= _MAX_RANDOM_LOSS_RATIO:
         return LinkLoad.LOSSY if delay_s < _EMPTY_QUEUE_DELAY_S else LinkLoad.OVERFLOWING
@@ -175,17 +179,22 @@ class CongestionControl:
         self._connection = connection
         self._sent_count = self._retransmitted_count = self._delivered_bytes = 0
         self._pacing_limit = _UNLIMITED_PACING_RATE
+        self._has_timed_out = False
 
     def sample_statistics(self) -> TcpStatistics:
         if not is_bbr_available():
             return TcpStatistics(0, 0, 0.0)
         data = self._connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        mss, sacked_count, rtt_us, retransmitted_count, acked_bytes, min_rtt_us, sent_count = (
+        state, mss, sacked_count, rtt_us, retransmitted_count, acked_bytes, min_rtt_us, sent_count = (
             _TCP_INFO.unpack(data)
         )
         if min_rtt_us / 1e6 < LONG_RTT_S:
             return TcpStatistics(0, 0, 0.0)  # A proxy ends the connection, so TCP does not see the link.
         delivered_bytes = max(acked_bytes + sacked_count * mss, self._delivered_bytes)
+        # A timeout repeats every unacknowledged segment, which indicates a cut rather than a full queue.
+        if self._has_timed_out or state == _TCP_CA_LOSS:
+            self._retransmitted_count = retransmitted_count
+        self._has_timed_out = state == _TCP_CA_LOSS
         statistics = TcpStatistics(
             (sent_count - self._sent_count) % 2**32,
             (retransmitted_count - self._retransmitted_count) % 2**32,

@@ -36,6 +36,11 @@ class LinkMonitor:
         """Whether the channel is up, but has probably failed. The next byte ends the stall."""
         return self.is_up and self._silence_s >= _STALL_HEARTBEAT_COUNT * self.heartbeat_interval_s
 
+    @property
+    def session_age_s(self) -> float:
+        """The time from the start of the session to its last heartbeat. Zero while the channel is down."""
+        return self._heartbeat_arrival_time - self._start_time if self.is_up else 0.0
+
     def start_session(self, now: float) -> None:
         self._start_time = self._receive_time = self._check_time = now
         self._silence_s = 0.0

@@ -26,6 +26,8 @@ _DUPLICATION_DELAY_RTT_COUNT = 3.5
 """Sending a chunk and repairing one loss takes three round trips. An earlier duplicate gains nothing."""
 _SHORT_DUPLICATION_DELAY_S = 0.25
 """On a short channel, a stream that has its share of the rate delivers a chunk in half of this time."""
+_MAX_OVERDUE_STREAM_COUNT = 2
+"""If more streams are late, the link or the peer is overloaded, and duplicates would add to its load."""
 _PRIORITIES = tuple(Priority)
 
 
@@ -168,20 +170,27 @@ class Scheduler:
         """Return a copy of the oldest overdue fresh chunk, unless it would delay other fresh chunks."""
         if not channel.has_idle_stream and channel.is_sending_fresh(now):
             return None
-        overdue_time = now - _DUPLICATION_DELAY_RTT_COUNT * channel.rtt_s
-        if channel.rtt_s <= LONG_RTT_S:
-            if sum(map(bool, channel.data_streams.values())) > 1:
-                return None  # The delay is that of the link or the peer, not of one stream.
-            overdue_time = now - _SHORT_DUPLICATION_DELAY_S - 2 * channel.monitor.excess_delay_s
-        for carrier in self._table.by_peer[channel.spec.peer]:
-            for transfer in carrier.transfers.values() if carrier.pending_bytes[Priority.FRESH] else ():
-                is_fresh_chunk = transfer.priority is Priority.FRESH and isinstance(
-                    transfer.header, ChunkHeader
-                )
-                is_overdue = transfer.stream is not None and transfer.write_time <= overdue_time
-                if is_fresh_chunk and is_overdue and not (transfer.is_duplicated or transfer.original):
-                    transfer.is_duplicated = True
-                    return Transfer(transfer.header, transfer.priority, transfer.size, original=transfer)
+        is_long = channel.rtt_s > LONG_RTT_S
+        if not is_long and sum(map(bool, channel.data_streams.values())) > 1:
+            return None  # The delay is that of the link or the peer, not of one stream.
+        delay_s = _DUPLICATION_DELAY_RTT_COUNT * channel.rtt_s if is_long else _SHORT_DUPLICATION_DELAY_S
+        overdue_time = now - delay_s - 2 * channel.monitor.excess_delay_s
+        overdue = [
+            transfer
+            for carrier in self._table.by_peer[channel.spec.peer]
+            if carrier.pending_bytes[Priority.FRESH]
+            for transfer in carrier.transfers.values()
+            if transfer.priority is Priority.FRESH
+            and isinstance(transfer.header, ChunkHeader)
+            and transfer.stream is not None
+            and transfer.write_time <= overdue_time
+        ]
+        if len({transfer.stream for transfer in overdue}) > _MAX_OVERDUE_STREAM_COUNT:
+            return None
+        for transfer in overdue:
+            if not (transfer.is_duplicated or transfer.original):
+                transfer.is_duplicated = True
+                return Transfer(transfer.header, transfer.priority, transfer.size, original=transfer)
         return None
 
     def _start_transfer(self, channel: Channel, transfer: Transfer, now: float) -> None:

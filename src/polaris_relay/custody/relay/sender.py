@@ -5,8 +5,7 @@ because the ledger of a site that lacks a file requests it.
 """
 
 import random
-from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -39,6 +38,8 @@ RECONNECTION_GRACE_S = 2.0
 
 Otherwise the first relay would get every waiting file, and lack most references (journal/site-recovery.md).
 """
+RESUMPTION_TIMEOUT_S = 10.0
+"""Requested files resume by themselves after an outage this brief, without waiting for a new request."""
 
 
 @dataclass(slots=True)
@@ -52,12 +53,12 @@ class _Push:
     peers_by_site: dict[str, str] = field(default_factory=dict)
 
 
-@dataclass(eq=False, slots=True)
-class _EarlyRequest:
-    """A request that arrived through a sibling before its target had connected."""
+@dataclass(slots=True)
+class _DeferredRequest:
+    """Requested files whose target has not connected yet, or has just disconnected."""
 
     target: str
-    retry: Callable[[float], None]
+    files: dict[FileKey, SchedulingKey]
     expiry_time: float
 
 
@@ -88,7 +89,7 @@ class FileSender:
         """Sites whose first relay has just connected."""
         self._downstream_sites: list[str] = []
         self._topology_time = 0.0
-        self._early_requests: deque[_EarlyRequest] = deque()
+        self._deferred_requests: list[_DeferredRequest] = []
         self._suspect_files: dict[FileKey, None] = {}
 
     def push_file(
@@ -146,17 +147,22 @@ class FileSender:
             return
         for site in self._find_sites(peers) - self._find_sites(self.queues):
             self._grace_end_times[site] = now + RECONNECTION_GRACE_S
+        for peer in sorted(self.queues.keys() - peers):
+            files = {
+                item.file: item.order for item in self.queues[peer].list_transfers() if not item.forwarding
+            }
+            self._deferred_requests.append(_DeferredRequest(peer, files, now + RESUMPTION_TIMEOUT_S))
         self.queues = {peer: self.queues.get(peer) or TransferQueue(self._create_query_id) for peer in peers}
         self._downstream_sites = downstream_sites
         self._topology_time = now
         self._route_pushes(now)
-        for request in [request for request in self._early_requests if request.target in self.queues]:
-            self._early_requests.remove(request)
-            request.retry(now)
+        for request in self._deferred_requests:
+            if request.target in self.queues:
+                self._queue_files(self.queues[request.target], request.files, now)
+        self._deferred_requests = [item for item in self._deferred_requests if item.target not in self.queues]
 
     def handle_tick(self, now: float) -> None:
-        while self._early_requests and self._early_requests[0].expiry_time <= now:
-            self._early_requests.popleft()
+        self._deferred_requests = [item for item in self._deferred_requests if item.expiry_time > now]
         for site in [site for site, end_time in self._grace_end_times.items() if end_time <= now]:
             del self._grace_end_times[site]
             if not self.queues.keys() >= set(self._placement.list_relays(site)):
@@ -230,15 +236,16 @@ class FileSender:
     def _send_requested(
         self, target: str, claimed: SchedulingKey, held: list[FileCustody], now: float
     ) -> None:
+        files = {custody.file: claimed for custody in held if custody.is_complete}
         if (queue := self._find_request_queue(target, now)) is None:
-            retry = partial(self._send_requested, target, claimed, held)
-            self._early_requests.append(_EarlyRequest(target, retry, now + RECONNECTION_GRACE_S))
-            return
-        for custody in held:
-            if custody.is_complete:
-                key = custody.file.object_key
-                order = self._urgencies.rank_object(key, claimed, now)
-                queue.add_transfer(Transfer(intern_file_key(custody.file), order, custody.blocks))
+            self._deferred_requests.append(_DeferredRequest(target, files, now + RECONNECTION_GRACE_S))
+        else:
+            self._queue_files(queue, files, now)
+
+    def _queue_files(self, queue: TransferQueue, files: dict[FileKey, SchedulingKey], now: float) -> None:
+        for file, claimed in files.items():
+            order = self._urgencies.rank_object(file.object_key, claimed, now)
+            queue.add_transfer(Transfer(intern_file_key(file), order, file.all_blocks))
 
     def _find_request_queue(self, target: str, now: float) -> TransferQueue | None:
         site = self._config.nodes[target].site

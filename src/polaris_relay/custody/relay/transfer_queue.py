@@ -5,11 +5,13 @@ Invariants:
 - After a lost chunk, a refusal or a timeout, the peer is queried before a block is sent again.
 - After a refusal, one block is sent alone until the peer has accepted it, so a peer that keeps refusing a
   file costs one query and at most one block per back-off interval.
+- A fresh image does not start while an earlier one awaits the answer to a query.
 - A transfer ends only with a custody signal for the whole file, or when the caller removes it.
 """
 
 import heapq
 import itertools
+import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
@@ -29,7 +31,10 @@ QUERY_TIMEOUT_S = 2.0
 """For each unanswered query, so that repeats slow down."""
 MAX_UNANSWERED_QUERIES = 4
 SIGNAL_TIMEOUT_S = 15.0
-"""The transport reports lost chunks at once, so this timeout only covers lost custody signals."""
+"""The transport reports lost chunks at once, so this timeout only covers lost custody signals.
+
+It does not expire while the peer is still confirming the chunks that were sent before or soon after.
+"""
 MIN_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 16.0
 MAX_FILES_PER_QUERY = 256
@@ -54,6 +59,8 @@ class Transfer:
     backoff_s: float = MIN_BACKOFF_S
     is_probing: bool = False
     """The peer has refused the file, and has accepted no block of it since."""
+    send_time: float = 0.0
+    """When the last chunk was taken."""
     arrival_index: int = 0
 
     @property
@@ -79,6 +86,15 @@ class Transfer:
     @property
     def has_started(self) -> bool:
         return bool(self.acknowledged or self.in_flight)
+
+
+@dataclass(slots=True)
+class _Progress:
+    """The last custody signal that confirmed a chunk of one class."""
+
+    signal_time: float = -math.inf
+    send_time: float = -math.inf
+    """That of the confirmed transfer."""
 
 
 class _TransferHeap:
@@ -113,6 +129,9 @@ class TransferQueue:
         self._transfers: dict[ObjectKey, dict[FileKey, Transfer]] = {}
         self._sendable = _TransferHeap()
         self._unqueried = _TransferHeap()
+        self._awaiting_answer = _TransferHeap()
+        """Fresh transfers that wait only for a query, unless the peer has ignored many."""
+        self._progress = {priority: _Progress() for priority in Priority}
         self._timers: dict[Transfer, float] = {}
         """When to query again: the end of a backoff, or the timeout of a query or a custody signal."""
         self._arrival_indexes = itertools.count()
@@ -120,6 +139,9 @@ class TransferQueue:
 
     def get_transfer(self, file: FileKey) -> Transfer | None:
         return self._transfers.get(file.object_key, {}).get(file)
+
+    def list_transfers(self) -> list[Transfer]:
+        return [transfer for transfers in self._transfers.values() for transfer in transfers.values()]
 
     def add_transfer(self, transfer: Transfer) -> None:
         """Queue `transfer`, or merge it into the transfer of the same file."""
@@ -147,11 +169,11 @@ class TransferQueue:
             self._set_urgency(transfer, max(transfer.urgency, urgency))
 
     def get_pending_priority(self) -> Priority | None:
-        transfer = self._sendable.get_first()
+        transfer = self._get_next_transfer()
         return None if transfer is None else transfer.urgency.priority
 
     def take_chunk(self, max_bytes: int, priority: Priority, now: float) -> Chunk | None:
-        transfer = self._sendable.get_first()
+        transfer = self._get_next_transfer()
         if transfer is None or transfer.urgency.priority is not priority:
             return None
         start, stop = transfer.unsent.boundaries[:2]
@@ -165,6 +187,7 @@ class TransferQueue:
             transfer.forwarding,
         )
         transfer.in_flight |= chunk.blocks
+        transfer.send_time = now
         self._timers[transfer] = now + SIGNAL_TIMEOUT_S
         self._update_queues(transfer)
         return chunk
@@ -180,6 +203,8 @@ class TransferQueue:
         transfer = self.get_transfer(custody.file)
         if transfer is None:
             return False
+        if transfer.in_flight & custody.blocks:
+            self._progress[transfer.urgency.priority] = _Progress(now, transfer.send_time)
         if custody.is_complete:
             self.remove_transfer(custody.file)
             return True
@@ -194,8 +219,19 @@ class TransferQueue:
 
     def handle_tick(self, now: float) -> None:
         for transfer in [transfer for transfer, due_time in self._timers.items() if due_time <= now]:
-            transfer.in_flight = EMPTY_RANGES
-            self._require_query(transfer)
+            progress = self._progress[transfer.urgency.priority]
+            due_time = progress.signal_time + SIGNAL_TIMEOUT_S
+            is_overtaken = progress.send_time > transfer.send_time + SIGNAL_TIMEOUT_S
+            if (
+                transfer.in_flight
+                and transfer.acknowledged is not None
+                and now < due_time
+                and not is_overtaken
+            ):
+                self._timers[transfer] = due_time
+            else:
+                transfer.in_flight = EMPTY_RANGES
+                self._require_query(transfer)
 
     def take_queries(self, now: float) -> Iterator[CustodyQuery]:
         while (first := self._unqueried.get_first()) is not None and self._is_query_due(first):
@@ -220,6 +256,13 @@ class TransferQueue:
                 self._update_queues(transfer)
                 transfer = self._unqueried.get_first()
             yield query
+
+    def _get_next_transfer(self) -> Transfer | None:
+        """A later fresh image would fill the window and the peer's write queue ahead of the earlier one."""
+        transfer, awaiting = self._sendable.get_first(), self._awaiting_answer.get_first()
+        if transfer and awaiting and transfer.order.is_fresh and awaiting.order < transfer.order:
+            return None
+        return transfer
 
     def _is_query_due(self, transfer: Transfer) -> bool:
         if transfer.urgency is Urgency.FRESH or len(self._sendable) + len(self._timers) < QUERY_WINDOW_FILES:
@@ -263,9 +306,14 @@ class TransferQueue:
     def _remove_from_queues(self, transfer: Transfer) -> None:
         self._sendable.set_membership(transfer, False)
         self._unqueried.set_membership(transfer, False)
+        self._awaiting_answer.set_membership(transfer, False)
 
     def _update_queues(self, transfer: Transfer) -> None:
         self._sendable.set_membership(transfer, bool(transfer.unsent))
+        is_responsive = not transfer.is_probing and len(transfer.query_ids) < MAX_UNANSWERED_QUERIES
+        self._awaiting_answer.set_membership(
+            transfer, transfer.order.is_fresh and transfer.acknowledged is None and is_responsive
+        )
         self._unqueried.set_membership(
             transfer, transfer.acknowledged is None and transfer not in self._timers
         )
