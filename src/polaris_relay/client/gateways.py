@@ -174,7 +174,9 @@ class GatewayPool:
 
         That gateway is second in `urls`, even before it has answered. One that fails is replaced by the next.
         """
-        delay_s = random.uniform(*_STANDBY_DELAY_RANGE_S)
+        # If the subscriber has left the site of its first gateway, that site is probably still down.
+        has_left_site = self._preferred_url in standby_urls
+        delay_s = random.uniform(*(_FAILBACK_INTERVAL_RANGE_S if has_left_site else _STANDBY_DELAY_RANGE_S))
         while standby_url := next((url for url in self.urls if url in standby_urls), None):
             self.promote_url(standby_url)
             self.promote_url(active_url)
