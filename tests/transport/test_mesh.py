@@ -10,7 +10,7 @@ from polaris_relay.model.custody_messages import Chunk, ChunkData, InventoryUpda
 from polaris_relay.model.errors import ConfigError, InvalidInputError
 from polaris_relay.model.network import Priority
 from polaris_relay.model.wire import MAX_MESSAGE_BYTES
-from polaris_relay.runtime.framing import create_codecs
+from polaris_relay.runtime.encryption import create_codecs
 from polaris_relay.testbed.network.conditions import LinkChange
 from polaris_relay.transport.data_stream import DataStream
 from polaris_relay.transport.stream import TlsStream

@@ -10,9 +10,10 @@ import uvloop
 
 from polaris_relay.model.credentials import create_client_context, create_server_context
 from polaris_relay.model.errors import ProtocolError
+from polaris_relay.runtime.blocking_sockets import detach_tls
 from polaris_relay.runtime.buffers import is_page_aligned
-from polaris_relay.runtime.encrypted_socket import detach_tls
-from polaris_relay.runtime.framing import MAX_PAYLOAD_BYTES, create_codecs, create_stream_secret
+from polaris_relay.runtime.encryption import create_codecs, create_stream_secret
+from polaris_relay.runtime.framing import MAX_PAYLOAD_BYTES
 from polaris_relay.transport import data_stream, sockets
 from polaris_relay.transport.data_stream import DataStream
 from polaris_relay.transport.frames import Frame, Padding, encode_frame

@@ -24,8 +24,8 @@ from polaris_relay.model.upload_messages import (
     Reply,
 )
 from polaris_relay.model.wire import decode_untrusted
-from polaris_relay.runtime.encrypted_socket import EncryptedSocket, detach_tls, interrupt_calls
-from polaris_relay.runtime.framing import RawFrame, create_stream_secret
+from polaris_relay.runtime.blocking_sockets import FrameSocket, detach_tls, interrupt_calls
+from polaris_relay.runtime.framing import RawFrame
 
 _CONNECT_TIMEOUT_S = 3.5
 """Allows two SYN retransmissions. It is short because `abort` cannot interrupt a TCP connect."""
@@ -48,7 +48,7 @@ class Connection(http.client.HTTPConnection):
         self._context = context
         self._generations = generations
         self._peer_generation = 0
-        self._upload_stream: EncryptedSocket | None = None
+        self._upload_stream: FrameSocket | None = None
         self._is_aborted = False
 
     def abort(self) -> None:
@@ -73,18 +73,22 @@ class Connection(http.client.HTTPConnection):
             raise create_http_error(self._node_name, reply.status, reply.read(MAX_ERROR_BODY_BYTES))
         return reply
 
-    def open_upload_stream(self, timeout_s: float) -> EncryptedSocket | None:
+    def open_upload_stream(self, timeout_s: float) -> FrameSocket | None:
         """Return this connection as an upload stream, or None if the relay's release has no such streams."""
         if self._upload_stream is None:
+            from polaris_relay.runtime import encryption  # Only uploads pay for importing cryptography.
+
             try:
                 self.send_request("GET", UPLOAD_STREAM_PATH, None, {}, timeout_s).read()
             except NotFoundError:
                 return None
             self._prepare_socket(timeout_s)
-            stream_secret = create_stream_secret()
+            stream_secret = encryption.create_stream_secret()
             self.request("POST", UPLOAD_STREAM_PATH, stream_secret)
             self.sock = detach_tls(cast(ssl.SSLSocket, self.sock))
-            self._upload_stream = EncryptedSocket(self.sock, stream_secret, is_dialer=True)
+            self._upload_stream = FrameSocket(
+                self.sock, *encryption.create_codecs(stream_secret, is_dialer=True)
+            )
             self._upload_stream.set_timeout(timeout_s)
             self._receive_reply(self._upload_stream)
         self._prepare_socket(timeout_s)
@@ -106,7 +110,7 @@ class Connection(http.client.HTTPConnection):
             stream.send_frame(RawFrame(_PART_HEADER, part))
         self._receive_reply(stream)
 
-    def _receive_reply(self, stream: EncryptedSocket) -> None:
+    def _receive_reply(self, stream: FrameSocket) -> None:
         try:
             reply = decode_untrusted(_reply_decoder, stream.receive_frame().header)
         except ProtocolError as error:

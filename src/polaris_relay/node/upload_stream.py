@@ -15,8 +15,9 @@ from polaris_relay.model.http_errors import get_error_status
 from polaris_relay.model.upload_messages import UPLOAD_PART_BYTES, FilePart, FileStart, Reply
 from polaris_relay.model.wire import decode_untrusted
 from polaris_relay.node.http_server import DEFAULT_ERROR_STATUS
-from polaris_relay.runtime.encrypted_socket import EncryptedSocket, interrupt_calls
-from polaris_relay.runtime.framing import SECRET_BYTES, Buffer, RawFrame
+from polaris_relay.runtime.blocking_sockets import FrameSocket, interrupt_calls
+from polaris_relay.runtime.encryption import SECRET_BYTES, create_codecs
+from polaris_relay.runtime.framing import Buffer, RawFrame
 from polaris_relay.runtime.tasks import TaskSet
 
 logger = logging.getLogger(__name__)
@@ -56,14 +57,14 @@ class UploadStreamServer:
         if request.transport is not None:
             connection = socket.socket(fileno=os.dup(request.transport.get_extra_info("socket").fileno()))
             request.transport.abort()  # Sends nothing, not even `response`.
-            stream = _UploadStream(EncryptedSocket(connection, stream_secret, is_dialer=False))
+            stream = _UploadStream(FrameSocket(connection, *create_codecs(stream_secret, is_dialer=False)))
             self._tasks.start_task(stream.receive_files(self._store_file))
         return response
 
 
 class _UploadStream:
-    def __init__(self, encrypted_socket: EncryptedSocket) -> None:
-        self._socket = encrypted_socket
+    def __init__(self, frame_socket: FrameSocket) -> None:
+        self._socket = frame_socket
         self._socket.set_timeout(_SILENCE_TIMEOUT_S)
         self._executor = ThreadPoolExecutor(1, "upload")
         self._loop = asyncio.get_running_loop()

@@ -24,7 +24,8 @@ from polaris_relay.model.credentials import (
 )
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.generations import GenerationTable
-from polaris_relay.runtime.framing import FrameDecoder, create_stream_secret
+from polaris_relay.runtime.encryption import create_stream_secret
+from polaris_relay.runtime.framing import FrameDecoder
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport import sockets
 from polaris_relay.transport.capacity import MAX_STREAM_COUNT

@@ -17,8 +17,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from polaris_relay.model.errors import ProtocolError
-from polaris_relay.runtime.encrypted_socket import detach_tls, interrupt_calls, set_kernel_timeout
-from polaris_relay.runtime.framing import create_codecs
+from polaris_relay.runtime.blocking_sockets import detach_tls, interrupt_calls, set_kernel_timeout
+from polaris_relay.runtime.encryption import create_codecs
 from polaris_relay.transport.frames import Frame, consume_bytes, encode_frame
 from polaris_relay.transport.stream import READ_BUDGET_BYTES, SocketStream, StreamCallbacks
 

@@ -7,8 +7,9 @@ import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from polaris_relay.model.errors import ProtocolError
-from polaris_relay.runtime import framing
-from polaris_relay.runtime.framing import PREFIX, TAG_BYTES, RawFrame, create_codecs, create_stream_secret
+from polaris_relay.runtime import encryption, framing
+from polaris_relay.runtime.encryption import TAG_BYTES, create_codecs, create_stream_secret
+from polaris_relay.runtime.framing import PREFIX, RawFrame
 
 SECRET = bytes(range(32))
 FRAMES = [RawFrame(b"head-0", b"payload-0", 7), RawFrame(b"head-1", b"payload-1", 8), RawFrame(b"head-2")]
@@ -49,7 +50,7 @@ def test_frames_round_trip_in_reads_of_any_size(read_bytes):
 )
 @pytest.mark.parametrize("limit", [("MAX_RECORDS_PER_KEY", 3), ("MAX_BYTES_PER_KEY", 29)])
 def test_records_follow_the_documented_format_and_key_schedule(monkeypatch, is_dialer, label, limit):
-    monkeypatch.setattr(framing, *limit)
+    monkeypatch.setattr(encryption, *limit)
     secret = expand_secret(SECRET, label)
     first, second = (AESGCM(expand_secret(each, b"key")) for each in (secret, expand_secret(secret, b"next")))
     prefixes = [PREFIX.pack(1, 6, 9, 7), PREFIX.pack(1, 6, 9, 8), PREFIX.pack(1, 6, 0, 0)]
@@ -66,7 +67,7 @@ def test_records_follow_the_documented_format_and_key_schedule(monkeypatch, is_d
 
 
 def test_receiver_follows_key_changes(monkeypatch):
-    monkeypatch.setattr(framing, "MAX_BYTES_PER_KEY", 250_000)
+    monkeypatch.setattr(encryption, "MAX_BYTES_PER_KEY", 250_000)
     frames = [RawFrame(b"head", os.urandom(size)) for size in (100_000, 0, 70_000, 200_000, 1) * 4]
     assert decrypt_stream(b"".join(encrypt_frames(frames))) == (frames, False)
 
@@ -110,7 +111,7 @@ def test_truncated_frame_is_not_delivered():
     "sizes", [(0, 0), (framing.MAX_HEADER_BYTES + 1, 0), (1, framing.MAX_PAYLOAD_BYTES + 1)]
 )
 def test_sizes_are_checked_before_allocation(monkeypatch, sizes):
-    monkeypatch.setattr(framing, "_allocate_memory", lambda size: pytest.fail(f"allocated: size={size}"))
+    monkeypatch.setattr(framing, "allocate_frame_memory", lambda size: pytest.fail(f"allocated: size={size}"))
     assert decrypt_stream(PREFIX.pack(1, *sizes, 0)) == ([], True)
 
 

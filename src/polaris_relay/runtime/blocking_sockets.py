@@ -1,4 +1,4 @@
-"""A blocking socket that carries encrypted frames.
+"""Blocking sockets that carry frames.
 
 The kernel waits inside each call, so a frame costs a fixed number of round trips of the interpreter lock,
 however many packets it takes. Python's own timeouts would take the lock after every partial transfer.
@@ -10,7 +10,7 @@ import ssl
 import struct
 
 from polaris_relay.model.errors import ProtocolError
-from polaris_relay.runtime.framing import RawFrame, create_codecs
+from polaris_relay.runtime.framing import FrameDecoder, FrameEncoder, RawFrame
 
 _TIMEVAL = struct.Struct("ll")
 
@@ -34,12 +34,12 @@ def interrupt_calls(connection: socket.socket) -> None:
         socket.socket.shutdown(connection, socket.SHUT_RDWR)
 
 
-class EncryptedSocket:
+class FrameSocket:
     """One thread at a time may send, and one may receive. After an exception, close the socket."""
 
-    def __init__(self, connection: socket.socket, stream_secret: bytes, *, is_dialer: bool) -> None:
+    def __init__(self, connection: socket.socket, encoder: FrameEncoder, decoder: FrameDecoder) -> None:
         self.connection = connection
-        self._encoder, self._decoder = create_codecs(stream_secret, is_dialer=is_dialer)
+        self._encoder, self._decoder = encoder, decoder
         self._timeout_s = 0.0
         connection.setblocking(True)
 
