@@ -8,6 +8,7 @@ import asyncio
 import json
 import math
 import os
+import pickle
 import time
 from pathlib import Path
 from typing import Annotated
@@ -42,6 +43,19 @@ ConfigOption = Annotated[Path, typer.Option()]
 def list_host_detectors(detector_count, host_index, host_count):
     owners = (rank_positions(interleave_index(index), host_count)[0] for index in range(detector_count))
     return [index for index, owner in enumerate(owners) if owner == host_index]
+
+
+def load_frames(directory, sky, detectors):
+    """Return the reference's paths and the exposures, which are generated only if `directory` lacks them."""
+    cache_path = directory / "frames.pickle"
+    if not cache_path.exists():
+        options = {"detectors": detectors, "thread_count": os.cpu_count()}
+        reference_paths = sky.write_reference(directory / "reference", **options)
+        frames = [
+            sky.write_exposure(directory / str(index), index, **options) for index in range(FRAME_POOL_SIZE)
+        ]
+        cache_path.write_bytes(pickle.dumps((reference_paths, frames)))
+    return pickle.loads(cache_path.read_bytes())
 
 
 async def fetch_batch(gateways, image_id):
@@ -82,11 +96,8 @@ def run_camera(
     cluster = load_config(config)
     sky = SyntheticSky(PROFILES[profile], seed)
     detectors = list_host_detectors(detector_count, host_index, host_count)
-    options = {"detectors": detectors, "thread_count": os.cpu_count()}
-    reference_paths = sky.write_reference(directory / "reference", **options)
-    frames = [
-        sky.write_exposure(directory / str(index), index, **options) for index in range(FRAME_POOL_SIZE)
-    ]
+    frame_directory = directory / f"{profile}-{seed}-{detector_count}-{host_index}-of-{host_count}"
+    reference_paths, frames = load_frames(frame_directory, sky, detectors)
     files = [DeclaredFile(f"D{index:03}.fits.fz", True, f"D{index:03}") for index in range(detector_count)]
     reference_id = f"sky-{seed}-{detector_count}"
 

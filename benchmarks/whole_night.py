@@ -26,6 +26,7 @@ from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import get_gateway_access
 from polaris_relay.model.api import Milestone, SiteStatus
+from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.config_file import load_config
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
@@ -77,16 +78,25 @@ async def submit_image(client, operator, image_id, field, frame, readout_time):
     print_record("trace", image_id=image_id, ages_s=ages)
 
 
-async def record_batches(cluster, frames_by_image_id):
+async def record_batches(cluster, operator, frames_by_image_id):
     gateways = GatewayPool(*get_gateway_access(cluster))
+    summaries = await operator.list_objects("base", ObjectKind.IMAGE)
+    publishers = {item.object_key.object_id: item.batch.processing_site for item in summaries if item.batch}
     scores = {}
     for image_id, frame in frames_by_image_id.items():
         results = (await fetch_batch(gateways, image_id)).results
         key = frame.paths[0], tuple((result.detector, result.detections) for result in results)
         if key not in scores:
             scores[key] = await asyncio.to_thread(score_results, results, frame.truth)
-        alert_count = sum(result.alert_count for result in results)
-        print_record("batch", image_id=image_id, alert_count=alert_count, **vars(scores[key]))
+        detectors = [result.detector for result in results if result.status is DetectorStatus.OK]
+        print_record(
+            "batch",
+            image_id=image_id,
+            alert_count=sum(result.alert_count for result in results),
+            processing_site=publishers.get(image_id),
+            has_each_detector_once=len(detectors) == len(results) and detectors == sorted(frame.truth),
+            **vars(scores[key]),
+        )
     await gateways.close()
 
 
@@ -132,7 +142,7 @@ def run_camera(
             with contextlib.suppress(TimeoutError):  # The verification then reports the missing copies.
                 await asyncio.wait_for(status_task, DRAIN_TIMEOUT_S)
             await asyncio.gather(
-                record_batches(cluster, {image_id: frame for image_id, _, frame, _ in images}),
+                record_batches(cluster, operator, {image_id: frame for image_id, _, frame, _ in images}),
                 *(record_verification(operator, site) for site in cluster.sites),
             )
 
@@ -143,9 +153,9 @@ def group_processes_by_parent():
     children_by_parent = defaultdict(list)
     for directory in PROC_DIRECTORY.glob("[0-9]*"):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            children_by_parent[(directory / "stat").read_text().rpartition(")")[2].split()[1]].append(
-                directory
-            )
+            state, parent_pid = (directory / "stat").read_text().rpartition(")")[2].split()[:2]
+            if state != "Z":  # A zombie has no memory map to read.
+                children_by_parent[parent_pid].append(directory)
     return children_by_parent
 
 
@@ -163,6 +173,12 @@ def measure_pss_mib(process_directory):
     return round(int(match[1]) / 1024, 1)
 
 
+def measure_cpu_s(process_directory):
+    """Return the user and system time of all threads of a process."""
+    fields = (process_directory / "stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def record_node_resources(process_directory, children_by_parent, config_path):
     match (process_directory / "cmdline").read_text(errors="replace").split("\0"):
         case [*_, "node", node_name, "--config", node_config, ""]:
@@ -172,6 +188,8 @@ def record_node_resources(process_directory, children_by_parent, config_path):
                     "resources",
                     node=node_name,
                     pid=int(process_directory.name),
+                    core_count=os.cpu_count(),
+                    cpu_s=list(map(measure_cpu_s, directories)),
                     pss_mib=list(map(measure_pss_mib, directories)),
                     descriptor_counts=[len(os.listdir(directory / "fd")) for directory in directories],
                 )
@@ -182,7 +200,7 @@ def record_resources(
     config: Annotated[Path | None, typer.Option(help="Sample only the nodes that use this file.")] = None,
     interval_s: float = 5.0,
 ):
-    """Sample the memory and descriptors of each `polaris node NAME --config PATH`, until interrupted."""
+    """Sample the CPU time, memory and descriptors of each `polaris node` process, until interrupted."""
     while True:
         children_by_parent = group_processes_by_parent()
         for process_directory in PROC_DIRECTORY.glob("[0-9]*"):

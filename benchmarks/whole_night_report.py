@@ -2,11 +2,12 @@
 
 Describe each injected fault with one more line, in any of the files:
 {"kind": "fault", "time": UNIX_TIME, "duration_s": 20, "label": "main relay killed", "is_link": false}
+Add "blocks_path": true if the fault leaves no path from the summit to a processing site.
 """
 
 import itertools
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Annotated, NamedTuple
 
@@ -17,11 +18,13 @@ from polaris_relay.deployment.topology import STANDARD_SITES
 from polaris_relay.model.config import Settings
 
 DEADLINE_S = Settings().deadline_s
+TARGET_P99_S = 5.0
+RELAY_MEMORY_MIB, CORE_MEMORY_MIB = 1024, 64
+"""A relay with its child processes may use the first value, plus the second for each core of its host."""
 WINDOWS = {"first": slice(100), "last": slice(-100, None)}
 SLOWEST_IMAGE_COUNT = 10
 RECOVERY_S = 10.0
 """A slow image is listed with the faults that ended at most this long before its readout."""
-RESOURCE_KEYS = {"memory": "pss_mib", "descriptors": "descriptor_counts"}
 STAGE_COLUMNS = {
     "declared": ("declared", ["summit"]),
     "uploaded": ("last_file", ["summit"]),
@@ -45,7 +48,6 @@ TOLERANCES = {
     "p50 latency": Tolerance(0.1, 0.1),
     # The p99 of 100 images is nearly the time of the one slowest.
     "p99 latency": Tolerance(0.25, 0.5),
-    "memory": Tolerance(0.1, 16),
     "descriptors": Tolerance(0.1, 8),
 }
 
@@ -64,6 +66,16 @@ class Night:
         self.readout_times = np.array([image["readout_time"] for image in self.images])
         self.first_s = self.reduce_deliveries(min, "first_s")
         self.last_s = self.reduce_deliveries(max, "last_s")
+        self.path_up_s = self.last_s - self.measure_blocked_s()
+
+    def measure_blocked_s(self):
+        """Return the seconds without a path between each image's readout and its last delivery."""
+        blocked_s = np.zeros(len(self.images))
+        for fault in self.records["fault"]:
+            if fault.get("blocks_path"):
+                end_times = np.minimum(self.readout_times + self.last_s, fault["time"] + fault["duration_s"])
+                blocked_s += np.maximum(0, end_times - np.maximum(self.readout_times, fault["time"]))
+        return blocked_s
 
     def group_records(self, kind, key):
         groups = defaultdict(list)
@@ -94,8 +106,12 @@ def evaluate_checks(night, subscriber_count):
         "every copy verified": verified_sites == set(STANDARD_SITES),
         "alerts match the injected changes": night.image_count
         == sum(min(batch["completeness"], batch["purity"]) >= MIN_SHARE for batch in batches),
+        "each detector has one result": night.image_count
+        == sum(batch["has_each_detector_once"] for batch in batches),
         "the first and last images do not overlap": night.image_count >= 2 * WINDOWS["first"].stop,
         "99% within the deadline": np.mean(night.last_s <= DEADLINE_S) >= MIN_SHARE,
+        f"p99 within {TARGET_P99_S:g} s while a path is up": np.percentile(night.path_up_s, 99)
+        <= TARGET_P99_S,
     }
 
 
@@ -107,10 +123,13 @@ def is_flat(first, last, tolerance):
 def report_latencies(night):
     """Print the percentiles of the time from readout to the last subscriber, and return their checks."""
     print("alert_count", sum(batch["alert_count"] for batch in night.records["batch"]))
+    print("publishers", dict(Counter(batch["processing_site"] for batch in night.records["batch"])))
+    print(f"images over {TARGET_P99_S:g} s while a path is up:", np.sum(night.path_up_s > TARGET_P99_S))
     print(f"\n{'images':8}{'p50 s':>8}{'p99 s':>8}{'max s':>8}")
     rows = {}
-    for name, window in ({"all": slice(None)} | WINDOWS).items():
-        rows[name] = np.percentile(night.last_s[window], [50, 99, 100])
+    series = {"all": night.last_s, "path up": night.path_up_s}
+    for name, values in (series | {name: night.last_s[window] for name, window in WINDOWS.items()}).items():
+        rows[name] = np.percentile(values, [50, 99, 100])
         print(f"{name:8}" + "".join(f"{value:8.2f}" for value in rows[name]))
     return {
         f"{name} flat": is_flat(rows["first"][index], rows["last"][index], TOLERANCES[name])
@@ -168,29 +187,36 @@ def describe_restarts(night, samples):
 def report_resources(night):
     """Print a row for each node with its child processes, and return the checks.
 
-    Subscribers move between gateways with their sockets and buffers, so only the gateways' sum is judged.
+    Subscribers move between gateways with their sockets, so the gateways' descriptors are not judged. Neither
+    are those of a node whose host was absent in one of the two windows.
     """
     samples_by_node = night.group_records("resources", "node")
-    rows = {
-        node: np.array([summarize_samples(night, samples, key) for key in RESOURCE_KEYS.values()])
-        for node, samples in sorted(samples_by_node.items())
-    }
-    if gateways := [node for node in rows if "gateway" in node]:
-        rows["all gateways"] = sum(rows[node] for node in gateways)
-    checks = {f"{name} flat": bool(rows) for name in RESOURCE_KEYS}
+    memory_results, descriptor_results = [], []
     print(f"\n{'':18}{'PSS, MiB':>21}{'descriptors':>27}")
     print(f"{'node':18}" + f"{'first':>7}{'last':>7}{'max':>7}{'':6}" * 2, "restarted at minute")
-    for node, summaries in rows.items():
-        cells = ""
-        for name, (first, last, maximum) in zip(RESOURCE_KEYS, summaries, strict=True):
-            has_failed = node not in gateways and not is_flat(first, last, TOLERANCES[name])
-            checks[f"{name} flat"] &= not has_failed
-            cells += f"{first:7.0f}{last:7.0f}{maximum:7.0f}{' FAIL' if has_failed else '':6}"
-        print(
-            f"{node:18}{cells}",
-            describe_restarts(night, samples_by_node[node]) if node in samples_by_node else "",
+    for node, samples in sorted(samples_by_node.items()):
+        samples.sort(key=lambda sample: sample["time"])
+        memory = summarize_samples(night, samples, "pss_mib")
+        descriptors = summarize_samples(night, samples, "descriptor_counts")
+        is_memory_ok = is_descriptor_count_ok = True
+        if "relay" in node:
+            is_memory_ok = memory[-1] <= RELAY_MEMORY_MIB + CORE_MEMORY_MIB * samples[0]["core_count"]
+            memory_results.append(is_memory_ok)
+        if "gateway" not in node and not np.isnan(descriptors).any():
+            is_descriptor_count_ok = is_flat(*descriptors[:2], TOLERANCES["descriptors"])
+            descriptor_results.append(is_descriptor_count_ok)
+        cells = "".join(
+            f"{first:7.0f}{last:7.0f}{maximum:7.0f}{'' if is_ok else ' FAIL':6}"
+            for (first, last, maximum), is_ok in (
+                (memory, is_memory_ok),
+                (descriptors, is_descriptor_count_ok),
+            )
         )
-    return checks
+        print(f"{node:18}{cells}", describe_restarts(night, samples))
+    return {
+        "relay memory within its limit": bool(memory_results) and all(memory_results),
+        "descriptors flat": bool(descriptor_results) and all(descriptor_results),
+    }
 
 
 def plot_night(night, output_path):
@@ -205,6 +231,7 @@ def plot_night(night, output_path):
     latency_axes.plot(minutes, night.last_s, ".", markersize=4, label="last subscriber")
     latency_axes.plot(minutes, night.first_s, ".", markersize=2, color="gray", label="first subscriber")
     latency_axes.axhline(DEADLINE_S, color="black", linestyle="--", linewidth=1, label="deadline")
+    latency_axes.axhline(TARGET_P99_S, color="green", linestyle=":", linewidth=1, label="p99 target")
     latency_axes.set(yscale="log", ylabel="Seconds from readout to alerts")
     ticks = [0.5, 1, 2, 5, 10, 20, 60]
     latency_axes.set_yticks(ticks, map(str, ticks))
