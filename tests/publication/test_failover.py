@@ -40,6 +40,19 @@ def test_base_proposes_at_the_threshold_and_not_before_when_main_has_no_result()
     assert cluster.get_counters(BASE)["failovers_timeout"] == 1
 
 
+def test_base_does_not_wait_during_the_hold_down_and_main_publishes_after_it():
+    cluster = RecordingCluster()
+    results = cluster.network.add_filter(ProcessResults, destination=MAIN)
+    assert cluster.publish_image()[0] == "base"
+    cluster.scheduler.advance_clock(8.0)
+    site, latency_s = cluster.publish_image()
+    assert site == "base" and latency_s < 1.0
+    assert cluster.get_counters(BASE)["failovers_recent_timeout"] == 1
+    cluster.network.release_filter(results)
+    cluster.scheduler.advance_clock(4.0)
+    assert cluster.publish_image()[0] == "main"
+
+
 @pytest.mark.parametrize(("main_delay_s", "expected_site"), [(4.5, "main"), (60.0, "base")])
 def test_image_that_is_slow_at_both_sites_fails_over_only_if_main_is_much_slower(main_delay_s, expected_site):
     cluster = RecordingCluster()

@@ -9,6 +9,7 @@ _FAILOVER_DESCRIPTIONS = {
     "unreachable": "{site} was unreachable",
     "slow_route": "the route to {site} was too slow",
     "timeout": "{site} did not publish within the failover threshold",
+    "recent_timeout": "{site} had just missed the failover threshold for another image",
 }
 """By the value of `publication.failover.FailoverReason`."""
 

@@ -11,12 +11,16 @@ _RECOVERY_S = 2.0
 """After an outage, streams need about this long to connect and to leave slow start."""
 _MAX_EXTENSION_THRESHOLDS = 2
 """Bounds the wait of a standby site that has no result of its own."""
+_HOLD_DOWN_S = 15.0
+"""Images that start this soon after one that timed out do not wait for the primary, which is probably still
+behind. It is shorter than the camera's cadence. See journal/failover-threshold.md."""
 
 
 class FailoverReason(enum.StrEnum):
     UNREACHABLE = "unreachable"
     SLOW_ROUTE = "slow_route"
     TIMEOUT = "timeout"
+    RECENT_TIMEOUT = "recent_timeout"
 
 
 class FailoverPolicy:
@@ -28,6 +32,7 @@ class FailoverPolicy:
         self._was_primary_live = False
         self._outage_time = -math.inf
         """When the primary was last unreachable, not counting the time before it first answered."""
+        self._hold_down_end_time = -math.inf
 
     def handle_tick(self, now: float) -> None:
         if self._replicas.has_majority(self._primary_site):
@@ -65,8 +70,12 @@ class FailoverPolicy:
     def find_reason(
         self, image_bytes: int, start_time: float, deadline: float, now: float
     ) -> FailoverReason | None:
-        """Return why the standby site should propose now, or None if it should wait for the primary."""
+        """Return why the standby site should propose now, or None if it should wait for the primary.
+
+        A TIMEOUT starts the hold-down. A RECENT_TIMEOUT does not extend it, so the primary is tried again.
+        """
         if now >= deadline:
+            self._hold_down_end_time = max(self._hold_down_end_time, start_time + _HOLD_DOWN_S)
             return FailoverReason.TIMEOUT
         transfer_s = estimate_transfer_s(
             self._config, self._replicas.peers.view, self._standby_site, self._primary_site, image_bytes
@@ -75,7 +84,9 @@ class FailoverPolicy:
             return FailoverReason.UNREACHABLE
         if start_time < self._outage_time + _RECOVERY_S:
             return FailoverReason.UNREACHABLE
-        return FailoverReason.SLOW_ROUTE if start_time + transfer_s > deadline else None
+        if start_time + transfer_s > deadline:
+            return FailoverReason.SLOW_ROUTE
+        return FailoverReason.RECENT_TIMEOUT if start_time < self._hold_down_end_time else None
 
     def update_reason(self, reason: FailoverReason) -> FailoverReason:
         """The links of a failing site go down one after another, which at first looks like a slow route."""
