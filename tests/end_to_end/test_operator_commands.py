@@ -65,7 +65,7 @@ def test_corrupt_copy_is_skipped_by_fetch_and_repaired_after_verify(cluster, tmp
     assert read_files(tmp_path) == expected
     result = cluster.run_command("verify", "--site", "main", "--image", "first", "--json")
     assert result.returncode == 1
-    problem = {"subject": "image/first", "problem": "corrupt", "file_names": [path.name]}
+    problem = {"subject": "image/first", "problem": "corrupt", "file_names": [path.name], "cause": None}
     assert json.loads(result.stdout)["sites"]["main"]["problems"] == [problem]
     cluster.wait_for_archive("first")
     assert path.read_bytes() == expected[path.name]

@@ -104,3 +104,18 @@ def test_kcat_reads_the_exported_keys(cluster, kafka_address):
     command = ["kcat", "-C", "-e", "-b", kafka_address, "-t", "polaris-alerts", "-f", r"%k\n"]
     keys = subprocess.check_output(command, text=True, timeout=TIMEOUT_S).splitlines()
     assert sorted(keys) == sorted(index_alerts(read_batches(cluster)))
+
+
+def test_self_describing_packets_decode_without_a_schema(cluster, kafka_address):
+    token = cluster.read_output("token", "issue", "broker", "--broker").strip()
+    options = ("--packets", "--self-describing", "--token", token, "--no-follow")
+    cluster.read_output("export", "kafka", "--bootstrap-servers", kafka_address, *options)
+    alerts = {}
+    for message in consume_messages(kafka_address):
+        assert dict(message.headers())["_format"] == b"avro"
+        (packet,) = fastavro.reader(io.BytesIO(message.value()))
+        for name in ("cutoutScience", "cutoutTemplate", "cutoutDifference"):
+            assert fits.getdata(io.BytesIO(packet.pop(name))).ndim == 2
+        assert alerts.setdefault(message.key().decode(), packet) is packet
+    assert alerts
+    assert alerts == index_alerts(read_batches(cluster))

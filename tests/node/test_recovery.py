@@ -194,7 +194,7 @@ async def test_base_keeps_alerting_after_a_restart_and_a_dead_relay_during_an_oc
     await observatory.wait_for_copies("image")
 
 
-async def test_partial_image_names_the_missing_file_and_archives_the_straggler(start_observatory):
+async def test_partial_image_names_the_missing_file_and_publishes_it_later(start_observatory):
     observatory = await start_observatory(seal_timeout_s=5.0)
     declaration = create_declaration(ObjectKey(ObjectKind.IMAGE, "image"), observatory.paths)
     declaration = await observatory.ingest.declare_object(declaration)
@@ -207,7 +207,10 @@ async def test_partial_image_names_the_missing_file_and_archives_the_straggler(s
 
     await observatory.ingest_image("image")
     await observatory.wait_for_copies("image")
-    assert (await observatory.operator.get_site_status("main")).batch_count == 1
+    (late_result,) = (await observatory.wait_for_batch("main", "image+supp1")).decode_batch().results
+    assert (late_result.detector, late_result.status) == ("D000", DetectorStatus.OK)
+    assert (await observatory.wait_for_batch("main", "image")).digest == batch.digest
+    assert (await observatory.operator.get_site_status("main")).batch_count == 2
 
 
 async def test_corruption_of_the_only_copy_fails_one_detector_and_is_never_reported_saved(start_observatory):

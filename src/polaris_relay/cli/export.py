@@ -8,6 +8,7 @@ import typer
 from polaris_relay.cli import gateway_options as gateway
 from polaris_relay.cli.batch_formats import format_batch_table
 from polaris_relay.cli.options import OptionalConfigOption, create_app
+from polaris_relay.client.kafka_messages import MessageFormat
 from polaris_relay.client.subscriber import Subscriber
 from polaris_relay.model.errors import InvalidInputError, PolarisError
 
@@ -34,6 +35,12 @@ def export_to_kafka(
     schema_id: Annotated[
         int | None, typer.Option(min=0, max=2**31 - 1, help="Prefix each value with this Schema Registry ID.")
     ] = None,
+    has_cutouts: Annotated[
+        bool, typer.Option("--packets", help="Add each alert's three cutouts. Needs a broker token.")
+    ] = False,
+    is_self_describing: Annotated[
+        bool, typer.Option("--self-describing", help="Make each value an Avro file with its schema.")
+    ] = False,
     config_path: OptionalConfigOption = None,
     urls: gateway.UrlsOption = None,
     token: gateway.TokenOption = None,
@@ -45,12 +52,13 @@ def export_to_kafka(
 ) -> None:
     """Write one Avro message per alert, keyed by alert ID, with the cursor in the same transaction."""
     if importlib.util.find_spec("confluent_kafka") is None:
-        raise PolarisError("the Kafka export needs confluent-kafka: pip install 'polaris-relay[kafka]'")
+        raise PolarisError("the Kafka export needs confluent-kafka: install the extra `kafka`")
     from polaris_relay.client.kafka_export import KafkaExporter
 
     access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
     properties = {"bootstrap.servers": bootstrap_servers} | dict(map(_parse_property, assignments or []))
-    KafkaExporter(topic, properties, schema_id).export_batches(
+    message_format = MessageFormat(schema_id, has_cutouts=has_cutouts, is_self_describing=is_self_describing)
+    KafkaExporter(topic, properties, message_format).export_batches(
         lambda cursor: Subscriber(
             *access, filter=filter_expression, start=start, cursor=cursor, follow=follow
         ),

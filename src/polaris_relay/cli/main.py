@@ -4,12 +4,13 @@ Command NAME is the typer application `app` of module `polaris_relay.cli.NAME`. 
 is imported, so that no command pays for another's dependencies.
 """
 
-import importlib
+import importlib.util
 import sys
 from typing import Annotated
 
 import typer
 
+from polaris_relay import __version__
 from polaris_relay.cli.options import create_app
 from polaris_relay.model.errors import PolarisError, RetryableError, get_first_error
 
@@ -43,11 +44,14 @@ RETRYABLE_EXIT_STATUS = 75
 """EX_TEMPFAIL of sysexits.h: the same command may succeed later."""
 
 
+def _list_commands() -> list[str]:
+    """Return the installed commands. The distribution polaris-relay-client has only the subscriber's."""
+    return [name for name in COMMAND_SUMMARIES if importlib.util.find_spec(f"polaris_relay.cli.{name}")]
+
+
 def _print_version(is_requested: bool) -> None:
     if is_requested:
-        from importlib.metadata import version
-
-        typer.echo(f"polaris {version('polaris-relay')}")
+        typer.echo(f"polaris {__version__}")
         raise typer.Exit
 
 
@@ -63,13 +67,13 @@ def _create_root_app() -> typer.Typer:
     ) -> None:
         """Polaris Relay: custody transfer of telescope images and exactly-once alert delivery."""
 
-    for name, summary in COMMAND_SUMMARIES.items():
-        app.add_typer(typer.Typer(), name=name, help=summary)
+    for name in _list_commands():
+        app.add_typer(typer.Typer(), name=name, help=COMMAND_SUMMARIES[name])
     return app
 
 
 def _run_command(arguments: list[str]) -> None:
-    if arguments and arguments[0] in COMMAND_SUMMARIES:
+    if arguments and arguments[0] in _list_commands():
         module = importlib.import_module(f"polaris_relay.cli.{arguments[0]}")
         module.app(args=arguments[1:], prog_name=f"polaris {arguments[0]}")
     else:

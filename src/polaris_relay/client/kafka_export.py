@@ -20,8 +20,8 @@ from confluent_kafka.admin import AdminClient
 from confluent_kafka.cimpl import NewTopic
 
 from polaris_relay.client.alert_batch import AlertBatch
+from polaris_relay.client.kafka_messages import MessageFormat, Records
 from polaris_relay.client.subscriber import Subscriber
-from polaris_relay.model.alerts import ALERT_SCHEMA
 from polaris_relay.model.errors import PolarisError
 
 logger = logging.getLogger(__name__)
@@ -65,13 +65,15 @@ def _is_handshake_error(error: KafkaError) -> bool:
 class KafkaExporter:
     """Writes alerts to `topic`, and cursors to partition 0 of the compacted topic `topic`.cursor."""
 
-    def __init__(self, topic: str, properties: Mapping[str, str], schema_id: int | None = None) -> None:
-        """`properties` go to librdkafka. `schema_id` selects the Confluent Schema Registry wire format."""
+    def __init__(
+        self, topic: str, properties: Mapping[str, str], message_format: MessageFormat | None = None
+    ) -> None:
+        """`properties` go to librdkafka."""
         self._topic = topic
         self._cursor_topic = f"{topic}.cursor"
         self._exporter_id = f"polaris-export-{topic}"
         self._properties: dict[str, Any] = {"log_level": 2, **properties}
-        self._value_prefix = b"" if schema_id is None else b"\x00" + schema_id.to_bytes(4, "big")
+        self._format = message_format or MessageFormat()
         self._has_connected = False
 
     def export_batches(
@@ -85,8 +87,8 @@ class KafkaExporter:
             try:
                 producer = self._open_producer()
                 with open_subscriber(self._read_cursor()) as subscriber:
-                    for batch in subscriber:
-                        self._commit_batch(producer, batch)
+                    for batch, records in self._format.read_batches(subscriber):
+                        self._commit_batch(producer, batch, records)
                         on_commit(batch)
                 return
             except KafkaException as exception:
@@ -151,15 +153,12 @@ class KafkaExporter:
                 )
         return cursor.decode(errors="replace") if cursor else None
 
-    def _commit_batch(self, producer: Producer, batch: AlertBatch) -> None:
-        headers: dict[str, str | bytes | None] = {
-            "schema": ALERT_SCHEMA["name"],
-            "image_id": batch.image_id,
-            "late": "true" if batch.late else "false",
-        }
+    def _commit_batch(self, producer: Producer, batch: AlertBatch, records: Records) -> None:
+        headers = self._format.create_headers(batch)
         producer.begin_transaction()
-        for alert_id, record in batch.split_records():
-            _produce_message(producer, self._topic, self._value_prefix + record, alert_id, headers=headers)
+        for alert_id, record in records:
+            value = self._format.encode_value(record)
+            _produce_message(producer, self._topic, value, alert_id, headers=headers)
         _produce_message(producer, self._cursor_topic, batch.cursor.encode(), "cursor", partition=0)
         producer.commit_transaction(_COMMIT_TIMEOUT_S)
 

@@ -137,6 +137,17 @@ class AsyncSubscriber(AsyncClient):
                     yielded_ids.add(event.alert_id)
                     yield event
 
+    async def stream_packet_batches(self) -> AsyncGenerator[tuple[AlertBatch, list[Packet]], None]:
+        """Like `stream_packets`, but yield each batch together with all its packets."""
+        packets_by_image: dict[str, dict[str, Packet]] = defaultdict(dict)
+        async with contextlib.aclosing(self._read_stream(stream.PACKET_STREAM_PATH)) as events:
+            async for event in events:
+                if isinstance(event, BatchDelivery):
+                    packets = packets_by_image.pop(event.envelope.image_id, {})
+                    yield AlertBatch.from_delivery(event), list(packets.values())
+                else:
+                    packets_by_image[parse_alert_id(event.alert_id)[0]][event.alert_id] = event
+
     async def commit_cursor(self) -> None:
         """Mark the latest batch as handled and sync `cursor_file`. Call this before `break`."""
         if (cursor := self._uncommitted_cursor) is not None:
@@ -223,6 +234,9 @@ class Subscriber(BlockingClient[AsyncSubscriber]):
 
     def stream_packets(self) -> Iterator[Packet]:
         return self._iterate_blocking(self._async_client.stream_packets())
+
+    def stream_packet_batches(self) -> Iterator[tuple[AlertBatch, list[Packet]]]:
+        return self._iterate_blocking(self._async_client.stream_packet_batches())
 
     def _iterate_blocking(self, generator: AsyncGenerator[T, None]) -> Iterator[T]:
         async def get_next_item() -> T | None:

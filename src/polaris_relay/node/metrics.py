@@ -1,12 +1,12 @@
 """Renders a node's status as Prometheus metrics. docs/operations.md lists them."""
 
 from collections.abc import Iterator, Sequence
-from importlib.metadata import version
 
 from cryptography import x509
 from prometheus_client import Gauge, Histogram, Info, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
+from polaris_relay import __version__
 from polaris_relay.health.problems import HealthProblem, ProblemKind
 from polaris_relay.model.api import LinkStatus, NodeStatus, SiteStatus
 from polaris_relay.model.config import ClusterConfig, NodeRole
@@ -40,7 +40,7 @@ _CHANNEL_GAUGES = {
 
 def record_process_metrics(config: ClusterConfig, node_name: str) -> None:
     """Set the metrics that are constant for the life of the process."""
-    _NODE_INFO.info({"version": version("polaris-relay")})
+    _NODE_INFO.info({"version": __version__})
     _DEADLINE.set(config.cluster.deadline_s)
     for name in (node_name, CA_NAME):
         certificate = x509.load_pem_x509_certificate(get_certificate_path(config, name).read_bytes())

@@ -27,7 +27,6 @@ class ImageRecord(msgspec.Struct):
     """When the summit confirmed the ingest."""
     saved_s: float | None = None
     """When the summit reported the image as saved."""
-    failover_reason: str | None = None
     fewest_sites: list[str] | None = None
     """The smallest set of sites that was seen with every file on disk, from `saved_s` on."""
     was_discarded_unsaved: bool = False
@@ -36,6 +35,7 @@ class ImageRecord(msgspec.Struct):
     """By site, when every file was first seen on disk."""
     verified_sites: list[str] = []
     """Sites whose files equalled the camera's at the end of the run."""
+    failover_reason: str | None = None
     missed_count: int | None = None
     """Significant injected changes that have no alert."""
     completeness: float | None = None

@@ -1,0 +1,65 @@
+"""The forms in which the Kafka export writes an alert: with or without cutouts, and how it is framed."""
+
+import io
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import fastavro
+import msgspec
+
+from polaris_relay.client.alert_batch import AlertBatch
+from polaris_relay.client.subscriber import Subscriber
+from polaris_relay.model.alerts import ALERT_SCHEMA, PACKET_SCHEMA, Packet
+from polaris_relay.model.avro import SYNC_MARKER, encode_long
+from polaris_relay.model.errors import InvalidInputError
+
+Records = Iterable[tuple[str, bytes]]
+"""The ID and the Avro record of each alert."""
+
+_PARSED_PACKET_SCHEMA = fastavro.parse_schema(PACKET_SCHEMA)
+
+
+def _encode_packet(packet: Packet) -> tuple[str, bytes]:
+    output = io.BytesIO()
+    fields = msgspec.to_builtins(packet, builtin_types=[bytes])
+    fastavro.schemaless_writer(output, _PARSED_PACKET_SCHEMA, fields)
+    return packet.alert_id, output.getvalue()
+
+
+def _encode_container_header(schema: dict[str, Any]) -> bytes:
+    output = io.BytesIO()
+    fastavro.writer(output, schema, [], sync_marker=SYNC_MARKER)
+    return output.getvalue()
+
+
+class MessageFormat:
+    def __init__(
+        self, schema_id: int | None = None, *, has_cutouts: bool = False, is_self_describing: bool = False
+    ) -> None:
+        """`schema_id` selects the Schema Registry's framing, and `is_self_describing` an Avro container."""
+        if schema_id is not None and is_self_describing:
+            raise InvalidInputError("a self-describing message contains its schema, so it has no schema ID")
+        schema = PACKET_SCHEMA if has_cutouts else ALERT_SCHEMA
+        self._has_cutouts = has_cutouts
+        self._is_self_describing = is_self_describing
+        self._prefix = b"" if schema_id is None else b"\x00" + schema_id.to_bytes(4, "big")
+        self._headers = {"schema": schema["name"]}
+        if is_self_describing:
+            self._prefix = _encode_container_header(schema) + encode_long(1)
+            self._headers["_format"] = "avro"  # hop-client selects its decoder by this header.
+
+    def read_batches(self, subscriber: Subscriber) -> Iterator[tuple[AlertBatch, Records]]:
+        if self._has_cutouts:
+            for batch, packets in subscriber.stream_packet_batches():
+                yield batch, map(_encode_packet, packets)
+        else:
+            for batch in subscriber:
+                yield batch, batch.split_records()
+
+    def create_headers(self, batch: AlertBatch) -> dict[str, str]:
+        return self._headers | {"image_id": batch.image_id, "late": "true" if batch.late else "false"}
+
+    def encode_value(self, record: bytes) -> bytes:
+        if self._is_self_describing:
+            return b"".join((self._prefix, encode_long(len(record)), record, SYNC_MARKER))
+        return self._prefix + record
