@@ -26,6 +26,8 @@ _MIN_STARTUP_GAIN = 2 * 256
 _SO_MAX_PACING_RATE = 47
 _UNLIMITED_PACING_RATE = 2**32 - 1
 _MIN_PACING_BYTES_PER_S = 32 * 1024
+_MIN_LINK_PACING_BYTES_PER_S = 500_000
+"""Below this rate, delayed acknowledgements look like a queue, which would keep a low limit low."""
 
 _FRESH_PACING_GAIN = 1.3
 _OVERFLOW_PACING_GAIN = 1.05
@@ -38,6 +40,8 @@ _UNDERUSED_SAMPLE_COUNT = 6
 _RATE_SAMPLE_COUNT = 10
 """Spans the slow start that follows a retransmission timeout, whose retransmissions look like loss."""
 _OVERFLOW_SAMPLE_COUNT = 3
+_RECOVERY_SAMPLE_COUNT = 12
+"""After a cut, TCP's rate and round trip describe its recovery, not the link, for this many samples."""
 _GAIN_GROWTH = 0.15
 """For each consecutive underused sample, so a channel takes over a sibling's share in three round trips."""
 _STALE_LIMIT_SAMPLE_COUNT = 12
@@ -90,7 +94,8 @@ def classify_load(samples: list[TcpStatistics], previous_sent_count: int) -> Lin
 class LoadTracker:
     """The load of a link over samples of one channel, a round trip apart. Sans-I/O."""
 
-    def __init__(self) -> None:
+    def __init__(self, partner_count: int = 1) -> None:
+        self._min_pacing_limit = _MIN_LINK_PACING_BYTES_PER_S / partner_count
         self.max_delivery_rate = 0.0
         """In bytes per second. Zero where TCP does not see the link."""
         self.sample_time = -math.inf
@@ -98,7 +103,7 @@ class LoadTracker:
         self._recent_rates: deque[float] = deque(maxlen=_RATE_SAMPLE_COUNT)
         self.has_overflowed = False
         """Whether the link's queue has overflowed in this session, and since its last lasting underuse."""
-        self._sent_count = self._underused_count = self._blocked_count = 0
+        self._sent_count = self._underused_count = self._blocked_count = self._recovery_count = 0
         self._is_backlogged = self._has_blocked = False
         """Whether transfers have waited throughout the current sample, and at any time in it."""
 
@@ -128,7 +133,10 @@ class LoadTracker:
         had_blocked, self._has_blocked = self._has_blocked, False
         delivery_rate = sum(sample.delivered_bytes for sample in samples) / (now - previous_time)
         if not delivery_rate:
-            return 0  # The baseline, or a cut link.
+            if previous_time > -math.inf and had_blocked:
+                self._recovery_count = _RECOVERY_SAMPLE_COUNT
+            return 0
+        is_recovering, self._recovery_count = self._recovery_count > 0, max(self._recovery_count - 1, 0)
         is_paced = self._pacing_limit < _MAX_PACING_GAIN * delivery_rate
         load = self._classify_sample(samples, delivery_rate, is_paced=is_paced)
         self._sent_count = sum(sample.sent_segments for sample in samples)
@@ -140,7 +148,7 @@ class LoadTracker:
         # Light traffic has too few segments to tell overflow from random loss.
         is_loaded = was_backlogged or 2 * delivery_rate > self.max_delivery_rate
         if load in (LinkLoad.LOSSY, LinkLoad.OVERFLOWING) and is_loaded:
-            self._handle_overflow(load)
+            self._handle_overflow(load, is_recovering=is_recovering)
         else:
             growth = self._compute_growth(load) if was_backlogged and is_paced else 0.0
             if had_blocked and self._blocked_count > _STALE_LIMIT_SAMPLE_COUNT:
@@ -162,14 +170,15 @@ class LoadTracker:
             return LinkLoad.FULL  # With no queue and a rising rate, the loss is random.
         return LinkLoad.UNDERUSED if load is LinkLoad.SHORT_QUEUE and not is_paced else load
 
-    def _handle_overflow(self, load: LinkLoad) -> None:
+    def _handle_overflow(self, load: LinkLoad, *, is_recovering: bool) -> None:
         self.has_overflowed, self._blocked_count = True, 0
+        if is_recovering and self._pacing_limit < math.inf:
+            return
         if load is LinkLoad.LOSSY:
-            self._pacing_limit = _LOSSY_PACING_GAIN * max(self._recent_rates)
+            limit = _LOSSY_PACING_GAIN * max(self._recent_rates)
         else:
-            self._pacing_limit = _OVERFLOW_PACING_GAIN * max(
-                list(self._recent_rates)[-_OVERFLOW_SAMPLE_COUNT:]
-            )
+            limit = _OVERFLOW_PACING_GAIN * max(list(self._recent_rates)[-_OVERFLOW_SAMPLE_COUNT:])
+        self._pacing_limit = max(limit, self._min_pacing_limit)
 
 
 class CongestionControl:

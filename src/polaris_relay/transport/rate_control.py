@@ -99,7 +99,7 @@ class _StreamTimes:
 class BbrRateController(RateController):
     def __init__(self, monitor: LinkMonitor, estimator: CapacityEstimator, partner_count: int) -> None:
         super().__init__(monitor, estimator, partner_count, uses_bbr=True)
-        self._load = LoadTracker()
+        self._load = LoadTracker(self._partner_count)
         self._times: weakref.WeakKeyDictionary[Stream, _StreamTimes] = weakref.WeakKeyDictionary()
 
     @property
@@ -135,7 +135,7 @@ class BbrRateController(RateController):
         if rtt_s <= LONG_RTT_S:
             if self._load.max_delivery_rate:
                 # A short channel takes no samples, so those from a congested start would limit it for good.
-                self._load = LoadTracker()
+                self._load = LoadTracker(self._partner_count)
                 self._limit_streams(streams, priority, stream_count=1)
             return
         if state is SenderState.BLOCKED:
