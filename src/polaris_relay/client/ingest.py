@@ -39,6 +39,7 @@ from polaris_relay.model.credentials import get_key_path
 from polaris_relay.model.errors import InvalidInputError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import scale_retry_interval
+from polaris_relay.model.scheduling import is_within_deadline
 
 logger = logging.getLogger(__name__)
 
@@ -112,7 +113,7 @@ class AsyncIngestClient(AsyncClient):
         self.journal = IngestJournal(get_journal_path(config, journal_directory))
         self.config = config
         self._unfinished_file_count = 0
-        self._deadline_s = config.cluster.deadline_s
+        self._settings = config.cluster
         self._scheduler = UploadScheduler()
         self._declarations: FIFOCache[ObjectKey, Declaration] = FIFOCache(_MAX_REMEMBERED_DECLARATIONS)
         """The results of `declare_object`, which `wait_for_milestone` repeats."""
@@ -304,7 +305,9 @@ class AsyncIngestClient(AsyncClient):
         key, exposure = declaration.object_key, declaration.exposure
         if key.kind is ObjectKind.IMAGE and exposure.is_calibration:
             upload_class = UploadClass.CALIBRATION
-        elif key.kind is ObjectKind.IMAGE and time.time() - exposure.readout_time < self._deadline_s:
+        elif key.kind is ObjectKind.IMAGE and is_within_deadline(
+            time.time() - exposure.readout_time, self._settings
+        ):
             upload_class = UploadClass.FRESH
         else:
             upload_class = UploadClass.BULK

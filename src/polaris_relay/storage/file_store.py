@@ -10,8 +10,6 @@ import time
 from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 
-from cachetools import FIFOCache
-
 from polaris_relay.model.block_digests import Buffer
 from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, Refusal, Urgency
 from polaris_relay.model.durable import create_directory, open_descriptor
@@ -19,6 +17,7 @@ from polaris_relay.model.errors import CorruptDataError, PolarisError, Retryable
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.ranges import RangeSet
+from polaris_relay.model.scheduling import ReadoutTracker
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import Share, ShareClaims, ShareRule, StorageFault
 from polaris_relay.runtime.tasks import TaskSet
@@ -35,7 +34,6 @@ from polaris_relay.storage.thread_pools import PoolName, ThreadPools
 
 MAINTENANCE_INTERVAL_S = 1.0
 _RESERVE_BYTES = 4 * 1024**2
-_MAX_TRACKED_READOUTS = 256
 _PATH_LOOKUP_ORDER = -1.0
 """Below the default `order`, so that a pipeline run does not wait for queued chunk reads."""
 
@@ -60,7 +58,7 @@ class FileStore:
         self._pools = pools
         self._small_files = SmallFileWriter(self._store)
         self._cache = self._store.forwarding_cache
-        self._readouts: FIFOCache[ObjectKey, float] = FIFOCache(_MAX_TRACKED_READOUTS)
+        self._readouts: ReadoutTracker[ObjectKey] = ReadoutTracker()
         self._tasks = TaskSet(is_essential=True)
 
     @classmethod
@@ -129,7 +127,7 @@ class FileStore:
         pool, order = PoolName.BULK_WRITE, 0.0
         if chunk.urgency is Urgency.FRESH:
             pool = PoolName.URGENT_WRITE
-            order = self._readouts.setdefault(chunk.file.object_key, time.monotonic() - chunk.age_s)
+            order = self._readouts.record_readout(chunk.file.object_key, time.monotonic() - chunk.age_s)
         is_small = chunk.file.block_count == 1 and not is_needed_for_alerts(chunk.urgency)
         custody = await self._pools.submit_item(
             pool,
