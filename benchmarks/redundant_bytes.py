@@ -55,7 +55,7 @@ async def measure_frames(directory: Path, arguments: argparse.Namespace) -> None
             await asyncio.sleep(LINK_PROBE_DURATION_S + index * arguments.cadence_s)
             image_id, readout_time = f"image-{index}", time.time()
             await client.ingest_image(
-                paths, image_id, is_calibration=True, wait=Milestone.DISTRIBUTED, timeout_s=300
+                paths, image_id, is_calibration=False, wait=Milestone.DISTRIBUTED, timeout_s=300
             )
             line = image_id
             for site in ("base", "main", "archive"):

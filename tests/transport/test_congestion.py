@@ -52,3 +52,25 @@ def test_stale_limit_rises_if_bursts_shorter_than_a_sample_wait_for_it(is_blocke
         tracker.add_sample([sample], now)
     limit = tracker.get_pacing_limit(is_fresh=False)
     assert limit > 10e6 if is_blocked else limit == pytest.approx(1.05e6)
+
+
+def test_slow_recovery_from_a_cut_does_not_lower_the_limit() -> None:
+    tracker = LoadTracker()
+    for now, sample in enumerate((OVERFLOW, OVERFLOW, CUT, *[OVERFLOW._replace(delivered_bytes=10_000)] * 6)):
+        tracker.mark_blocked()
+        tracker.add_sample([sample], now)
+    assert tracker.get_pacing_limit(is_fresh=False) == pytest.approx(1.05e6)
+
+
+def test_one_loss_among_a_few_segments_is_not_overflow() -> None:
+    tracker = LoadTracker()
+    for now in range(5):
+        tracker.add_sample([TcpStatistics(7, 1, 0.04, 10_000)], now)
+    assert not tracker.has_overflowed
+
+
+def test_limit_has_a_floor_that_the_partners_share() -> None:
+    tracker = LoadTracker(partner_count=2)
+    for now in range(5):
+        tracker.add_sample([OVERFLOW._replace(delivered_bytes=10_000)], now)
+    assert tracker.get_pacing_limit(is_fresh=False) == 250_000
