@@ -4,7 +4,8 @@ Mock ledgers feed real gateway nodes at main and base, and every subscriber star
 
 1. The live subscribers connect, which gives the CPU time of a connection.
 2. The replaying subscribers connect and start on the stored batches, one of which is crowded.
-3. A live batch is committed and main's gateways are killed or paused. Further live batches follow.
+3. A live batch is committed and main's gateways are killed, paused, or throttled so that they stay current
+   but deliver slowly. Further live batches follow.
 4. Main's gateways start again, and the subscribers return.
 
 Every delivery is checked against its digest and its filter's oracle.
@@ -37,6 +38,7 @@ ALERT_COUNT, CROWDED_ALERT_COUNT = 10_000, 40_000
 STORED_AGE_S = 3600.0
 FAULT_DELAY_S = 0.05
 """From the commit of the first live batch to the fault."""
+THROTTLE_PAUSE_S, THROTTLE_RUN_S = 0.2, 0.01
 
 
 def create_filters(options: argparse.Namespace) -> list[LoadFilter]:
@@ -95,10 +97,28 @@ class StormRun:
 
     async def inject_fault(self) -> None:
         await asyncio.sleep(FAULT_DELAY_S)
+        if self.options.fault == "throttle":
+            await self.throttle_main()
+            return
         for gateway in self.main_gateways.values():
             gateway.pause()
         if self.options.fault == "kill":
             await asyncio.gather(*(gateway.kill() for gateway in self.main_gateways.values()))
+
+    async def throttle_main(self) -> None:
+        """Record how many subscribers remain at main after each live batch."""
+        counts = self.result["at_main_after_each_batch"] = []
+        start_time = time.monotonic()
+        for index in range(self.options.images):
+            while time.monotonic() < start_time + (index + 0.95) * self.options.interval_s:
+                for gateway in self.main_gateways.values():
+                    gateway.pause()
+                await asyncio.sleep(THROTTLE_PAUSE_S)
+                for gateway in self.main_gateways.values():
+                    gateway.resume()
+                await asyncio.sleep(THROTTLE_RUN_S)
+            logs = [log for load in self.loads for log in await load.collect_logs()]
+            counts.append(sum(log.gateway_url in self.main_urls for log in logs))
 
     async def restart_main(self) -> None:
         """Record the time from the start until every gateway of main has answered /healthz."""
@@ -200,7 +220,7 @@ async def run_benchmark(options: argparse.Namespace) -> list[str]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--fault", choices=("kill", "pause"), default="kill")
+    parser.add_argument("--fault", choices=("kill", "pause", "throttle"), default="kill")
     parser.add_argument("--subscribers", type=int, default=15_000)
     parser.add_argument("--replay-fraction", type=float, default=2 / 3)
     parser.add_argument("--filters", type=int, default=5000, help="distinct filters")
