@@ -4,9 +4,7 @@ import gc
 import itertools
 import random
 import sys
-import tracemalloc
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -14,7 +12,6 @@ from polaris_relay.custody.placement import Placement
 from polaris_relay.custody.relay.core import RelayCore
 from polaris_relay.custody.relay.sender import RECONNECTION_GRACE_S, RESUMPTION_TIMEOUT_S
 from polaris_relay.model.custody_messages import (
-    Chunk,
     CustodyQuery,
     CustodySignal,
     FileCustody,
@@ -108,30 +105,6 @@ def test_archive_relay_references_a_stored_file_only_while_it_is_fresh(urgency, 
     gc.collect()
     reference_counts = sys.getrefcount(chunk.file), sys.getrefcount(chunk.forwarding)
     assert reference_counts == initial_reference_counts
-
-
-def test_queued_files_share_their_common_values():
-    core, outbox = create_core(OWNER)
-    template, _ = SampleFile().create_chunk()
-    messages = []
-    for image_index, index in itertools.product(range(50), repeat=2):
-        key = ObjectKey(ObjectKind.IMAGE, f"image-{image_index}")
-        file = replace(template.file, object_key=key, name=f"D{index}.fits")
-        reference = replace(file, object_key=ObjectKey(ObjectKind.REFERENCE, "sky"))
-        task = DetectorTask(file, reference, f"D{index}", "builtin-1", Exposure(image_index, "field", "r"))
-        messages.append(
-            msgspec.msgpack.encode(replace(template, file=file, forwarding=Forwarding(index, task)))
-        )
-    tracemalloc.start()
-    try:
-        for message in messages:
-            chunk = msgspec.msgpack.decode(message, type=Chunk)
-            core.handle_chunk_stored("summit-relay-0", chunk, FileCustody(chunk.file, chunk.blocks), 0.0, 0.0)
-            take_messages(core, outbox, CustodySignal, 0.0)
-        allocated_bytes, _ = tracemalloc.get_traced_memory()
-    finally:
-        tracemalloc.stop()
-    assert allocated_bytes / len(messages) < 1000
 
 
 def test_requested_tasks_share_their_reference_file():

@@ -2,7 +2,6 @@
 
 from cachetools import LRUCache
 
-from polaris_relay.custody.interning import intern_manifest
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Manifest
@@ -75,5 +74,5 @@ class ManifestIndex:
         return manifests
 
     def _cache_manifest(self, manifest: Manifest) -> Manifest:
-        interned = self._cache[manifest.sequence] = intern_manifest(manifest)
-        return interned
+        self._cache[manifest.sequence] = manifest
+        return manifest

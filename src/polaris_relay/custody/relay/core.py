@@ -10,7 +10,6 @@ import random
 from cachetools import FIFOCache
 from msgspec.structs import replace
 
-from polaris_relay.custody.interning import intern_file_key
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody
 from polaris_relay.custody.relay.ledger_group import LedgerGroup
 from polaris_relay.custody.relay.link_reservation import LinkReservation
@@ -173,6 +172,10 @@ class RelayCore:
         queue = self._sender.queues.get(peer)
         return None if queue is None or self._reservation.is_reserved(peer) else queue.get_pending_priority()
 
+    def is_forwarded(self, chunk: Chunk) -> bool:
+        """Return whether a received chunk will be sent on once it is stored."""
+        return chunk.forwarding is not None and self._sender.has_downstream_sites
+
     def list_pending_peers(self) -> list[str]:
         return [peer for peer in self._sender.queues if self.get_pending_priority(peer) is not None]
 
@@ -236,5 +239,5 @@ class RelayCore:
 
         for file in query.files:
             if peer not in (peers := self._querying_peers.get(file, ())):
-                self._querying_peers[intern_file_key(file)] = (*peers, peer)
+                self._querying_peers[file] = (*peers, peer)
         self._instructions.append(LookUpCustody(query.files, send_signal, query.accepts_transit))

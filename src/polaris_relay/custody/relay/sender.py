@@ -9,7 +9,6 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
-from polaris_relay.custody.interning import intern_file_key, intern_forwarding
 from polaris_relay.custody.placement import Placement
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody, VerifyFile
 from polaris_relay.custody.relay.transfer_queue import Transfer, TransferQueue
@@ -92,6 +91,10 @@ class FileSender:
         self._deferred_requests: list[_DeferredRequest] = []
         self._suspect_files: dict[FileKey, None] = {}
 
+    @property
+    def has_downstream_sites(self) -> bool:
+        return bool(self._downstream_sites)
+
     def push_file(
         self,
         custody: FileCustody,
@@ -101,13 +104,13 @@ class FileSender:
         now: float,
     ) -> None:
         """Forward the blocks in `custody` to every downstream site."""
-        file = intern_file_key(custody.file)
+        file = custody.file
         push = self._pushes.get(file)
         is_new = push is None
         if push is None:
             if self._is_archive and not self._downstream_sites and not order.is_fresh:
                 return  # Only a fresh file gains from a detour that opens later.
-            forwarding, expiry_time = intern_forwarding(forwarding, file), now + self._push_lifetime_s
+            expiry_time = now + self._push_lifetime_s
             push = self._pushes[file] = _Push(forwarding, order, expiry_time, (origin_site,))
         push.available |= custody.blocks
         self._route_push(file, push, now, is_new=is_new)
@@ -245,7 +248,7 @@ class FileSender:
     def _queue_files(self, queue: TransferQueue, files: dict[FileKey, SchedulingKey], now: float) -> None:
         for file, claimed in files.items():
             order = self._urgencies.rank_object(file.object_key, claimed, now)
-            queue.add_transfer(Transfer(intern_file_key(file), order, file.all_blocks))
+            queue.add_transfer(Transfer(file, order, file.all_blocks))
 
     def _find_request_queue(self, target: str, now: float) -> TransferQueue | None:
         site = self._config.nodes[target].site

@@ -15,7 +15,6 @@ from typing import NamedTuple, Protocol
 
 from cachetools import FIFOCache
 
-from polaris_relay.custody.interning import intern_manifest
 from polaris_relay.custody.placement import Placement
 from polaris_relay.custody.relay.instructions import ConfirmShare, DeleteFiles, Instruction, LoadManifest
 from polaris_relay.custody.relay.ledger_group import LedgerGroup
@@ -123,7 +122,7 @@ class ShareReporter:
             self._outbox.send(ledger, self._create_report())
         elif key not in self._running_deletions and now >= self._retry_times.get(query.query_id, now):
             self._record_query(ledger, query, now)
-            manifest = intern_manifest(query.manifest)
+            manifest = query.manifest
             candidates = self._list_candidate_shares(manifest, query.absent_relays)
             callback = partial(self._send_share, ledger, key, query.query_id)
             self._instructions.append(ConfirmShare(manifest, query.verify, candidates, callback))

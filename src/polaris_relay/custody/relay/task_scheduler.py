@@ -7,7 +7,6 @@ from functools import partial
 
 from cachetools import FIFOCache
 
-from polaris_relay.custody.interning import intern_task
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody, RunTask
 from polaris_relay.custody.relay.urgency import UrgencyTracker
 from polaris_relay.model.batch import DetectorResult
@@ -62,7 +61,6 @@ class TaskScheduler:
     def start_task(self, task: DetectorTask, readout_monotonic: float, now: float) -> None:
         order = self._rank_image(task.image_key, readout_monotonic, now)
         if task not in self._unfinished and task not in self._results:
-            task = intern_task(task)
             self._unfinished.add(task)
             run = RunTask(task, order, partial(self._handle_outcome, task, order.readout_monotonic))
             heapq.heappush(self._queue, (run.order, next(self._arrival_indexes), run))
@@ -76,7 +74,7 @@ class TaskScheduler:
 
     def handle_request(self, ledger: str, request: ProcessRequest, sent_time: float, now: float) -> None:
         unstarted: dict[FileKey, DetectorTask] = {}
-        for task in map(intern_task, request.tasks):
+        for task in request.tasks:
             if task in self._results:
                 self._unsent[ledger][task] = self._results[task]
             elif task not in self._unfinished:
