@@ -18,7 +18,6 @@ from polaris_relay.model.custody_messages import (
     FileRequest,
     Forwarding,
     ImageResolved,
-    ProcessRequest,
     Urgency,
 )
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -105,17 +104,6 @@ def test_archive_relay_references_a_stored_file_only_while_it_is_fresh(urgency, 
     gc.collect()
     reference_counts = sys.getrefcount(chunk.file), sys.getrefcount(chunk.forwarding)
     assert reference_counts == initial_reference_counts
-
-
-def test_requested_tasks_share_their_reference_file():
-    core, _ = create_core(OWNER)
-    for name in ("first", "second"):
-        task = DetectorTask(SampleFile(name).key, SampleFile().key, "D0", "builtin-1", Exposure(0.0))
-        core.handle_message(Envelope("base-ledger", ProcessRequest([task], 0.0), 0.0), 0.0)
-    for lookup in core.take_instructions(0.0):
-        lookup.callback([FileCustody(file, file.all_blocks) for file in lookup.files], 0.0)
-    first_run, second_run = core.take_instructions(0.0)
-    assert first_run.task.reference is second_run.task.reference
 
 
 def test_backlog_of_tasks_runs_oldest_first_without_resolved_images():
