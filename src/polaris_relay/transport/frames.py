@@ -30,6 +30,10 @@ class Hello(_Header, frozen=True, tag=0):
     stream_secret: bytes | None = None
     """If set, TLS ends with this frame, and all later frames are encrypted with keys that derive from it."""
 
+    def __repr__(self) -> str:
+        """Omit `stream_secret`, so that no log line or traceback can contain it."""
+        return f"Hello(link={self.link!r}, session_id={self.session_id}, is_control={self.is_control})"
+
 
 class Feedback(_Header, frozen=True, tag=1):
     """Heartbeat and acknowledgement. Every field but the two ID lists is a snapshot of the sender's state."""
