@@ -9,7 +9,9 @@ def read_cpu_time(pid: int) -> float:
     """Return the user and system seconds of process `pid` and of its running children."""
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     cpu_s = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-    for child_pid in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
-        with contextlib.suppress(FileNotFoundError):
-            cpu_s += read_cpu_time(int(child_pid))
+    for children_path in Path(f"/proc/{pid}/task").glob("*/children"):  # Any thread can be the parent.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            for child_pid in children_path.read_text().split():
+                with contextlib.suppress(FileNotFoundError):
+                    cpu_s += read_cpu_time(int(child_pid))
     return cpu_s

@@ -50,7 +50,7 @@ async def prepare_transfer(
         gateways_per_site=0,
         worker_count=1,
         topology=topology_path,
-        edit_config=_remove_other_routes,
+        edit_config=remove_other_routes,
     )
     async with (
         LocalCluster(workload.run_directory / "cluster", options) as cluster,
@@ -78,7 +78,7 @@ async def prepare_transfer(
         )
 
 
-def _remove_other_routes(config: ClusterConfig) -> ClusterConfig:
+def remove_other_routes(config: ClusterConfig) -> ClusterConfig:
     return replace(
         config,
         sites={name: site for name, site in config.sites.items() if name != "archive"},
