@@ -7,7 +7,7 @@ import logging
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.runtime.framing import create_stream_secret
+from polaris_relay.runtime.encryption import create_stream_secret
 from polaris_relay.transport.frames import Hello
 from tests.polling import wait_until
 from tests.transport.harness import PRIMARY, MeshNode, create_chunk, create_payload
