@@ -89,6 +89,7 @@ class GatewayPool:
         self._probes: dict[str, asyncio.Task[Heartbeat]] = {}
         """The latest status request to each gateway."""
         self._hold_down_time = 0.0
+        self._standby_url = ""
         self._session: aiohttp.ClientSession | None = None
         self._connected_urls: set[str] = set()
         """The gateways that have ever answered."""
@@ -178,6 +179,7 @@ class GatewayPool:
         has_left_site = self._preferred_url in standby_urls
         delay_s = random.uniform(*(_FAILBACK_INTERVAL_RANGE_S if has_left_site else _STANDBY_DELAY_RANGE_S))
         while standby_url := next((url for url in self.urls if url in standby_urls), None):
+            self._standby_url = standby_url
             self.promote_url(standby_url)
             self.promote_url(active_url)
             await asyncio.sleep(delay_s)
@@ -210,7 +212,8 @@ class GatewayPool:
         poll_count, interval_s = 0, _PROBE_INTERVAL_S
         while True:
             # A known gateway that is slow is probably busy, and handshakes with its siblings would add load.
-            stagger_s = _MAX_PROBE_INTERVAL_S if urls[0] in self._connected_urls else _REQUEST_STAGGER_S
+            is_known = urls[0] in self._connected_urls or urls[0] == self._standby_url
+            stagger_s = _MAX_PROBE_INTERVAL_S if is_known else _REQUEST_STAGGER_S
             with contextlib.suppress(PolarisError):
                 url, status = await _race_requests(urls, self._fetch_status, stagger_s=stagger_s)
                 if status.is_current:
