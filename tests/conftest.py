@@ -14,6 +14,23 @@ from polaris_relay.testbed.cluster_config import ClusterOptions
 
 StartCluster = Callable[..., Awaitable[LocalCluster]]
 
+TESTS_DIRECTORY = Path(__file__).parent
+SLOW_PATHS = (
+    "dashboard/",
+    "deployment/",
+    "end_to_end/",
+    "health/test_delivery_outages.py",
+    "health/test_displays.py",
+    "node/",
+    "pipeline/test_pool.py",
+    "simulation/test_schedules.py",
+    "simulation/test_sealing.py",
+    "testbed/test_cluster_command.py",
+    "testbed/test_precompilation.py",
+    "testbed/test_scenario.py",
+)
+SLOW_FIXTURES = {"gateway", "start_cluster", "start_observatory"}
+
 
 @pytest.fixture
 async def start_cluster(tmp_path: Path) -> AsyncIterator[StartCluster]:
@@ -37,3 +54,12 @@ async def tiny_cluster(start_cluster: StartCluster) -> LocalCluster:
 def pytest_xdist_auto_num_workers() -> int:
     """A test cluster runs about 30 processes, so each pytest worker gets several cores."""
     return max(1, min(8, len(os.sched_getaffinity(0)) // 4))
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
+    """Mark the tests that start nodes or browsers, or that run long simulations."""
+    for item in items:
+        path = item.path.relative_to(TESTS_DIRECTORY).as_posix()
+        if path.startswith(SLOW_PATHS) or SLOW_FIXTURES.intersection(item.fixturenames):
+            item.add_marker(pytest.mark.slow)

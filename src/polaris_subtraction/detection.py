@@ -215,6 +215,11 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
         warning = f"the reference shows no source, so all {is_change.sum()} sources are reported as changes"
     is_near_limit = ~is_change & (2 * np.abs(scores) > residuals[: len(x)])
     near_peaks = np.array([x, y, scores, threshold * noise])[:, is_near_limit]
+    if is_change.any() and not _MIN_APERTURE_CORRECTION < aperture_correction < _MAX_APERTURE_CORRECTION:
+        warning = warning or (
+            "psfFlux and magnitude may be wrong: the stars' profile is far from a Gaussian, and "
+            f"aperture_correction={aperture_correction:g} is at its limit"
+        )
     warning = warning or _describe_small_changes(difference, match, near_peaks, cell_noise.min(), settings)
     columns = np.array([x, y, scores * flux_per_score, noise * flux_per_score])[:, is_change]
     if not match.is_measured or match.psf_variance.min() < _MIN_TRUSTED_PSF_VARIANCE:

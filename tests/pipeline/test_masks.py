@@ -182,3 +182,12 @@ def test_flux_is_right_in_a_field_that_has_hot_pixels_and_no_stars(tmp_path, sig
     frames = observe_sources([source], 1, sigma=sigma) + hot_pixels, observe_sources([], 2) + hot_pixels
     (detection,) = detect_in_arrays(tmp_path, *frames[::sign])
     assert detection["psfFlux"] == pytest.approx(sign * source[2], rel=0.05)
+
+
+@pytest.mark.parametrize(("halo_fraction", "reason_count"), [(0, 0), (3, 1)])
+def test_profile_that_the_aperture_correction_cannot_follow_is_named(tmp_path, halo_fraction, reason_count):
+    halos = render_gaussians(SIDE, STARS * (1, 1, halo_fraction), 6)
+    frames = observe_sources([*STARS, TRANSIENT], 1) + halos, observe_sources(STARS, 2) + halos
+    result = process_files(*write_pair(tmp_path, *frames)).result
+    assert result.alert_count >= 1
+    assert sum("aperture_correction=1.5" in problem.reason for problem in result.problems) == reason_count

@@ -16,6 +16,7 @@ from polaris_relay.model.errors import PolarisError, RetryableError, get_first_e
 
 COMMAND_SUMMARIES = {
     "demo": "Run all sites locally and play link failures.",
+    "sample": "Write synthetic FITS files to try the other commands with.",
     "ingest": "Submit an image, or watch a camera's output directory.",
     "abandon": "Give up the missing files of a partial image.",
     "reference": "Add, list and retire reference images.",

@@ -1,1 +1,62 @@
-"""Ingest, subscriber and operator client libraries."""
+"""The public Python interface: clients for cameras, subscribers and operators, with their values and errors.
+
+Each name is imported on first use, so that no command pays for the libraries of another client.
+"""
+
+import importlib
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from polaris_relay.client.alert_batch import AlertBatch as AlertBatch
+    from polaris_relay.client.ingest import AsyncIngestClient as AsyncIngestClient
+    from polaris_relay.client.ingest import IngestClient as IngestClient
+    from polaris_relay.client.operator import AsyncOperatorClient as AsyncOperatorClient
+    from polaris_relay.client.subscriber import AsyncSubscriber as AsyncSubscriber
+    from polaris_relay.client.subscriber import Subscriber as Subscriber
+    from polaris_relay.model.alerts import ALERT_SCHEMA as ALERT_SCHEMA
+    from polaris_relay.model.alerts import Alert as Alert
+    from polaris_relay.model.alerts import Packet as Packet
+    from polaris_relay.model.api import Declaration as Declaration
+    from polaris_relay.model.api import DeclaredFile as DeclaredFile
+    from polaris_relay.model.api import Milestone as Milestone
+    from polaris_relay.model.config_file import load_config as load_config
+    from polaris_relay.model.errors import AuthenticationError as AuthenticationError
+    from polaris_relay.model.errors import ConflictError as ConflictError
+    from polaris_relay.model.errors import InvalidInputError as InvalidInputError
+    from polaris_relay.model.errors import NotFoundError as NotFoundError
+    from polaris_relay.model.errors import PolarisError as PolarisError
+    from polaris_relay.model.errors import RetryableError as RetryableError
+    from polaris_relay.model.identifiers import ObjectKey as ObjectKey
+    from polaris_relay.model.identifiers import ObjectKind as ObjectKind
+    from polaris_relay.model.manifest import Exposure as Exposure
+
+_NAMES_BY_MODULE = {
+    "client.alert_batch": ("AlertBatch",),
+    "client.ingest": ("AsyncIngestClient", "IngestClient"),
+    "client.operator": ("AsyncOperatorClient",),
+    "client.subscriber": ("AsyncSubscriber", "Subscriber"),
+    "model.alerts": ("ALERT_SCHEMA", "Alert", "Packet"),
+    "model.api": ("Declaration", "DeclaredFile", "Milestone"),
+    "model.config_file": ("load_config",),
+    "model.errors": (
+        "AuthenticationError",
+        "ConflictError",
+        "InvalidInputError",
+        "NotFoundError",
+        "PolarisError",
+        "RetryableError",
+    ),
+    "model.identifiers": ("ObjectKey", "ObjectKind"),
+    "model.manifest": ("Exposure",),
+}
+
+
+def __getattr__(name: str) -> object:
+    for module, names in _NAMES_BY_MODULE.items():
+        if name in names:
+            return getattr(importlib.import_module(f"polaris_relay.{module}"), name)
+    raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+
+
+def __dir__() -> list[str]:
+    return [name for names in _NAMES_BY_MODULE.values() for name in names]
