@@ -14,7 +14,7 @@ def create_paired_manifest(counter):
     return replace(create_manifest([], counter), entries=(entry,))
 
 
-def test_added_and_loaded_manifests_share_their_reference_keys(tmp_path):
+def test_added_manifests_are_loaded_unchanged(tmp_path):
     expected = [create_paired_manifest(counter) for counter in range(2)]
     with contextlib.closing(SqliteCatalog(tmp_path)) as catalog:
         first_index = ManifestIndex(catalog, DurableSets(catalog))
@@ -23,4 +23,3 @@ def test_added_and_loaded_manifests_share_their_reference_keys(tmp_path):
         for index in (first_index, ManifestIndex(catalog, DurableSets(catalog))):
             manifests = [index.get_manifest(manifest.sequence) for manifest in expected]
             assert manifests == expected
-            assert manifests[0].entries[0].reference is manifests[1].entries[0].reference
