@@ -3,7 +3,12 @@
 import pytest
 
 from polaris_relay.model.custody_messages import ProcessResults
-from polaris_relay.model.publication_messages import BatchAdvertisement, BatchTransfer, VoterHeartbeat
+from polaris_relay.model.publication_messages import (
+    BatchAdvertisement,
+    BatchTransfer,
+    SiblingVoteRequest,
+    VoterHeartbeat,
+)
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
 from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
 
@@ -103,6 +108,22 @@ def test_unrecovered_sibling_of_a_dead_host_votes_on_new_images():
     cluster.advance_past_failover()
     cluster.publish_image([BASE_GATEWAY])
     assert not cluster.ledgers["summit-ledger-1"].machine.publisher.is_recovered
+
+
+def test_site_that_cannot_vote_does_not_preempt_the_other_two():
+    cluster = RecordingCluster(ledger_count=3)
+    results = cluster.network.add_filter(ProcessResults, destination=MAIN)
+    requests = cluster.network.add_filter(SiblingVoteRequest, source=BASE)
+    cluster.submit_object()
+    cluster.scheduler.advance_clock(1.0)
+    cluster.ledgers["base-ledger-1"].destroy_host()
+    cluster.restart_ledger("base-ledger-2")
+    cluster.scheduler.advance_clock(15.0)
+    cluster.network.filters.remove(requests)
+    cluster.network.release_filter(results)
+    cluster.wait_for_commit()
+    assert cluster.checker.published["image-0"].summary.processing_site == "main"
+    assert not cluster.ledgers["base-ledger-2"].machine.publisher.is_recovered
 
 
 def test_replica_that_cannot_store_batches_gives_up_the_active_role():

@@ -25,6 +25,11 @@ def find_site_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[He
         yield create_problem(ProblemKind.ALERTS_NOT_DELIVERED, site, message)
     if not status.is_recovered and config.sites[site].role is not SiteRole.ARCHIVE:
         message = f"A ledger of {site} has restarted and has not yet recovered its votes"
+        dead = [node.name for node in status.nodes if node.role is NodeRole.LEDGER and not node.is_up]
+        if dead:
+            message += (
+                f". It waits for {' and '.join(dead)}; if that host is gone, run `polaris hosts replace`"
+            )
         yield create_problem(ProblemKind.LEDGER_NOT_RECOVERED, site, message)
     if status.is_full:
         yield create_problem(ProblemKind.DISK_FULL, site, f"Site {site} has no space for its backlog")

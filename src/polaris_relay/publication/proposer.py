@@ -48,6 +48,7 @@ _PRIMARY_BACKOFF_S = 1.0
 """The standby competes only when the primary is slow, so the primary yields for several ocean round trips."""
 _MAX_BACKOFF_S = 16.0
 _MAX_DOUBLINGS = 10
+_MAX_UNANSWERED_COUNT = 3
 _PREFERRED_COORDINATOR_COUNT = 2
 """Two silent replicas suggest that their site cannot vote, so the other site comes before the third."""
 
@@ -123,6 +124,12 @@ class Proposer:
     @property
     def is_accepting(self) -> bool:
         return self._attempt is not None and self._attempt.phase >= Phase.OWN_ACCEPT
+
+    @property
+    def is_unanswered(self) -> bool:
+        """Whether a site has left several requests unanswered, as ineligible replicas do."""
+        attempt = self._attempt
+        return attempt is not None and attempt.request_count > _MAX_UNANSWERED_COUNT
 
     def advance_ballot(
         self, create_value: Callable[[], CommittedBatch] | None, priority: Priority, now: float
@@ -228,6 +235,7 @@ class Proposer:
 
     def _ask_own_site(self, attempt: _Attempt, request: VoteRequest, now: float) -> None:
         node_name = self._replicas.node_name
+        attempt.request_count += 1
         attempt.request_time = now + self._replicas.peers.get_reply_timeout_s(node_name)
         if vote := self._coordinator.start_vote(request, node_name):
             self.handle_vote(node_name, vote, now)
@@ -264,6 +272,7 @@ class Proposer:
             attempt.coordinator = min(coordinators, key=self._silence_counts.__getitem__)
             attempt.is_value_missing = False
         attempt.request_time = now + self._replicas.peers.get_reply_timeout_s(attempt.coordinator)
+        attempt.request_count += 1
         attempt.is_reply_due = True
         return True
 

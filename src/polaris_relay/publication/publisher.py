@@ -41,6 +41,7 @@ logger = logging.getLogger(__name__)
 _FRESH_REQUEST_INTERVAL_S = 0.5
 _LATE_REQUEST_INTERVAL_S = 2.0
 _STAMP_REQUEST_INTERVAL_S = 0.5
+_STAMP_REFRESH_INTERVAL_S = 2.0
 _MAX_COMMITTED_STAMPS = 1024
 
 
@@ -271,9 +272,7 @@ class Publisher:
             self._record_stage(image, "processed")
         elif is_designated and is_hot:
             self._request_results(image, now)
-        if now >= image.stamp_request_time and voter.lacks_stamp(image_id):
-            image.stamp_request_time = now + _STAMP_REQUEST_INTERVAL_S
-            voter.request_stamp(image_id)
+        self._request_stamp(voter, image, now)
         if self._should_propose(voter, image, is_designated=is_designated):
             proposer = voter.get_proposer(image_id)
             create_value = None if image.results.missing_tasks else lambda: self._create_value(image)
@@ -282,6 +281,18 @@ class Publisher:
             )
             if proposer.is_accepting:
                 self._record_stage(image, "proposed")
+
+    def _request_stamp(self, voter: Voter, image: _PendingImage, now: float) -> None:
+        """Ask for the rest of the stamp if this replica needs it, or if another voter seems to."""
+        if now < image.stamp_request_time:
+            return
+        image_id = image.manifest.object_id
+        if voter.lacks_stamp(image_id):
+            image.stamp_request_time = now + _STAMP_REQUEST_INTERVAL_S
+            voter.request_stamp(image_id)
+        elif self.replicas.is_active and voter.get_proposer(image_id).is_unanswered:
+            image.stamp_request_time = now + _STAMP_REFRESH_INTERVAL_S
+            voter.request_stamp(image_id)
 
     def _apply_failover_policy(self, image: _PendingImage, now: float) -> None:
         if image.failover_deadline is None:
@@ -306,9 +317,10 @@ class Publisher:
         the primary's notice would.
         """
         if image.failover_deadline is None:
-            return is_designated
+            return is_designated and voter.can_site_vote(image.manifest.object_id)
         is_summit_live = self.replicas.has_majority(self._config.get_site(SiteRole.SOURCE))
-        return is_summit_live and image.manifest.object_id in voter.accepted_ids
+        image_id = image.manifest.object_id
+        return is_summit_live and image_id in voter.accepted_ids and voter.can_site_vote(image_id)
 
     def _request_results(self, image: _PendingImage, now: float) -> None:
         if now < image.request_time:

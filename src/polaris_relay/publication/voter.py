@@ -35,7 +35,7 @@ from polaris_relay.model.publication_messages import (
 )
 from polaris_relay.publication.acceptor import Acceptor
 from polaris_relay.publication.coordinator import Coordinator
-from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT, list_voters, list_voting_sites
+from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT, list_voters
 from polaris_relay.publication.proposer import Proposer, ProposerContext
 from polaris_relay.publication.recovery import Recovery
 from polaris_relay.publication.release import ManifestReleaser
@@ -72,7 +72,6 @@ class Voter:
         self._outbox = outbox
         self._get_readout_monotonic = get_readout_monotonic
         self._peers = [voter for voter in list_voters(config) if voter != replicas.node_name]
-        self._other_sites = [site for site in list_voting_sites(config) if site != replicas.site]
         self._coordinator = Coordinator(replicas, self.acceptor, outbox)
         self._recovery = Recovery(config, replicas, self.acceptor, batches, replicator, outbox)
         self._context = ProposerContext(config, replicas, self.acceptor, self._coordinator, outbox, rng)
@@ -90,24 +89,26 @@ class Voter:
 
     def is_designated_proposer(self, image_id: str) -> bool:
         """Return whether this is the active replica, or the next one while that may not vote on the image."""
-        stamp = self.acceptor.get_stamp(image_id)
-        for ledger in self._replicas.list_live_ledgers(self._replicas.site):
-            heartbeat = self._replicas.get_heartbeat(ledger)
-            if ledger == self._replicas.node_name or heartbeat is None:
-                return self._replicas.is_active or ledger != self._replicas.get_active_ledger(
-                    self._replicas.site
-                )
-            if heartbeat.is_recovered or grants_eligibility(stamp, heartbeat.incarnation, is_summit=False):
-                break
-        return False
+        replicas = self._replicas
+        first = (self._list_eligible_replicas(image_id) or replicas.list_live_ledgers(replicas.site))[0]
+        is_elected = replicas.is_active or first != replicas.get_active_ledger(replicas.site)
+        return first == replicas.node_name and is_elected
+
+    def can_site_vote(self, image_id: str) -> bool:
+        """Return whether most replicas of this site are live and may vote on the image.
+
+        Otherwise a ballot from here cannot succeed, and its promise would make this replica reject the
+        ballots of the other processing site again and again.
+        """
+        return 2 * len(self._list_eligible_replicas(image_id)) > 1 + len(self._replicas.siblings)
 
     def lacks_stamp(self, image_id: str) -> bool:
         """Return whether a stamp that another voter holds could allow more ballots here."""
-        return not self.acceptor.may_vote(image_id) or not self.acceptor.get_stamp(image_id)
+        is_eligible = self.acceptor.may_vote(image_id) and self.can_site_vote(image_id)
+        return not is_eligible or not self.acceptor.get_stamp(image_id)
 
     def request_stamp(self, image_id: str) -> None:
-        sites = self._other_sites if self._replicas.is_active else []
-        for ledger in (*self._replicas.siblings, *map(self._replicas.get_active_ledger, sites)):
+        for ledger in self._peers if self._replicas.is_active else self._replicas.siblings:
             self._outbox.send(ledger, StampRequest(image_id))
 
     def handle_message(self, envelope: Envelope, now: float) -> str | None:
@@ -158,6 +159,18 @@ class Voter:
         if now >= self._resolution_time:
             self._resolution_time = now + self._config.cluster.link_timeout_s / HEARTBEATS_PER_TIMEOUT
             self._resolve_decisions(now)
+
+    def _list_eligible_replicas(self, image_id: str) -> list[str]:
+        """Return this site's live replicas that may vote on the image, the active one first."""
+        stamp = self.acceptor.get_stamp(image_id)
+
+        def is_eligible(ledger: str) -> bool:
+            heartbeat = self._replicas.get_heartbeat(ledger)
+            if ledger == self._replicas.node_name or heartbeat is None:
+                return self.acceptor.may_vote(image_id)
+            return heartbeat.is_recovered or grants_eligibility(stamp, heartbeat.incarnation, is_summit=False)
+
+        return list(filter(is_eligible, self._replicas.list_live_ledgers(self._replicas.site)))
 
     def _create_notice(self, header: BatchHeader, now: float) -> CommitNotice:
         age_s = self._replicator.get_age_s(header.sequence, now)

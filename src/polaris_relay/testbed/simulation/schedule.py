@@ -18,6 +18,7 @@ from polaris_relay.testbed.simulation.deadline import (
     find_missing_alerts,
     is_reference_unknown_at_base,
 )
+from polaris_relay.testbed.simulation.eligibility import wait_for_decidable_images
 from polaris_relay.testbed.simulation.faults import FaultInjector
 from polaris_relay.testbed.simulation.network import MessageFaults
 from polaris_relay.testbed.simulation.receipt_monitor import ReceiptMonitor
@@ -126,6 +127,8 @@ def _check_progress_without_destroyed_hosts(cluster: SimulatedCluster) -> None:
         "the batch of a new image while hosts are dead",
     )
     cluster.wait_until(lambda: submission.is_finished, "the saved state of a new image while hosts are dead")
+    if not cluster.relays:  # With relays, an image may also wait for files that only dead hosts had.
+        wait_for_decidable_images(cluster)
     dead_sites = {process.site for process in destroyed}
     siblings = [ledger for ledger in cluster.ledgers.values() if ledger.site in dead_sites]
     if not all(ledger.is_destroyed or ledger.machine.publisher.is_recovered for ledger in siblings):
