@@ -79,3 +79,39 @@ had given the value to the third site. In the other, the bug also changed which 
 
 Whole-system schedules with three ledgers found a fault that commit schedules could not: only the active replica
 scrubbed, so bit rot in a passive replica's batch files was never found (5 of 60 schedules).
+
+## A site that could not vote blocked the other two
+
+The promise audit stranded 45 images behind dead hosts, and the rules explain only images without an eligible quorum. We
+gave the simulator that exact oracle. One schedule in 8,000 failed: base had one dead and one ineligible replica, so its
+ballots never left the site, but its own ever higher promise rejected each prepare of main. A rejection is not silence, so
+main never asked the summit. A replica now proposes only while most of its site may vote on the image. Our first guess, that
+a part of the stamp had not spread, fixed nothing in those schedules. We kept its repeated stamp request, because the
+extension otherwise depends on messages that are sent once.
+
+## Measurements
+
+`benchmarks/host_failure.py` at 6c70b90: 60 MB frames, three relays and three gateways a site, packet-level links with MTU
+1500, and all 30 nodes on one otherwise idle 32-core virtual machine with a disk. Each fault was run once.
+
+| Healthy links, median of 10 images, alternating | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| One ledger a site | 1.45 s | 1.44 s | 1.54 s |
+| Three ledgers a site | 1.69 s | 1.56 s | 1.65 s |
+
+Three ledgers cost 0.11 to 0.24 s, which misses the target of 0.1 s. Eight more ledger processes decode every relay report
+on the same cores, and we did not separate that from the extra steps of the vote.
+
+| Latency with 5,000 subscribers | Pause | Restart | Empty disk | Dead for good |
+| --- | --- | --- | --- | --- |
+| A summit host | 2.95 s | 2.95 s | 2.51 s | 4.64 s |
+| A base host | **5.73 s** | **9.72 s** | 3.71 s | 3.95 s |
+| A main host | 3.54 s | **5.99 s** | 3.86 s | 3.82 s |
+| A summit host, in an ocean outage | 1.52 s | 2.29 s | 2.58 s | 4.32 s |
+| A base host, in an ocean outage | 3.81 s | 3.18 s | 2.96 s | 2.55 s |
+
+No ingest failed, and every batch and copy was right. Three faults missed 5 s. Main published all three, after base had
+extended its wait for main, and the virtual machine lost 249 core-seconds to its host during that run. We did not trace them.
+
+After a whole site's restart, its first batch took 4.24 s at the summit, 4.47 s at base and 2.29 s at main, against a target
+of 4 s. At commit 2d1acca, 100,000 commit schedules with mixed site sizes and dead hosts had no violation.

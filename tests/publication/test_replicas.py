@@ -3,12 +3,7 @@
 import pytest
 
 from polaris_relay.model.custody_messages import ProcessResults
-from polaris_relay.model.publication_messages import (
-    BatchAdvertisement,
-    BatchTransfer,
-    SiblingVoteRequest,
-    VoterHeartbeat,
-)
+from polaris_relay.model.publication_messages import BatchAdvertisement, BatchTransfer, VoterHeartbeat
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
 from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
 
@@ -113,13 +108,12 @@ def test_unrecovered_sibling_of_a_dead_host_votes_on_new_images():
 def test_site_that_cannot_vote_does_not_preempt_the_other_two():
     cluster = RecordingCluster(ledger_count=3)
     results = cluster.network.add_filter(ProcessResults, destination=MAIN)
-    requests = cluster.network.add_filter(SiblingVoteRequest, source=BASE)
     cluster.submit_object()
-    cluster.scheduler.advance_clock(1.0)
+    cluster.scheduler.advance_clock(0.5)
     cluster.ledgers["base-ledger-1"].destroy_host()
     cluster.restart_ledger("base-ledger-2")
     cluster.scheduler.advance_clock(15.0)
-    cluster.network.filters.remove(requests)
+    assert cluster.ledgers[BASE].disk.registers["image-0"].promised.site == "main"
     cluster.network.release_filter(results)
     cluster.wait_for_commit()
     assert cluster.checker.published["image-0"].summary.processing_site == "main"
