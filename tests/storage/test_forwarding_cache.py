@@ -3,7 +3,9 @@ import os
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
+from polaris_relay.model.custody_messages import Forwarding
 from polaris_relay.model.identifiers import BLOCK_BYTES
 from polaris_relay.storage.files import chunk_cache
 from tests.polling import wait_until
@@ -11,14 +13,16 @@ from tests.storage.samples import SampleFile
 
 
 async def write_and_cache_chunk(store, chunk, data):
-    store.cache_chunk(chunk, data, await store.write_chunk(chunk, data))
+    store.set_forwarding(True)
+    await store.write_chunk(replace(chunk, forwarding=Forwarding(0, None)), data)
 
 
 async def test_blocks_are_read_from_memory_once_with_any_boundaries(open_store, monkeypatch):
     store, sample = await open_store(), SampleFile(size=6 * BLOCK_BYTES - 1)
     monkeypatch.setattr(chunk_cache, "BLOCK_TIMEOUT_S", 1000)
     for read_range in itertools.combinations(range(7), 2):
-        for written_range in ((4, 6), (0, 2), (1, 4)):
+        await store.delete_files([sample.key])
+        for written_range in ((4, 6), (0, 1), (1, 4)):
             await write_and_cache_chunk(store, *sample.create_chunk(*written_range))
         chunk, data = sample.create_chunk(*read_range)
         with monkeypatch.context() as patch:

@@ -5,7 +5,7 @@ import itertools
 from msgspec.structs import replace
 
 from polaris_relay.model.custody_messages import Urgency
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import BLOCK_BYTES, ObjectKey, ObjectKind
 from tests.storage.samples import SampleFile, store_image
 
 FILE_COUNT = 20
@@ -48,6 +48,15 @@ async def test_bulk_writes_start_after_queued_fresh_writes(open_store, started_c
     writes = [*create_writes("fresh", Urgency.FRESH, 0.0), *create_writes("backlog", Urgency.BACKLOG, 100.0)]
     await write_concurrently(await open_store(), writes, started_calls)
     assert list_image_order(list_started_chunks(started_calls)) == ["fresh", "backlog"]
+
+
+async def test_chunks_of_one_file_leave_threads_to_other_files(open_store, started_calls):
+    large, other = SampleFile(size=FILE_COUNT * BLOCK_BYTES), SampleFile("other")
+    writes = [large.create_chunk(index, index + 1) for index in range(FILE_COUNT)] + [other.create_chunk()]
+    store = await open_store()
+    await started_calls.gather_queued(*itertools.starmap(store.write_chunk, writes))
+    assert list_started_chunks(started_calls).index(writes[-1][0]) == 2
+    assert store.counters["stored_files"] == 2
 
 
 async def test_queued_queries_start_in_ascending_order(open_store, started_calls):

@@ -117,10 +117,10 @@ class RelayDriver:
     async def receive_chunk(self, peer: str, chunk: Chunk, data: ChunkData, sent_time: float) -> None:
         if self._pool and chunk.start_block == 0 and chunk.file.object_key.kind is ObjectKind.IMAGE:
             self._pool.prepare_worker(chunk.file.size)
+        if chunk.forwarding is not None:
+            self._store.set_forwarding(self._core.is_forwarded(chunk))
         custody = await self._store.write_chunk(chunk, data)
         self._core.handle_chunk_stored(peer, chunk, custody, sent_time, time.monotonic())
-        if chunk.forwarding is not None and self._core.list_pending_peers():
-            self._store.cache_chunk(chunk, data, custody)
         self._has_output.set()
 
     def _handle_message(self, envelope: Envelope) -> None:

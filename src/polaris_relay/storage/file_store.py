@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 
 from polaris_relay.model.block_digests import Buffer
-from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, Refusal, Urgency
+from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, Urgency
 from polaris_relay.model.durable import create_directory, open_descriptor
 from polaris_relay.model.errors import CorruptDataError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
@@ -34,6 +34,10 @@ from polaris_relay.storage.thread_pools import PoolName, ThreadPools
 
 MAINTENANCE_INTERVAL_S = 1.0
 _RESERVE_BYTES = 4 * 1024**2
+_THREADS_PER_FILE = 2
+"""One writes while the other syncs or hashes. More would wait for the inode, and starve other files."""
+_SMALL_FILE_THREADS = 4
+"""More threads would spend their time passing the interpreter lock at each system call."""
 _PATH_LOOKUP_ORDER = -1.0
 """Below the default `order`, so that a pipeline run does not wait for queued chunk reads."""
 
@@ -129,22 +133,19 @@ class FileStore:
             pool = PoolName.URGENT_WRITE
             order = self._readouts.record_readout(chunk.file.object_key, time.monotonic() - chunk.age_s)
         is_small = chunk.file.block_count == 1 and not is_needed_for_alerts(chunk.urgency)
-        custody = await self._pools.submit_item(
+        return await self._pools.submit_item(
             pool,
             self._small_files.write_files if is_small else self._store.write_chunks,
             (chunk, data),
             batch_key=(None if is_small else chunk.file, chunk.urgency),
             payload_bytes=chunk.size,
+            max_running_count=_SMALL_FILE_THREADS if is_small else _THREADS_PER_FILE,
             order=order,
         )
-        if custody.refusal is Refusal.CHECKSUM_MISMATCH:
-            self._cache.remove_keys([chunk.file])
-        return custody
 
-    def cache_chunk(self, chunk: Chunk, data: ChunkData, custody: FileCustody) -> None:
-        """Serve the next read of `chunk` from memory, if `write_chunk` returned a durable `custody`."""
-        if custody.is_durable and custody.refusal is None:
-            self._cache.add_chunk(chunk.file, chunk.start_block, data)
+    def set_forwarding(self, is_forwarding: bool) -> None:
+        """While `is_forwarding`, the first read of a chunk that was pushed here is served from memory."""
+        self._store.is_forwarding = is_forwarding
 
     async def write_file(self, file: FileKey, parts: AsyncIterator[Buffer]) -> None:
         """Store `parts` durably as `file`. Each part is written while the next one arrives.
@@ -183,7 +184,11 @@ class FileStore:
         pool = PoolName.URGENT_READ if chunk.urgency is Urgency.FRESH else PoolName.BULK_READ
         parts = self._cache.take_parts(chunk.file, chunk.start_block, chunk.stop_block)
         if sum(map(count_blocks, parts)) < chunk.stop_block - chunk.start_block:
-            return await self._pools.submit_call(pool, self._store.read_chunk, chunk)
+            if chunk.file.block_count > 1:
+                return await self._pools.submit_call(pool, self._store.read_chunk, chunk)
+            return await self._pools.submit_item(
+                pool, self._store.read_chunks, chunk, batch_key=pool, max_running_count=2, order=0.0
+            )
         return parts[0] if len(parts) == 1 else await self._pools.submit_call(pool, join_parts, parts)
 
     async def get_custody(

@@ -4,8 +4,9 @@ A thread that finishes a call starts the next one itself, so a busy event loop l
 
 Invariants:
 - The calls of a pool start in ascending `order`, then in the order in which they were made.
+- At most `max_running_count` calls of one batch key run at once. The others let later calls pass.
 - No bulk write starts while an urgent write is queued.
-- No item waits for its batch to fill, so batches form only while every thread of their pool is busy.
+- No item waits for its batch to fill, so batches form only while no thread can take them.
 """
 
 import asyncio
@@ -13,7 +14,9 @@ import contextlib
 import enum
 import heapq
 import itertools
+import math
 import threading
+from collections import Counter
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 from queue import SimpleQueue
@@ -23,7 +26,7 @@ from polaris_relay.model.durable import convert_os_error
 from polaris_relay.model.errors import PolarisError, RetryableError
 
 MAX_BATCH_ITEMS = 64
-MAX_BATCH_BYTES = 4 * 1024**2
+MAX_BATCH_BYTES = 16 * 1024**2
 _CLOSED_MESSAGE = "the file store is closed"
 
 T = TypeVar("T")
@@ -61,6 +64,7 @@ class Call:
     """A batch has one future for each item."""
     batch_key: Hashable = None
     payload_bytes: int = 0
+    max_running_count: float = math.inf
 
     def set_results(self, results: list[Any]) -> None:
         for future, result in zip(self.futures, results, strict=True):
@@ -73,13 +77,28 @@ class Call:
                 future.set_exception(error)
 
 
+_QueueEntry = tuple[float, int, Call]
+"""The order, the arrival index and the call."""
+
+
 @dataclass
 class _Pool:
     idle_count: int
-    queued_calls: list[tuple[float, int, Call]] = field(default_factory=list)
-    """A heap of (order, arrival index, call)."""
+    queued_calls: list[_QueueEntry] = field(default_factory=list)
+    """A heap."""
+    deferred_calls: dict[Hashable, list[_QueueEntry]] = field(default_factory=dict)
+    """By batch key, the calls that wait for a running call of that key."""
+    running_counts: Counter[Hashable] = field(default_factory=Counter)
     started_calls: SimpleQueue[Call | None] = field(default_factory=SimpleQueue)
     """Calls for which a thread is reserved. None ends one thread."""
+
+    def finish_call(self, batch_key: Hashable) -> None:
+        self.idle_count += 1
+        self.running_counts[batch_key] -= 1
+        if not self.running_counts[batch_key]:
+            del self.running_counts[batch_key]
+        for entry in self.deferred_calls.pop(batch_key, ()):
+            heapq.heappush(self.queued_calls, entry)
 
 
 class ThreadPools:
@@ -117,6 +136,7 @@ class ThreadPools:
         *,
         batch_key: Hashable = None,
         payload_bytes: int = 0,
+        max_running_count: float = math.inf,
         order: float,
     ) -> "asyncio.Future[T]":
         """Add `item` to a queued call of `function` with the same `batch_key`, or queue a new call.
@@ -132,7 +152,9 @@ class ThreadPools:
                 or len(call.futures) >= MAX_BATCH_ITEMS
                 or call.payload_bytes + payload_bytes > MAX_BATCH_BYTES
             ):
-                self._queue_call(name, Call(function, ([item],), [future], key, payload_bytes), order)
+                self._queue_call(
+                    name, Call(function, ([item],), [future], key, payload_bytes, max_running_count), order
+                )
             else:
                 call.arguments[0].append(item)
                 call.futures.append(future)
@@ -145,8 +167,10 @@ class ThreadPools:
             self._is_closed = True
             self._open_batches.clear()
             for name, pool in self._pools.items():
-                while pool.queued_calls:
-                    pool.queued_calls.pop()[-1].set_error(RetryableError(_CLOSED_MESSAGE))
+                for *_, call in itertools.chain(pool.queued_calls, *pool.deferred_calls.values()):
+                    call.set_error(RetryableError(_CLOSED_MESSAGE))
+                pool.queued_calls.clear()
+                pool.deferred_calls.clear()
                 for _ in range(THREAD_COUNTS[name]):
                     pool.started_calls.put(None)
 
@@ -165,15 +189,18 @@ class ThreadPools:
 
     def _start_calls(self, pool: _Pool) -> None:
         """Start the calls that a new call or a newly idle thread of `pool` allows."""
-        bulk_pool = self._pools[PoolName.BULK_WRITE]
+        urgent_pool, bulk_pool = self._pools[PoolName.URGENT_WRITE], self._pools[PoolName.BULK_WRITE]
         if pool is not bulk_pool:
             self._fill_pool(pool)
-        if not self._pools[PoolName.URGENT_WRITE].queued_calls:
+        if not (urgent_pool.queued_calls or urgent_pool.deferred_calls):
             self._fill_pool(bulk_pool)
 
     def _fill_pool(self, pool: _Pool) -> None:
         while pool.queued_calls and pool.idle_count:
-            call = heapq.heappop(pool.queued_calls)[-1]
+            *_, call = entry = heapq.heappop(pool.queued_calls)
+            if pool.running_counts[call.batch_key] >= call.max_running_count:
+                pool.deferred_calls.setdefault(call.batch_key, []).append(entry)
+                continue
             if self._open_batches.get(call.batch_key) is call:
                 del self._open_batches[call.batch_key]
             if not all(future.cancelled() for future in call.futures):
@@ -181,14 +208,16 @@ class ThreadPools:
 
     def _start_call(self, pool: _Pool, call: Call) -> None:
         pool.idle_count -= 1
+        pool.running_counts[call.batch_key] += 1
         pool.started_calls.put(call)
 
     def _run_thread(self, pool: _Pool) -> None:
         while call := pool.started_calls.get():
             self._run_call(call)
+            batch_key = call.batch_key
             del call  # An idle thread references no payload.
             with self._mutex:
-                pool.idle_count += 1
+                pool.finish_call(batch_key)
                 self._start_calls(pool)
 
     def _run_call(self, call: Call) -> None:

@@ -60,6 +60,7 @@ class ChunkStore:
     """FileStore documents the methods that it exposes."""
 
     def __init__(self, directory: Path, capacity_bytes: int | None, worker_count: int = 0) -> None:
+        self.is_forwarding = False
         self._has_workers = worker_count > 0
         self.layout = StoreLayout(directory)
         self.counters = StoreCounters()
@@ -131,6 +132,9 @@ class ChunkStore:
             except _STORAGE_ERRORS as error:
                 self._report_failure(error, chunk.file)
                 return None
+
+    def read_chunks(self, chunks: list[Chunk]) -> list[ChunkData | None]:
+        return list(map(self.read_chunk, chunks))
 
     def get_paths(self, files: list[FileKey]) -> list[Path | None]:
         return list(map(self._get_path, files))
@@ -241,7 +245,9 @@ class ChunkStore:
             if partial is None and len(writes) == 1 and total_bytes == file.size:
                 return self._write_whole_file(*writes[0])
             partial = partial or self._create_partial(writes[0][0])
-            written_bytes = partial.write_chunks(writes)
+            written_bytes = partial.write_chunks(
+                writes, self.forwarding_cache if self.is_forwarding else None
+            )
             self.counters.increment("stored_bytes", written_bytes)
             self.counters.increment("duplicate_bytes", total_bytes - written_bytes)
             return self._finalize_partial(partial) or self._get_durable_custody(file)
@@ -261,6 +267,8 @@ class ChunkStore:
             except _STORAGE_ERRORS:
                 self.partials.delete_partial(file)
                 raise
+        if self.is_forwarding and chunk.forwarding is not None:
+            self.forwarding_cache.add_chunk(file, 0, data)
         self.counters.increment("stored_bytes", file.size)
         return FileCustody(file, file.all_blocks)
 
@@ -293,6 +301,7 @@ class ChunkStore:
             partial.remove_table()
             self.complete.install_file(file, partial.path, bytes(partial.block_digests))
         except _STORAGE_ERRORS:
+            self.forwarding_cache.remove_keys([file])
             self.partials.delete_partial(file)
             raise
         self.partials.unload_partial(file)

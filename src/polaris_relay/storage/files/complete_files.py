@@ -10,6 +10,7 @@ Invariants:
 import contextlib
 import errno
 import logging
+import os
 import threading
 from collections import OrderedDict
 from collections.abc import Sequence
@@ -39,6 +40,8 @@ class StagedFile(NamedTuple):
     file: FileKey
     source: Path
     block_digests: bytes
+    is_alternate: bool = False
+    """Whether other bytes occupy the primary path."""
 
 
 class _BlockDigestCache:
@@ -99,25 +102,26 @@ class CompleteFiles:
 
     def install_file(self, file: FileKey, source: Path, block_digests: bytes) -> None:
         """Give the synced, verified content at `source` its final name. `file` must not be held yet."""
-        self.install_files([StagedFile(file, source, block_digests)])
+        is_alternate = self.find_primary_content(file) is not None
+        self.install_files([StagedFile(file, source, block_digests, is_alternate)])
 
     def install_files(self, staged_files: Sequence[StagedFile]) -> None:
         """Like `install_file`, with one sync of each directory."""
         paths: list[Path] = []
         try:
-            for file, source, _ in staged_files:
-                path = self._layout.get_file_path(file, self.find_primary_content(file) is not None)
+            for file, source, _, is_alternate in staged_files:
+                path = self._layout.get_file_path(file, is_alternate)
                 self._move_file(source, path)
                 paths.append(path)
-            for directory in {path.parent for path in paths}:
-                durable.sync_directory(directory)
+            for directory in set(map(os.path.dirname, paths)):
+                durable.sync_directory(Path(directory))
         except OSError:
             # The names may not be on the device, and a later sync would not say so.
             for path in paths:
                 path.unlink(missing_ok=True)
             raise
-        for (file, _, block_digests), path in zip(staged_files, paths, strict=True):
-            self._index.add_entry(file, self._is_alternate(file, path), path.stat().st_mtime_ns)
+        for (file, _, block_digests, is_alternate), path in zip(staged_files, paths, strict=True):
+            self._index.add_entry(file, is_alternate, path.stat().st_mtime_ns)
             self._digest_cache.put_digests(file, block_digests)
             self._counters.increment("stored_files")
 
@@ -218,12 +222,12 @@ class CompleteFiles:
         with self._directory_mutex:
             self._prepare_directory(directory)
         try:
-            source.rename(destination)
+            os.rename(source, destination)
         except FileNotFoundError:  # The directory has been removed since it was synced.
             with self._directory_mutex:
                 self._synced_directories.clear()
                 self._prepare_directory(directory)
-                source.rename(destination)
+                os.rename(source, destination)
 
     def _prepare_directory(self, directory: Path) -> None:
         """Create `directory` durably. Existence is not enough: its creator may have died before the sync."""

@@ -38,9 +38,15 @@ class DiskSpace:
         return self._compute_usage(self.measure_available_bytes())
 
     @contextmanager
-    def admit_file(self, file: FileKey, urgency: Urgency) -> Iterator[None]:
-        """Count `file` against the limit while the context is active, or raise StorageFullError."""
-        available_bytes = self.measure_available_bytes()
+    def admit_file(
+        self, file: FileKey, urgency: Urgency, available_bytes: int | None = None
+    ) -> Iterator[None]:
+        """Count `file` against the limit while the context is active, or raise StorageFullError.
+
+        The files of a batch may share one `available_bytes` from `measure_available_bytes`.
+        """
+        if available_bytes is None:
+            available_bytes = self.measure_available_bytes()
         with self._mutex:
             free_bytes, capacity_bytes = self._compute_usage(available_bytes)
             reserved_bytes = 0 if is_needed_for_alerts(urgency) else get_reserved_bytes(capacity_bytes)

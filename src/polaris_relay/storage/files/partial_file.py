@@ -15,6 +15,7 @@ Every method requires `lock`, and may release it during I/O.
 import functools
 import operator
 import os
+import threading
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -55,6 +56,8 @@ class PartialFile:
         self._is_durable = is_durable
         self._table_offset = file.block_count * BLOCK_BYTES
         self._blocks_in_flight = EMPTY_RANGES
+        self._write_mutex = threading.Lock()
+        """A second writer sleeps here. In the kernel it would spin on the inode's lock."""
         self._has_failed_write = False
         self._hasher = blake3()
         self._hashed_bytes = 0
@@ -67,8 +70,11 @@ class PartialFile:
     def get_custody(self) -> FileCustody:
         return FileCustody(self.file, self.blocks, self._is_durable)
 
-    def write_chunks(self, writes: Sequence[ChunkWrite]) -> int:
-        """Store the missing blocks of verified chunks with one sync, and return their size in bytes."""
+    def write_chunks(self, writes: Sequence[ChunkWrite], forwarding_cache: ChunkCache | None = None) -> int:
+        """Store the missing blocks of verified chunks with one sync, and return their size in bytes.
+
+        Pushed chunks enter `forwarding_cache` before any other call can report their blocks.
+        """
         self.last_use_time = time.monotonic()
         blocks = functools.reduce(operator.or_, (chunk.blocks for chunk, _ in writes))
         self.lock.wait_for(lambda: not self._blocks_in_flight & blocks)
@@ -91,6 +97,8 @@ class PartialFile:
             if size == chunk.size:
                 is_next = chunk.offset < self._get_prefix_bytes() and not self._is_hashing
                 self._reorder_cache.add_chunk(self, chunk.start_block, data, is_forced=is_next)
+                if forwarding_cache is not None and chunk.forwarding is not None:
+                    forwarding_cache.add_chunk(self.file, chunk.start_block, data)
         self._hash_prefix()
         return sum(written_sizes)
 
@@ -149,9 +157,10 @@ class PartialFile:
         # A file that arrives in one group is signalled only after `remove_table`, so it needs no record.
         needs_record = self._is_durable and len(blocks) < self.file.block_count
         sizes = []
-        for chunk, data in writes:
-            sizes.append(self._write_blocks(descriptor, blocks & chunk.blocks, chunk, data, needs_record))
-            blocks -= chunk.blocks
+        with self._write_mutex:
+            for chunk, data in writes:
+                sizes.append(self._write_blocks(descriptor, blocks & chunk.blocks, chunk, data, needs_record))
+                blocks -= chunk.blocks
         if needs_record:
             sync_file(descriptor)
         return sizes

@@ -3,13 +3,13 @@
 Invariants:
 - A file is reported only after the syncs of its content and its name, and its lock is held until then.
 - Locks are acquired without waiting, so holding several cannot deadlock.
-- A file that is locked, known or invalid takes the single-file path, as does the whole batch after an error.
+- A file that is locked, known or invalid, or whose name is taken, takes the single-file path, as does
+  the whole batch after an error.
 """
 
 import contextlib
 import logging
 import os
-import threading
 from collections.abc import Sequence
 
 from blake3 import blake3
@@ -29,15 +29,12 @@ logger = logging.getLogger(__name__)
 class SmallFileWriter:
     def __init__(self, store: ChunkStore) -> None:
         self._store = store
-        self._semaphore = threading.Semaphore(2)
-        """More threads would spend their time passing the interpreter lock at each system call."""
 
     def write_files(self, writes: Sequence[ChunkWrite]) -> list[FileCustody]:
         """Each of `writes` is a whole file that alerts do not depend on."""
         stored: set[FileKey] = set()
         try:
-            with self._semaphore:
-                stored = self._write_batch(writes)
+            stored = self._write_batch(writes)
         except (OSError, RetryableError) as error:
             logger.debug("storing files one by one: file_count=%d: %s", len(writes), error)
         return [
@@ -50,10 +47,12 @@ class SmallFileWriter:
     def _write_batch(self, writes: Sequence[ChunkWrite]) -> set[FileKey]:
         store, staged_files, descriptors = self._store, [], []
         durable.create_directory(store.layout.partial_directory)
+        available_bytes = store.space.measure_available_bytes()
         with contextlib.ExitStack() as resources, contextlib.ExitStack() as rollback:
             for chunk, data in writes:
                 if not self._reserve_file(chunk, data, resources):
                     continue
+                resources.enter_context(store.space.admit_file(chunk.file, chunk.urgency, available_bytes))
                 path = store.layout.get_partial_path(chunk.file)
                 descriptor = resources.enter_context(
                     durable.open_descriptor(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
@@ -72,14 +71,15 @@ class SmallFileWriter:
         return {staged.file for staged in staged_files}
 
     def _reserve_file(self, chunk: Chunk, data: ChunkData, resources: contextlib.ExitStack) -> bool:
-        """Return whether the file is valid and new. `resources` then holds its lock and its disk space."""
+        """Return whether the file is valid and new. `resources` then holds its lock."""
         store, file = self._store, chunk.file
         lock = store.locks.get_lock(file)
         is_valid = is_chunk_valid(chunk, data) and blake3(data.payload).digest() == file.digest
         if not (is_valid and lock.acquire(blocking=False)):
             return False
         resources.push(lock)
-        if store.partials.get_loaded(file) or store.complete.find_path(file):
-            return False
-        resources.enter_context(store.space.admit_file(file, chunk.urgency))
-        return True
+        return not (
+            store.partials.get_loaded(file)
+            or store.complete.get_indexed_path(file)
+            or store.complete.find_primary_content(file)
+        )
