@@ -34,6 +34,8 @@ from polaris_relay.testbed.sky.scoring import score_results
 
 FRAME_POOL_SIZE = 3
 MIN_SCORE = 0.99
+REFERENCE_TIME = 1.7e9
+"""The hosts of one camera must send identical declarations, or the summit treats them as rivals."""
 DETECTOR_FILE_BYTES = 32_000_000
 
 app = typer.Typer(add_completion=False, help=__doc__)
@@ -113,7 +115,7 @@ def run_camera(
     async def run_night():
         async with AsyncIngestClient(cluster, directory / "journal") as client:
             declaration = Declaration(
-                ObjectKey(ObjectKind.REFERENCE, reference_id), Exposure(time.time()), files
+                ObjectKey(ObjectKind.REFERENCE, reference_id), Exposure(REFERENCE_TIME), files
             )
             await client.submit_object(
                 declaration, reference_paths, Milestone.DISTRIBUTED, timeout_s=math.inf

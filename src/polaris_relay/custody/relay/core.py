@@ -10,6 +10,7 @@ import random
 from cachetools import FIFOCache
 from msgspec.structs import replace
 
+from polaris_relay.custody.relay.bulk_pause import BulkPause
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody
 from polaris_relay.custody.relay.ledger_group import LedgerGroup
 from polaris_relay.custody.relay.link_reservation import LinkReservation
@@ -71,6 +72,7 @@ class RelayCore:
         self._urgencies = UrgencyTracker(config.cluster)
         self._sender = FileSender(config, node_name, self._urgencies, outbox, self._instructions, rng)
         self._reservation = LinkReservation(config, self._site)
+        self._bulk_pause = BulkPause()
         self._tasks = TaskScheduler(config, node_name, self._urgencies, outbox, self._instructions)
         self._reporter = ShareReporter(
             config,
@@ -99,6 +101,8 @@ class RelayCore:
         """Start moving a file that the camera uploaded and that is now durable."""
         self._unreported_files[file] = None
         order = SchedulingKey(urgency, readout_monotonic)
+        if order.is_fresh:
+            self._bulk_pause.handle_fresh_data(readout_monotonic, now)
         self._sender.push_file(FileCustody(file, file.all_blocks), forwarding, order, self._site, now)
 
     def handle_chunk_stored(
@@ -119,6 +123,7 @@ class RelayCore:
         order = self._urgencies.rank_object(chunk.file.object_key, claimed, now)
         if order.is_fresh:
             self._reservation.handle_fresh_chunk(chunk, order.readout_monotonic, now)
+            self._bulk_pause.handle_fresh_data(order.readout_monotonic, now)
         self._sender.push_file(custody, chunk.forwarding, order, self._config.nodes[peer].site, now)
         task = chunk.forwarding.task
         if (
@@ -161,6 +166,7 @@ class RelayCore:
     def handle_tick(self, now: float) -> None:
         self._sender.handle_tick(now)
         self._reservation.handle_tick(now)
+        self._bulk_pause.handle_tick(now, has_unfinished_tasks=self._tasks.has_unfinished_tasks)
         self._reporter.handle_tick(now)
 
     def get_query_order(self, key: ObjectKey, now: float) -> float:
@@ -170,7 +176,10 @@ class RelayCore:
 
     def get_pending_priority(self, peer: str) -> Priority | None:
         queue = self._sender.queues.get(peer)
-        return None if queue is None or self._reservation.is_reserved(peer) else queue.get_pending_priority()
+        if queue is None or self._reservation.is_reserved(peer):
+            return None
+        priority = queue.get_pending_priority()
+        return None if priority is Priority.BULK and self._bulk_pause.is_active else priority
 
     def is_forwarded(self, chunk: Chunk) -> bool:
         """Return whether a received chunk will be sent on once it is stored."""

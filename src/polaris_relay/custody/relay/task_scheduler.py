@@ -58,6 +58,10 @@ class TaskScheduler:
         self._unsent: dict[str, dict[DetectorTask, DetectorResult]] = {name: {} for name in self._ledgers}
         """By ledger. A new result goes to every replica, and a repeated one to the replica that asked."""
 
+    @property
+    def has_unfinished_tasks(self) -> bool:
+        return bool(self._unfinished)
+
     def start_task(self, task: DetectorTask, readout_monotonic: float, now: float) -> None:
         order = self._rank_image(task.image_key, readout_monotonic, now)
         if task not in self._unfinished and task not in self._results:
