@@ -44,7 +44,7 @@ def test_relay_offers_no_bulk_chunk_while_a_new_image_arrives():
         Envelope(peer, CustodySignal([FileCustody(file, EMPTY_RANGES)], query.query_id), 0.0), 0.0
     )
     assert core.get_pending_priority(peer) is Priority.BULK
-    core.handle_file_ingested(SampleFile("other.fits").key, Forwarding(0), Urgency.FRESH, 1.0, 1.0)
+    core.handle_file_ingested(SampleFile("other.fits").key, Forwarding(0, None), Urgency.FRESH, 1.0, 1.0)
     assert core.get_pending_priority(peer) is None
     core.handle_tick(1.2)
     assert core.get_pending_priority(peer) is Priority.BULK

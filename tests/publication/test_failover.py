@@ -140,3 +140,9 @@ def test_threshold_runs_from_readout_but_leaves_the_primary_time(readout_time, m
     config = RecordingCluster().config
     policy = FailoverPolicy(config, create_replica_monitor(config))
     assert policy.compute_deadline(readout_time, 10.0, manifest_time) == expected
+
+
+def test_slow_result_of_a_large_image_waits_for_at_most_the_base_threshold():
+    config = RecordingCluster().config
+    policy = FailoverPolicy(config, create_replica_monitor(config))
+    assert policy.extend_deadline(10.8, 6_000_000_000, 0.0, result_time=9.0) == pytest.approx(12.0)

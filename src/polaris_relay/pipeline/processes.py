@@ -108,13 +108,20 @@ async def _read_frame(reader: asyncio.StreamReader) -> bytes:
     return await reader.readexactly(*FRAME_LENGTH.unpack(await reader.readexactly(FRAME_LENGTH.size)))
 
 
-def _read_process_usage(process_id: int) -> tuple[float, bool]:
-    """Return the CPU seconds used, and whether the process is runnable, in disk I/O or stopped."""
+def _read_cpu_s(process_id: int) -> float:
+    """Read the process's CPU clock. Unlike a read of /proc, this never releases the interpreter lock."""
     try:
-        fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()  # proc_pid_stat(5)
+        return time.clock_gettime(~process_id << 3 | 2)  # The clock ID that clock_getcpuclockid(3) returns.
     except OSError:
-        return 0.0, False
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), fields[0] in "RDT"
+        return 0.0
+
+
+def _is_delayed(process_id: int) -> bool:
+    """Return whether the process is runnable, in disk I/O or stopped."""
+    try:
+        return Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[0] in "RDT"
+    except OSError:
+        return False
 
 
 class WorkerProcess:
@@ -164,20 +171,19 @@ class WorkerProcess:
         Both limits start again with each extension of a mosaic.
         """
         reader, writer = await self.connect()
-        start_cpu_s, _ = _read_process_usage(self._process_id)
+        start_cpu_s = _read_cpu_s(self._process_id)
         failure, extension_index = FailureKind.CRASH, None
         try:
             async with asyncio.timeout(timeout_s) as timeout:
                 writer.write(encode_frame(job))
                 while isinstance(message := _reply_decoder.decode(await _read_frame(reader)), int):
                     extension_index = message
-                    start_cpu_s, _ = _read_process_usage(self._process_id)
+                    start_cpu_s = _read_cpu_s(self._process_id)
                     timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
                 return msgspec.structs.replace(message, extension_index=extension_index)
         except TimeoutError:
             reason = f"no result within timeout_s={timeout_s:g}"
-            cpu_s, is_delayed = _read_process_usage(self._process_id)
-            if is_delayed and cpu_s - start_cpu_s < min_cpu_s:
+            if _is_delayed(self._process_id) and _read_cpu_s(self._process_id) - start_cpu_s < min_cpu_s:
                 failure = FailureKind.STARVED
         except (OSError, EOFError):
             reason = "the worker process died"

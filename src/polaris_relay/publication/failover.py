@@ -60,12 +60,16 @@ class FailoverPolicy:
         """Give the primary twice the time that this site needed to have its own result at `result_time`.
 
         An image that is slow here too, such as a crowded field, says nothing against the primary. This site
-        gets the files first, so it would otherwise win every such race. See journal/failover-threshold.md.
+        gets the files first, so it would otherwise win every such race. A finished result waits for at most
+        `failover_threshold_s` for this reason. See journal/failover-threshold.md.
         """
         if self._config.cluster.standby_mode != "hot":
             return deadline
         limit = deadline + _MAX_EXTENSION_THRESHOLDS * self._get_threshold_s(image_bytes)
-        return limit if result_time is None else min(max(deadline, 2 * result_time - start_time), limit)
+        if result_time is None:
+            return limit
+        wait_s = min(result_time - start_time, self._config.cluster.failover_threshold_s)
+        return min(max(deadline, result_time + wait_s), limit)
 
     def find_reason(
         self, image_bytes: int, start_time: float, deadline: float, now: float

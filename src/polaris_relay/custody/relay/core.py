@@ -46,6 +46,8 @@ from polaris_relay.model.scheduling import SchedulingKey
 from polaris_relay.storage.space import get_reserved_bytes
 
 MAX_QUERIED_FILES = 16_384
+_BUSY_REPORT_INTERVAL_S = 0.1
+"""While pipeline runs are unfinished, the ledgers get stored files and results in batches this far apart."""
 
 
 class RelayCore:
@@ -88,6 +90,7 @@ class RelayCore:
         self._live_ledgers: frozenset[str] = frozenset()
         self._unsent_signals: dict[str, list[FileCustody]] = {}
         self._unreported_files: dict[FileKey, None] = {}
+        self._next_report_time = 0.0
         self._querying_peers: FIFOCache[FileKey, tuple[str, ...]] = FIFOCache(MAX_QUERIED_FILES)
         """Peers that may be sending each file. They are told of blocks that another peer delivers."""
 
@@ -197,14 +200,19 @@ class RelayCore:
         for peer, files in self._unsent_signals.items():
             self._outbox.send(peer, CustodySignal(files))
         self._unsent_signals.clear()
-        if self._unreported_files:
-            self.send_to_ledgers(FilesStored(list(self._unreported_files), sends_upload_reports=True))
-            self._unreported_files.clear()
+        if now >= self._next_report_time or not self._tasks.has_unfinished_tasks:
+            self._send_progress_reports(now)
         self._sender.send_queries(now)
-        self._tasks.send_results()
         instructions = self._instructions.copy()
         self._instructions.clear()
         return instructions
+
+    def _send_progress_reports(self, now: float) -> None:
+        self._next_report_time = now + _BUSY_REPORT_INTERVAL_S
+        if self._unreported_files:
+            self.send_to_ledgers(FilesStored(list(self._unreported_files), sends_upload_reports=True))
+            self._unreported_files.clear()
+        self._tasks.send_results()
 
     def _handle_ledger_message(self, envelope: Envelope, now: float) -> None:
         match envelope.message:
