@@ -35,7 +35,9 @@ def test_relay_offers_no_bulk_chunk_while_a_new_image_arrives():
     config = plan_cluster(ClusterOptions()).config
     core = RelayCore(config, "summit-relay-0", store, [], outbox, random.Random(0))
     core.handle_view(NetworkView(live_peers=frozenset([peer])), 0.0)
-    core.handle_message(Envelope("base-ledger", FileRequest({peer: [file]}, Urgency.BACKLOG, 100.0), 0.0), 0.0)
+    core.handle_message(
+        Envelope("base-ledger", FileRequest({peer: [file]}, Urgency.BACKLOG, 100.0), 0.0), 0.0
+    )
     (lookup,) = core.take_instructions(0.0)
     lookup.callback([FileCustody(file, file.all_blocks)], 0.0)
     core.take_instructions(0.0)
