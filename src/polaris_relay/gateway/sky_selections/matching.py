@@ -1,0 +1,152 @@
+"""Matches the positions of a SkyIndex against a watch list or a region, in short steps.
+
+Invariant: the memory of a match is proportional to the number of alerts, however many circles overlap.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.gateway.scheduler import Steps
+from polaris_relay.gateway.sky_selections.segments import RegionSegment, WatchlistSegment
+from polaris_relay.gateway.sky_selections.sky_index import Floats, Integers, Neighborhoods, SkyIndex
+from polaris_relay.model.sky_selections import MAX_MATCHES_PER_ALERT
+
+Mask = NDArray[np.bool_]
+_PAIRS_PER_STEP = 16_384
+_ROW_BITS = 32
+
+
+class Matches(NamedTuple):
+    """Pairs of an alert and a position, sorted by alert and then by separation."""
+
+    alert_indexes: Integers
+    position_ids: Integers
+    """The index of the segment in the high bits, and the row in the low bits."""
+    squared_chords: Floats
+
+    def select_pairs(self, selector: slice | Mask | Integers) -> "Matches":
+        alert_indexes, position_ids, squared_chords = self
+        return Matches(alert_indexes[selector], position_ids[selector], squared_chords[selector])
+
+    def compute_separations_arcsec(self) -> Floats:
+        separations: Floats = np.degrees(2 * np.arcsin(np.sqrt(self.squared_chords) / 2)) * 3600
+        return separations
+
+    def list_names(self, segments: Sequence[WatchlistSegment]) -> list[str]:
+        segment_indexes, rows = np.divmod(self.position_ids, 1 << _ROW_BITS)
+        names = np.empty(len(rows), object)
+        for index in set(segment_indexes.tolist()):
+            is_member = segment_indexes == index
+            names[is_member] = segments[index].list_names(rows[is_member])
+        return list(names)
+
+
+_NO_MATCHES = Matches(np.empty(0, np.int64), np.empty(0, np.int64), np.empty(0))
+
+
+def match_region(segments: Sequence[RegionSegment], sky: SkyIndex) -> Steps[Mask]:
+    """Return whether each alert is inside the region."""
+    cells, indexes = sky.sorted_cells
+    depth_changes = np.zeros(len(cells) + 1, np.int64)
+    for segment in segments:
+        yield
+        starts, stops = np.searchsorted(cells, segment.ranges)
+        depth_changes += np.bincount(starts, minlength=len(depth_changes))
+        depth_changes -= np.bincount(stops, minlength=len(depth_changes))
+    is_inside = np.zeros(sky.alert_count, bool)
+    is_inside[indexes] = np.cumsum(depth_changes[:-1]) > 0
+    return is_inside
+
+
+def match_watchlist(segments: Sequence[WatchlistSegment], sky: SkyIndex, is_eligible: Mask) -> Steps[Matches]:
+    """Return the MAX_MATCHES_PER_ALERT nearest positions whose circles contain each eligible alert."""
+    if not len(sky.sorted_cells[0]):
+        return _NO_MATCHES
+    nearest = _NearestPositions(sky.alert_count)
+    for segment_index, segment in enumerate(segments):
+        for order, start, stop in segment.row_ranges:
+            yield
+            neighborhoods = sky.get_neighborhoods(order)
+            for rows, alert_indexes in _generate_candidates(segment.cells[start:stop], neighborhoods):
+                rows += start
+                circles = segment.circles.take(rows, axis=0)
+                offsets = sky.unit_vectors.take(alert_indexes, axis=0) - circles[:, :3]
+                squared_chords = np.einsum("ij,ij->i", offsets, offsets)
+                pairs = Matches(alert_indexes, rows + (segment_index << _ROW_BITS), squared_chords)
+                is_match = (squared_chords <= circles[:, 3]) & is_eligible[alert_indexes]
+                yield from nearest.add_pairs(pairs.select_pairs(is_match))
+                yield
+    return nearest.get_matches()
+
+
+def _generate_candidates(cells: Integers, near: Neighborhoods) -> Iterator[tuple[Integers, Integers]]:
+    """Yield pairs of an index into the ascending `cells` and an alert in or beside that cell."""
+    start, stop = np.searchsorted(cells, (near.cells[0], near.cells[-1] + 1))
+    if start == stop:
+        return
+    slots = np.searchsorted(near.cells, cells[start:stop])
+    rows = np.flatnonzero(near.cells[slots] == cells[start:stop])
+    slots = slots[rows]
+    member_stops = near.offsets[slots + 1]
+    pair_stops = np.cumsum(member_stops - near.offsets[slots], dtype=np.int64)
+    pair_count = int(pair_stops[-1]) if len(rows) else 0
+    for first_pair in range(0, pair_count, _PAIRS_PER_STEP):
+        pairs = np.arange(first_pair, min(first_pair + _PAIRS_PER_STEP, pair_count))
+        owners = np.searchsorted(pair_stops, pairs, "right")
+        members = member_stops[owners] - (pair_stops[owners] - pairs)
+        yield rows[owners] + start, near.alert_indexes[members].astype(np.int64)
+
+
+def _keep_nearest(parts: Sequence[Matches]) -> tuple[Matches, Integers]:
+    """Return the nearest pairs of each alert in `parts`, and the rank of each. Ties keep their order."""
+    pairs = Matches(*map(np.concatenate, zip(*parts, strict=True)))
+    pairs = pairs.select_pairs(np.lexsort((pairs.squared_chords, pairs.alert_indexes)))
+    ranks = np.arange(len(pairs.alert_indexes)) - np.searchsorted(pairs.alert_indexes, pairs.alert_indexes)
+    is_kept = ranks < MAX_MATCHES_PER_ALERT
+    return pairs.select_pairs(is_kept), ranks[is_kept]
+
+
+class _NearestPositions:
+    """Collects pairs in a list, and folds them into a table with a row for each alert if there are many."""
+
+    def __init__(self, alert_count: int) -> None:
+        self._shape = alert_count, MAX_MATCHES_PER_ALERT
+        self._pending = [_NO_MATCHES]
+        self._pending_count = 0
+        self._table: tuple[Integers, Floats] | None = None
+        """Position IDs and squared chords, nearest first. An unused entry has an infinite chord."""
+
+    def add_pairs(self, pairs: Matches) -> Steps[None]:
+        if self._table is not None:
+            pairs = pairs.select_pairs(pairs.squared_chords < self._table[1][pairs.alert_indexes, -1])
+        if len(pairs.alert_indexes):
+            self._pending.append(pairs)
+            self._pending_count += len(pairs.alert_indexes)
+        if self._pending_count >= _PAIRS_PER_STEP // 4:
+            yield
+            self._fold_pending()
+
+    def get_matches(self) -> Matches:
+        if self._table is None:
+            return _keep_nearest(self._pending)[0] if self._pending_count else _NO_MATCHES
+        position_ids, squared_chords = self._fold_pending()
+        entries = np.nonzero(np.isfinite(squared_chords))
+        return Matches(entries[0], position_ids[entries], squared_chords[entries])
+
+    def _fold_pending(self) -> tuple[Integers, Floats]:
+        self._table = self._table or (np.zeros(self._shape, np.int64), np.full(self._shape, np.inf))
+        position_ids, squared_chords = self._table
+        pairs, ranks = _keep_nearest(self._pending)
+        self._pending, self._pending_count = [_NO_MATCHES], 0
+        alerts = pairs.alert_indexes[ranks == 0]
+        entries = np.cumsum(ranks == 0) - 1, ranks + MAX_MATCHES_PER_ALERT
+        merged_ids = np.tile(position_ids[alerts], 2)
+        merged_chords = np.hstack((squared_chords[alerts], np.full((len(alerts), self._shape[1]), np.inf)))
+        merged_ids[entries], merged_chords[entries] = pairs.position_ids, pairs.squared_chords
+        columns = np.argsort(merged_chords, kind="stable")[:, :MAX_MATCHES_PER_ALERT]
+        position_ids[alerts] = np.take_along_axis(merged_ids, columns, 1)
+        squared_chords[alerts] = np.take_along_axis(merged_chords, columns, 1)
+        return self._table

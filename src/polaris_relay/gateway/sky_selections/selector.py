@@ -1,0 +1,67 @@
+"""Combines a request's filter, region and watch list. An alert must pass all that are present."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+from weakref import WeakKeyDictionary
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.gateway.columns import AlertColumns
+from polaris_relay.gateway.filters import AlertFilter
+from polaris_relay.gateway.scheduler import Steps
+from polaris_relay.gateway.sky_selections.matching import Matches, match_region, match_watchlist
+from polaris_relay.gateway.sky_selections.sky_index import SkyIndex
+from polaris_relay.gateway.sky_selections.store import OpenSelection
+from polaris_relay.model.sky_selections import WatchlistMatch
+
+_MATCHES_PER_STEP = 1024
+_SKY_INDEXES: WeakKeyDictionary[AlertColumns, SkyIndex] = WeakKeyDictionary()
+
+
+class MatchReport(NamedTuple):
+    """The matches of one batch, whose names are looked up while they are encoded."""
+
+    matches: Matches
+    watchlist: OpenSelection
+    columns: AlertColumns
+
+    def generate_chunks(self) -> Iterator[list[WatchlistMatch]]:
+        """Yield the matches in non-empty lists, each of which is one step of work."""
+        for start in range(0, len(self.matches.alert_indexes), _MATCHES_PER_STEP):
+            chunk = self.matches.select_pairs(slice(start, start + _MATCHES_PER_STEP))
+            alert_ids = map(self.columns.alert_ids.__getitem__, chunk.alert_indexes.tolist())
+            names = chunk.list_names(self.watchlist.segments)
+            yield list(map(WatchlistMatch, alert_ids, names, chunk.compute_separations_arcsec().tolist()))
+
+
+class AlertSelector:
+    def __init__(
+        self,
+        alert_filter: AlertFilter,
+        watchlist: OpenSelection | None = None,
+        region: OpenSelection | None = None,
+    ) -> None:
+        self._filter = alert_filter
+        self._watchlist = watchlist
+        self._region = region
+        self.key = (alert_filter.text, *(part.digest if part else "" for part in (watchlist, region)))
+        """Selectors with equal keys give equal results."""
+
+    def select_alerts(self, columns: AlertColumns) -> Steps[tuple[NDArray[np.intp], MatchReport | None]]:
+        """Return the indexes of the alerts that pass, and their matches if there is a watch list."""
+        indexes = yield from self._filter.evaluate_in_steps(columns)
+        if self._watchlist is None and self._region is None:
+            return indexes, None
+        if (sky := _SKY_INDEXES.get(columns)) is None:
+            sky = _SKY_INDEXES[columns] = SkyIndex(columns.numbers["ra"], columns.numbers["dec"])
+        is_eligible = np.zeros(columns.alert_count, bool)
+        is_eligible[indexes] = True
+        if self._region is not None:
+            is_eligible &= yield from match_region(self._region.segments, sky)
+        if self._watchlist is None:
+            return np.flatnonzero(is_eligible), None
+        matches = yield from match_watchlist(self._watchlist.segments, sky, is_eligible)
+        is_matched = np.zeros(columns.alert_count, bool)
+        is_matched[matches.alert_indexes] = True
+        return np.flatnonzero(is_matched), MatchReport(matches, self._watchlist, columns)
