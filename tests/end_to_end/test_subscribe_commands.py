@@ -106,6 +106,17 @@ def test_kcat_reads_the_exported_keys(cluster, kafka_address):
     assert sorted(keys) == sorted(index_alerts(read_batches(cluster)))
 
 
+def test_exported_packets_name_their_watchlist_matches(cluster, kafka_address, tmp_path):
+    target = read_batches(cluster)[0]["alerts"][0]
+    (path := tmp_path / "list.csv").write_text(f"name,ra,dec\ntarget,{target['ra']},{target['dec']}\n")
+    token = cluster.read_output("token", "issue", "watcher", "--broker").strip()
+    options = ("--packets", "--token", token, "--no-follow", "--watchlist", path, "--watchlist-radius", 1e-6)
+    cluster.read_output("export", "kafka", "--bootstrap-servers", kafka_address, *options)
+    (message,) = consume_messages(kafka_address)
+    (match,) = json.loads(dict(message.headers())["matches"])
+    assert (message.key().decode(), match["name"]) == (target["alertId"], "target")
+
+
 def test_self_describing_packets_decode_without_a_schema(cluster, kafka_address):
     token = cluster.read_output("token", "issue", "broker", "--broker").strip()
     options = ("--packets", "--self-describing", "--token", token, "--no-follow")

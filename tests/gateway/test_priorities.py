@@ -15,6 +15,7 @@ from polaris_relay.gateway import subscription as subscription_module
 from polaris_relay.gateway.encoding import get_event_stream_format
 from polaris_relay.gateway.feed import Feed
 from polaris_relay.gateway.filters import compile_filter
+from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import GatewayState, ServedBatch
 from polaris_relay.gateway.subscription import Subscription
 from polaris_relay.gateway.tls_transport import TlsTransport
@@ -55,7 +56,9 @@ class Worker:
             self.feed.positions.intern_cursor(Cursor()),
             get_event_stream_format(False, 2),
         )
-        stream = Subscription(self.feed, request, CLAIMS, position, compile_filter(""), stream_format, None)
+        stream = Subscription(
+            self.feed, request, CLAIMS, position, AlertSelector(compile_filter("")), stream_format, None
+        )
         self.tasks.append(asyncio.create_task(stream.send_batches()))
         await wait_until(lambda: self.output)
 

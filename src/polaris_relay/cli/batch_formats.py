@@ -22,6 +22,10 @@ if TYPE_CHECKING:
     from polaris_relay.client.alert_batch import AlertBatch
 
 DEFAULT_MAX_ROWS = 10
+_MATCH_FIELDS = [
+    {"name": "matchName", "type": "string", "doc": "The nearest matching position of the watch list."},
+    {"name": "matchSeparation", "type": "double", "doc": "Arcseconds from that position."},
+]
 
 
 class BatchFormat(enum.StrEnum):
@@ -40,27 +44,31 @@ def open_stdout() -> BinaryIO:
 
 
 def create_batch_writer(
-    batch_format: BatchFormat, output: BinaryIO, max_rows: int = DEFAULT_MAX_ROWS
+    batch_format: BatchFormat, output: BinaryIO, max_rows: int, has_matches: bool
 ) -> "Callable[[AlertBatch], object]":
     """Return a function that appends one batch to `output`. A table shows at most `max_rows` alerts."""
     if batch_format is BatchFormat.TABLE:
         return lambda batch: output.write(f"{format_batch_table(batch, max_rows)}\n".encode())
     if batch_format is BatchFormat.JSONL:
         return lambda batch: output.write(msgspec.json.encode(batch.to_dict()) + b"\n")
-    return _create_avro_writer(output)
+    return _create_avro_writer(output, has_matches)
 
 
-def _create_avro_writer(output: BinaryIO) -> "Callable[[AlertBatch], None]":
+def _create_avro_writer(output: BinaryIO, has_matches: bool) -> "Callable[[AlertBatch], None]":
     from fastavro.write import Writer
 
     from polaris_relay.model.alerts import ALERT_SCHEMA
 
     if output.isatty() or (output.seekable() and output.seek(0, os.SEEK_END)):
         raise InvalidInputError("--format avro needs a pipe, an empty file or --output DIRECTORY")
-    writer = Writer(output, ALERT_SCHEMA, codec="deflate")
+    schema = ALERT_SCHEMA | {"fields": ALERT_SCHEMA["fields"] + _MATCH_FIELDS * has_matches}
+    writer = Writer(output, schema, codec="deflate")
 
     def write_batch(batch: "AlertBatch") -> None:
         for record in msgspec.to_builtins(batch.alerts):
+            if has_matches:
+                match = batch.matches_by_alert[record["alertId"]][0]
+                record |= {"matchName": match.name, "matchSeparation": match.separation_arcsec}
             writer.write(record)
         writer.flush()
 
@@ -70,7 +78,7 @@ def _create_avro_writer(output: BinaryIO) -> "Callable[[AlertBatch], None]":
 def save_batch(batch: "AlertBatch", batch_format: BatchFormat, output_directory: Path) -> Path:
     """Durably write every alert to a file named for the image, so that a repetition changes nothing."""
     content = io.BytesIO()
-    create_batch_writer(batch_format, content, sys.maxsize)(batch)
+    create_batch_writer(batch_format, content, sys.maxsize, batch.matches is not None)(batch)
     validate_identifier(batch.image_id, "image ID")
     path = output_directory / f"{batch.image_id}{batch_format.suffix}"
     write_atomically(path, content.getvalue())
@@ -83,7 +91,7 @@ def _format_problem(problem: DetectorProblem) -> str:
     return format_cell(f"detector {problem.detector}{extension}: {status}: {problem.reason or 'no details'}")
 
 
-def _format_alerts(alerts: list[Alert]) -> list[str]:
+def _format_alerts(batch: "AlertBatch", alerts: list[Alert]) -> list[str]:
     """Return the lines of a table. It omits each field that is null in all of `alerts`."""
     columns = {}
     for field in ALERT_FIELDS:
@@ -92,6 +100,11 @@ def _format_alerts(alerts: list[Alert]) -> list[str]:
             columns[field.name] = [
                 None if value is None else format(value, field.table_format) for value in values
             ]
+    if batch.matches is not None:
+        columns["matches"] = [
+            ", ".join(f'{match.name} ({match.separation_arcsec:.1f}")' for match in matches)
+            for matches in (batch.matches_by_alert[alert.alert_id] for alert in alerts)
+        ]
     return list(format_table(list(columns), zip(*columns.values(), strict=True)))
 
 
@@ -112,7 +125,7 @@ def format_batch_table(batch: "AlertBatch", max_rows: int) -> str:
     if len(problems) > max_rows:
         lines.append(f"detectors with problems: {len(problems)} in all")
     if max_rows and batch.alert_count:
-        lines += _format_alerts(sorted(batch.alerts, key=lambda alert: -alert.snr)[:max_rows])
+        lines += _format_alerts(batch, sorted(batch.alerts, key=lambda alert: -alert.snr)[:max_rows])
         if batch.alert_count > max_rows:
             lines.append(f"... and {batch.alert_count - max_rows:,} more (--max-rows, or --format jsonl)")
     return "\n  ".join([format_cell("  ".join(filter(None, summary))), *lines])

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from polaris_relay.cli import gateway_options as gateway
+from polaris_relay.cli import selection_options as sky
 from polaris_relay.cli.batch_formats import format_batch_table
 from polaris_relay.cli.options import OptionalConfigOption, create_app
 from polaris_relay.client.kafka_messages import MessageFormat
@@ -47,6 +48,11 @@ def export_to_kafka(
     token_file: gateway.TokenFileOption = None,
     ca_certificate: gateway.CaCertificateOption = None,
     filter_expression: gateway.FilterOption = None,
+    watchlist_path: sky.WatchlistOption = None,
+    radius_arcsec: sky.RadiusOption = None,
+    column_assignments: sky.ColumnsOption = None,
+    region_path: sky.RegionOption = None,
+    credible_level: sky.CredibleLevelOption = None,
     start: gateway.StartOption = "earliest",
     follow: Annotated[bool, typer.Option(help="Wait for new batches after the stored ones.")] = True,
 ) -> None:
@@ -56,11 +62,14 @@ def export_to_kafka(
     from polaris_relay.client.kafka_export import KafkaExporter
 
     access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
+    selections = sky.read_selections(
+        watchlist_path, radius_arcsec, column_assignments, region_path, credible_level
+    )
     properties = {"bootstrap.servers": bootstrap_servers} | dict(map(_parse_property, assignments or []))
     message_format = MessageFormat(schema_id, has_cutouts=has_cutouts, is_self_describing=is_self_describing)
     KafkaExporter(topic, properties, message_format).export_batches(
         lambda cursor: Subscriber(
-            *access, filter=filter_expression, start=start, cursor=cursor, follow=follow
+            *access, filter=filter_expression, start=start, cursor=cursor, follow=follow, **selections
         ),
         lambda batch: typer.echo(format_batch_table(batch, max_rows=0)),
     )

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from polaris_relay.cli import gateway_options as gateway
+from polaris_relay.cli import selection_options as sky
 from polaris_relay.cli.batch_formats import BatchFormat, create_batch_writer, open_stdout, save_batch
 from polaris_relay.cli.operator_session import run_operator_query
 from polaris_relay.cli.options import JsonOption, OptionalConfigOption, create_app
@@ -56,7 +57,9 @@ def _fetch_batch(
     batch = subscriber.fetch_batch(image_id)
     if output_directory is None:
         with open_stdout() as output:
-            create_batch_writer(BatchFormat(format_name), output, sys.maxsize)(batch)
+            create_batch_writer(BatchFormat(format_name), output, sys.maxsize, batch.matches is not None)(
+                batch
+            )
     else:
         typer.echo(save_batch(batch, BatchFormat(format_name), output_directory))
 
@@ -105,6 +108,11 @@ def fetch_data(
         ),
     ] = None,
     filter_expression: gateway.FilterOption = None,
+    watchlist_path: sky.WatchlistOption = None,
+    radius_arcsec: sky.RadiusOption = None,
+    column_assignments: sky.ColumnsOption = None,
+    region_path: sky.RegionOption = None,
+    credible_level: sky.CredibleLevelOption = None,
     urls: gateway.UrlsOption = None,
     token: gateway.TokenOption = None,
     token_file: gateway.TokenFileOption = None,
@@ -115,15 +123,23 @@ def fetch_data(
 
     Files need --config with the admin certificate. Batches and cutouts need only a subscriber token.
     """
-    if filter_expression is not None and not is_batch:
-        raise InvalidInputError("--filter applies only with --batch")
+    for option, value in {
+        "filter": filter_expression,
+        "watchlist": watchlist_path,
+        "region": region_path,
+    }.items():
+        if value is not None and not is_batch:
+            raise InvalidInputError(f"--{option} applies only with --batch")
+    selections = sky.read_selections(
+        watchlist_path, radius_arcsec, column_assignments, region_path, credible_level
+    )
     if is_batch or ":" in identifier:
         from polaris_relay.client.subscriber import Subscriber
 
         if is_reference or site is not None:
             raise InvalidInputError("--reference and --site apply only to files, not to batches or cutouts")
         access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
-        with Subscriber(*access, filter=filter_expression) as subscriber:
+        with Subscriber(*access, filter=filter_expression, **selections) as subscriber:
             if is_batch:
                 _fetch_batch(
                     subscriber, identifier, "jsonl" if as_json else format_name or "table", output_directory

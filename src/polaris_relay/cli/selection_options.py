@@ -20,14 +20,17 @@ RadiusOption = Annotated[
 ColumnsOption = Annotated[
     list[str] | None,
     typer.Option(
-        "--watchlist-column", metavar="ROLE=COLUMN", help="The column for ra, dec, radius or name. Repeatable."
+        "--watchlist-column",
+        metavar="ROLE=COLUMN",
+        help="The column for ra, dec, radius or name. Repeatable.",
     ),
 ]
 RegionOption = Annotated[
     Path | None, typer.Option("--region", metavar="FILE", help="Only alerts inside this MOC or sky map.")
 ]
 CredibleLevelOption = Annotated[
-    float | None, typer.Option(metavar="FRACTION", help="Probability inside a sky map's region. Default: 0.9.")
+    float | None,
+    typer.Option(metavar="FRACTION", help="Probability inside a sky map's region. Default: 0.9."),
 ]
 
 
@@ -50,7 +53,9 @@ def read_selections(
     if region_path is None and credible_level is not None:
         raise InvalidInputError("--credible-level applies only with --region")
     columns = dict(assignment.partition("=")[::2] for assignment in column_assignments or [])
-    return Selections(
-        watchlist=watchlist_path and read_watchlist(watchlist_path, radius_arcsec=radius_arcsec, columns=columns),
-        region=region_path and read_region(region_path, credible_level=credible_level),
-    )
+    selections = Selections(watchlist=None, region=None)
+    if watchlist_path is not None:
+        selections["watchlist"] = read_watchlist(watchlist_path, radius_arcsec=radius_arcsec, columns=columns)
+    if region_path is not None:
+        selections["region"] = read_region(region_path, credible_level=credible_level)
+    return selections

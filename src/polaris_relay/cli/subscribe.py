@@ -12,6 +12,7 @@ from typing import Annotated
 import typer
 
 from polaris_relay.cli import gateway_options as gateway
+from polaris_relay.cli import selection_options as sky
 from polaris_relay.cli.batch_formats import (
     DEFAULT_MAX_ROWS,
     BatchFormat,
@@ -28,9 +29,11 @@ from polaris_relay.model.errors import RetryableError
 app = create_app()
 
 
-def _create_stdout_handler(batch_format: BatchFormat, max_rows: int) -> Callable[[AlertBatch], None]:
+def _create_stdout_handler(
+    batch_format: BatchFormat, max_rows: int, has_matches: bool
+) -> Callable[[AlertBatch], None]:
     output = open_stdout()
-    write_batch = create_batch_writer(batch_format, output, max_rows)
+    write_batch = create_batch_writer(batch_format, output, max_rows, has_matches)
     is_regular_file = stat.S_ISREG(os.fstat(output.fileno()).st_mode)
 
     def handle_batch(batch: AlertBatch) -> None:
@@ -83,6 +86,11 @@ def stream_batches(
     token_file: gateway.TokenFileOption = None,
     ca_certificate: gateway.CaCertificateOption = None,
     filter_expression: gateway.FilterOption = None,
+    watchlist_path: sky.WatchlistOption = None,
+    radius_arcsec: sky.RadiusOption = None,
+    column_assignments: sky.ColumnsOption = None,
+    region_path: sky.RegionOption = None,
+    credible_level: sky.CredibleLevelOption = None,
     start: gateway.StartOption = "latest",
     cursor: Annotated[str | None, typer.Option(help="Resume after the batch with this cursor.")] = None,
     cursor_file: Annotated[
@@ -104,12 +112,21 @@ def stream_batches(
 ) -> None:
     """Print each alert batch exactly once, reconnecting and changing gateway as needed."""
     access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
+    selections = sky.read_selections(
+        watchlist_path, radius_arcsec, column_assignments, region_path, credible_level
+    )
     subscriber = AsyncSubscriber(
-        *access, filter=filter_expression, start=start, cursor=cursor, cursor_file=cursor_file, follow=follow
+        *access,
+        filter=filter_expression,
+        start=start,
+        cursor=cursor,
+        cursor_file=cursor_file,
+        follow=follow,
+        **selections,
     )
     batch_format = BatchFormat.JSONL if as_json else batch_format
     if output_directory is None:
-        handle_batch = _create_stdout_handler(batch_format, max_rows)
+        handle_batch = _create_stdout_handler(batch_format, max_rows, watchlist_path is not None)
     else:
         handle_batch = _create_directory_handler(batch_format, output_directory)
     logging.basicConfig(level=logging.INFO, format="%(message)s")

@@ -11,6 +11,8 @@ if TYPE_CHECKING:
     from polaris_relay.client.ingest import AsyncIngestClient as AsyncIngestClient
     from polaris_relay.client.ingest import IngestClient as IngestClient
     from polaris_relay.client.operator import AsyncOperatorClient as AsyncOperatorClient
+    from polaris_relay.client.sky_selections import read_region as read_region
+    from polaris_relay.client.sky_selections import read_watchlist as read_watchlist
     from polaris_relay.client.subscriber import AsyncSubscriber as AsyncSubscriber
     from polaris_relay.client.subscriber import Subscriber as Subscriber
     from polaris_relay.model.alerts import ALERT_SCHEMA as ALERT_SCHEMA
@@ -34,6 +36,7 @@ _NAMES_BY_MODULE = {
     "client.alert_batch": ("AlertBatch",),
     "client.ingest": ("AsyncIngestClient", "IngestClient"),
     "client.operator": ("AsyncOperatorClient",),
+    "client.sky_selections": ("read_region", "read_watchlist"),
     "client.subscriber": ("AsyncSubscriber", "Subscriber"),
     "model.alerts": ("ALERT_SCHEMA", "Alert", "Packet"),
     "model.api": ("Declaration", "DeclaredFile", "Milestone"),

@@ -1,6 +1,7 @@
 """The batch that subscribers receive, and the forms in which it gives its alerts."""
 
 import functools
+import itertools
 import time
 from typing import TYPE_CHECKING, Self
 
@@ -8,6 +9,7 @@ import msgspec
 
 from polaris_relay.model.alert_fields import ALERT_FIELDS, DTYPES, SCHEMA_VERSION
 from polaris_relay.model.alerts import Alert, decode_alerts, split_records
+from polaris_relay.model.sky_selections import WatchlistMatch
 from polaris_relay.model.stream import BatchDelivery, BatchEnvelope
 from polaris_relay.model.times import parse_time
 
@@ -52,6 +54,12 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
     def alerts(self) -> list[Alert]:
         return decode_alerts(self.records, self.alert_count, self.schema_version)
 
+    @functools.cached_property
+    def matches_by_alert(self) -> dict[str, list[WatchlistMatch]]:
+        """By alert ID, its matches with the watch list, nearest first. Empty without a watch list."""
+        groups = itertools.groupby(self.matches or (), lambda match: match.alert_id)
+        return {alert_id: list(matches) for alert_id, matches in groups}
+
     def split_records(self) -> list[tuple[str, bytes]]:
         """Return the alert ID and the ALERT_SCHEMA record of each alert."""
         return split_records(self.records, self.alert_count, self.schema_version)
@@ -65,7 +73,10 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
         return fields
 
     def to_table(self) -> "Table":
-        """Return one row per alert, with the Avro field names as columns. Null values are masked."""
+        """Return one row per alert, with the Avro field names as columns. Null values are masked.
+
+        With a watch list, `matchName` and `matchSeparation` describe the nearest match.
+        """
         import numpy as np
         from astropy.table import Column, MaskedColumn, Table
 
@@ -79,4 +90,8 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
             else:
                 table[field.name] = Column(data)
             table[field.name].unit = field.unit
+        if self.matches is not None:
+            nearest = [self.matches_by_alert[alert.alert_id][0] for alert in self.alerts]
+            table["matchName"] = np.array([match.name for match in nearest], str)
+            table["matchSeparation"] = Column([match.separation_arcsec for match in nearest], unit="arcsec")
         return table

@@ -6,7 +6,7 @@ import math
 import random
 import time
 from collections import defaultdict
-from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -15,11 +15,13 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from polaris_relay.client.selection_uploads import SelectionUploader
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
 from polaris_relay.client.tls_sessions import TlsContexts, TlsPeer, is_handshake_refused
 from polaris_relay.model.alert_fields import SCHEMA_VERSION
 from polaris_relay.model.errors import AuthenticationError, InvalidInputError, PolarisError, RetryableError
 from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_error
+from polaris_relay.model.sky_selections import SkySelection
 from polaris_relay.model.stream import OVERLOAD_DELAY_S, SCHEMA_VERSION_HEADER, STATUS_PATH, Heartbeat
 
 _REQUEST_STAGGER_S = 1.0
@@ -43,6 +45,8 @@ _HOLD_DOWN_RANGE_S = (300.0, 600.0)
 """After leaving an overloaded gateway, a subscriber moves only for a failure during this time."""
 _KEEPALIVE_TIMEOUT_S = 55.0
 """Gateways close a connection that has been idle for 60 s."""
+_UPLOAD_CHUNK_BYTES = 256 * 1024
+_UPLOAD_STALL_TIMEOUT_S = 30.0
 _TIMEOUT = aiohttp.ClientTimeout(connect=10.0, sock_read=60.0)
 _NO_TIMEOUT = aiohttp.ClientTimeout()
 """For streams and probes, which use a StallTolerantTimeout instead."""
@@ -71,8 +75,13 @@ class GatewayPool:
     """The known gateways and the connections to them. The first of `urls` is preferred."""
 
     def __init__(
-        self, urls: Sequence[str], token: str, ca_certificate: str | Path | TlsContexts | None
+        self,
+        urls: Sequence[str],
+        token: str,
+        ca_certificate: str | Path | TlsContexts | None,
+        selections: Sequence[SkySelection] = (),
     ) -> None:
+        """`selections` are uploaded to each gateway that reports them missing."""
         if not urls:
             raise InvalidInputError("expected at least one gateway URL")
         self._preferred_url = parse_gateway_url(urls[0])
@@ -88,6 +97,7 @@ class GatewayPool:
         self._tls_peers: defaultdict[str, TlsPeer] = defaultdict(TlsPeer)
         self._probes: dict[str, asyncio.Task[Heartbeat]] = {}
         """The latest status request to each gateway."""
+        self._uploader = SelectionUploader(selections, self._upload_selection)
         self._hold_down_time = 0.0
         self._standby_url = ""
         self._session: aiohttp.ClientSession | None = None
@@ -114,7 +124,7 @@ class GatewayPool:
         self.urls.sort(key=lambda other_url: other_url == url)
 
     async def fetch_body(self, path: str, query: Mapping[str, str]) -> bytes:
-        _, body = await _race_requests(self.urls, lambda url: self._read_body(url, path, query))
+        _, body = await self._race_gateways(lambda url: self._read_body(url, path, query))
         return body
 
     async def open_stream(
@@ -130,7 +140,7 @@ class GatewayPool:
         stagger_s = (
             random.uniform(*_RECONNECTION_STAGGER_RANGE_S) if self._connected_urls else _REQUEST_STAGGER_S
         )
-        return await _race_requests(self.urls, open_response, aiohttp.ClientResponse.close, stagger_s)
+        return await self._race_gateways(open_response, aiohttp.ClientResponse.close, stagger_s)
 
     async def find_current_gateway(self, excluded_url: str, first_urls: Sequence[str] = ()) -> str:
         """Poll the other gateways, at first only `first_urls`, and return one that reports itself current."""
@@ -204,6 +214,33 @@ class GatewayPool:
             reason = "connection closed" if is_closed else getattr(error, "strerror", None) or str(error)
             raise RetryableError(f"{url}: {reason or 'timeout'}") from error
 
+    async def _race_gateways(
+        self,
+        send_request: Callable[[str], Coroutine[Any, Any, T]],
+        discard_result: Callable[[T], None] = lambda result: None,
+        stagger_s: float = _REQUEST_STAGGER_S,
+    ) -> tuple[str, T]:
+        async def send_checked_request(url: str) -> T:
+            return await self._uploader.check_request(url, send_request(url))
+
+        return await self._uploader.race_with_uploads(
+            self.urls, lambda urls: _race_requests(urls, send_checked_request, discard_result, stagger_s)
+        )
+
+    async def _upload_selection(self, url: str, selection: SkySelection) -> None:
+        async def generate_chunks() -> AsyncIterator[bytes]:
+            for offset in range(0, len(selection.document), _UPLOAD_CHUNK_BYTES):
+                yield selection.document[offset : offset + _UPLOAD_CHUNK_BYTES]
+                timeout.reschedule(asyncio.get_running_loop().time() + _UPLOAD_STALL_TIMEOUT_S)
+
+        path = selection.kind.upload_path
+        with self.convert_errors(url):
+            async with (
+                asyncio.timeout(_UPLOAD_STALL_TIMEOUT_S) as timeout,
+                await self._open_response(url, path, {}, {}, _NO_TIMEOUT, generate_chunks()) as response,
+            ):
+                await response.read()
+
     async def _poll_gateways(self, urls: list[str]) -> str:
         """Return one of `urls` that is current. Only one gateway of each site is polled at a time.
 
@@ -267,13 +304,20 @@ class GatewayPool:
         query: Mapping[str, str],
         headers: Mapping[str, str],
         timeout: aiohttp.ClientTimeout,
+        body: AsyncIterator[bytes] | None = None,
     ) -> aiohttp.ClientResponse:
         if self._session is None:
             connector = aiohttp.TCPConnector(keepalive_timeout=_KEEPALIVE_TIMEOUT_S)
             self._session = aiohttp.ClientSession(connector=connector, headers=self._headers)
         target, peer = URL(url + path, encoded=True).with_query(query), self._tls_peers[url]
         send_request = partial(
-            self._session.get, target, headers=headers, allow_redirects=False, timeout=timeout
+            self._session.request,
+            "POST" if body else "GET",
+            target,
+            data=body,
+            headers=headers,
+            allow_redirects=False,
+            timeout=timeout,
         )
         contexts = self._contexts
         with peer.resume_sessions():

@@ -158,7 +158,8 @@ class KafkaExporter:
         producer.begin_transaction()
         for alert_id, record in records:
             value = self._format.encode_value(record)
-            _produce_message(producer, self._topic, value, alert_id, headers=headers)
+            alert_headers = self._format.add_matches(headers, batch, alert_id)
+            _produce_message(producer, self._topic, value, alert_id, headers=alert_headers)
         _produce_message(producer, self._cursor_topic, batch.cursor.encode(), "cursor", partition=0)
         producer.commit_transaction(_COMMIT_TIMEOUT_S)
 

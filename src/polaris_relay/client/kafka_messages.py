@@ -59,6 +59,12 @@ class MessageFormat:
     def create_headers(self, batch: AlertBatch) -> dict[str, str]:
         return self._headers | {"image_id": batch.image_id, "late": "true" if batch.late else "false"}
 
+    def add_matches(self, headers: dict[str, str], batch: AlertBatch, alert_id: str) -> dict[str, str]:
+        """Return `headers`, with the alert's matches as JSON if there is a watch list."""
+        if batch.matches is None:
+            return headers
+        return headers | {"matches": msgspec.json.encode(batch.matches_by_alert.get(alert_id, [])).decode()}
+
     def encode_value(self, record: bytes) -> bytes:
         if self._is_self_describing:
             return b"".join((self._prefix, encode_long(len(record)), record, SYNC_MARKER))

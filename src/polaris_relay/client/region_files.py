@@ -92,7 +92,9 @@ def _compute_credible_region(hdu: Any, credible_level: float) -> Any:
     side_count = int(hdu.header["NSIDE"] if is_explicit else round((len(probabilities) / 12) ** 0.5))
     order = max(side_count.bit_length() - 1, 0)
     if side_count != 2**order or not (is_explicit or len(probabilities) == 12 * 4**order):
-        raise InvalidInputError(f"{len(probabilities):,} pixels are no HEALPix map whose NSIDE is a power of 2")
+        raise InvalidInputError(
+            f"{len(probabilities):,} pixels are no HEALPix map whose NSIDE is a power of 2"
+        )
     if (ordering := hdu.header.get("ORDERING")) not in ("NESTED", "NEST", "RING"):
         raise InvalidInputError(f"expected ORDERING to be NESTED or RING, found {ordering!r}")
     rows = _select_densest(probabilities, np.ones(1), credible_level)
@@ -100,7 +102,7 @@ def _compute_credible_region(hdu: Any, credible_level: float) -> Any:
     return _create_moc(np.full(len(cells), order), from_ring(cells, order) if ordering == "RING" else cells)
 
 
-def _select_densest(densities: NDArray[Any], areas: NDArray[np.float64], credible_level: float) -> _Integers:
+def _select_densest(densities: NDArray[Any], areas: NDArray[Any], credible_level: float) -> _Integers:
     """NaN and negative `densities`, which mark unseen pixels, count as 0."""
     rows = np.flatnonzero(densities > 0)
     rows = rows[np.argsort(-densities[rows], kind="stable")]

@@ -11,7 +11,7 @@ from collections import defaultdict
 from collections.abc import AsyncGenerator, Iterator, Sequence
 from datetime import datetime
 from pathlib import Path
-from typing import Literal, NamedTuple, TypedDict, TypeVar, Unpack
+from typing import TYPE_CHECKING, Literal, NamedTuple, TypedDict, TypeVar, Unpack
 from urllib.parse import quote
 
 import msgspec
@@ -21,6 +21,7 @@ from polaris_relay.client.blocking import AsyncClient, BlockingClient, create_bl
 from polaris_relay.client.event_stream import EventStream
 from polaris_relay.client.gateway_clock import GatewayClock
 from polaris_relay.client.gateways import GatewayPool, parse_header_value
+from polaris_relay.client.sky_selections import resolve_selection
 from polaris_relay.model import stream
 from polaris_relay.model.alerts import Packet, parse_alert_id
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
@@ -28,9 +29,14 @@ from polaris_relay.model.credentials import SUBSCRIBER_TOKEN_FILE, get_ca_path, 
 from polaris_relay.model.durable import write_atomically
 from polaris_relay.model.errors import InvalidInputError, ProtocolError
 from polaris_relay.model.identifiers import validate_identifier
+from polaris_relay.model.sky_selections import SelectionKind, SkySelection
 from polaris_relay.model.stream import BatchDelivery, ImageListing
 from polaris_relay.model.stream_codec import StreamDecoder
 from polaris_relay.model.times import format_time, parse_time
+
+if TYPE_CHECKING:
+    from astropy.table import Table
+    from mocpy import MOC
 
 T = TypeVar("T")
 
@@ -46,6 +52,10 @@ class GatewayAccess(NamedTuple):
 class StreamOptions(TypedDict, total=False):
     filter: str | None
     """A SQL WHERE expression over the alert fields, evaluated by the gateway."""
+    watchlist: "SkySelection | Table | str | Path | None"
+    """Passes only alerts near its positions: a table, its file, or the result of `read_watchlist`."""
+    region: "SkySelection | MOC | str | Path | None"
+    """Passes only alerts inside it: a MOC, a MOC or sky map file, or the result of `read_region`."""
     start: str | datetime
     """One of "latest" (the default), "earliest" or a readout time. A cursor overrides it."""
     cursor: str | None
@@ -93,9 +103,19 @@ class AsyncSubscriber(AsyncClient):
     ) -> None:
         if unknown_names := options.keys() - StreamOptions.__annotations__.keys():
             raise TypeError(f"unexpected keyword argument {min(unknown_names)!r}")
-        self._gateways = GatewayPool([urls] if isinstance(urls, str) else urls, token, ca_certificate)
-        self._query = dict(stream.BINARY_QUERY)
+        selections = [
+            resolve_selection(kind, source)
+            for kind in SelectionKind
+            if (source := options.get(kind)) is not None
+        ]
+        urls = [urls] if isinstance(urls, str) else urls
+        self._gateways = GatewayPool(urls, token, ca_certificate, selections)
+        self._query = stream.BINARY_QUERY | {str(part.kind): part.digest for part in selections}
         if expression := options.get("filter"):
+            if len(expression) > stream.MAX_FILTER_LENGTH:
+                raise InvalidInputError(
+                    f"invalid filter of {len(expression)} characters: {stream.FILTER_LENGTH_MESSAGE}"
+                )
             self._query["filter"] = expression
         start = options.get("start", "latest")
         is_keyword = start in ("earliest", "latest")

@@ -37,14 +37,19 @@ _NAME_PATTERNS = {
 }
 """By role, patterns for a column's lowercase letters and digits. The first that matches a column decides."""
 _MAIN_UCDS = {"ra": "pos.eq.ra;meta.main", "dec": "pos.eq.dec;meta.main", "name": "meta.id;meta.main"}
-_SEXAGESIMAL = re.compile(r"""([+-]?)(\d+)[:hd°\s]\s*([0-5]?\d(?:\.\d*)?)(?:[:m'\s]\s*([0-5]?\d(?:\.\d*)?))?[ms'"]?""")
+_SEXAGESIMAL = re.compile(
+    r"""([+-]?)(\d+)[:hd°\s]\s*([0-5]?\d(?:\.\d*)?)(?:[:m'\s]\s*([0-5]?\d(?:\.\d*)?))?[ms'"]?"""
+)
+_ECSV_SIGNATURE = "# %ECSV"
 _MIN_ROWS_FOR_UNIT_CHECK = 10
 
 
 def encode_watchlist(source: Path | Table, radius_arcsec: float | None, columns: Mapping[str, str]) -> bytes:
     """Return the document of `source`. The arguments are those of `sky_selections.read_watchlist`."""
     if unknown_roles := columns.keys() - _NAME_PATTERNS.keys():
-        raise InvalidInputError(f"invalid column role {min(unknown_roles)!r}: expected ra, dec, radius or name")
+        raise InvalidInputError(
+            f"invalid column role {min(unknown_roles)!r}: expected ra, dec, radius or name"
+        )
     table = _read_table(source, columns) if isinstance(source, Path) else source
     if not 0 < len(table) <= MAX_ROW_COUNT:
         raise InvalidInputError(f"expected 1 to {MAX_ROW_COUNT:,} rows, found {len(table):,}")
@@ -57,30 +62,40 @@ def encode_watchlist(source: Path | Table, radius_arcsec: float | None, columns:
     for description, values, is_valid in (
         ("a right ascension from -360 to 360", ra, np.abs(ra) <= 360),
         ("a declination from -90 to 90", dec, np.abs(dec) <= 90),
-        (f"a radius above 0 and up to {MAX_RADIUS_DEGREES}", radii, (radii > 0) & (radii <= MAX_RADIUS_DEGREES)),
+        (
+            f"a radius above 0 and up to {MAX_RADIUS_DEGREES}",
+            radii,
+            (radii > 0) & (radii <= MAX_RADIUS_DEGREES),
+        ),
     ):
         for row in np.flatnonzero(~(is_valid | is_null))[:1]:
             raise InvalidInputError(f"row {row + 1}: expected {description} degrees, found {values[row]:g}")
     if is_null.any():
         first_row = is_null.argmax() + 1
-        logger.warning("ignoring %d watch list rows without a position, first row %d", is_null.sum(), first_row)
+        logger.warning(
+            "ignoring %d watch list rows without a position, first row %d", is_null.sum(), first_row
+        )
     values_by_column = (np.asarray(values)[~is_null].tolist() for values in (names, ra, dec, radii))
     return msgspec.json.Encoder().encode_lines(zip(*values_by_column, strict=True))
 
 
 def _read_table(path: Path, columns: Mapping[str, str]) -> Table:
-    with path.open("rb") as stream:
+    with get_readable_fileobj(path, encoding="binary") as stream:
         formats = registry.identify_format("read", Table, str(path), stream, [], {})
     if formats and not formats[0].startswith("ascii."):
         return Table.read(path, **({"use_names_over_ids": True} if formats == ["votable"] else {}))
     with get_readable_fileobj(path, encoding="binary") as stream:
         text = stream.read().decode("utf-8-sig") + "\n"
     options: dict[str, Any] = {"format": formats[0].removeprefix("ascii.")} if formats else {}
+    if text.startswith(_ECSV_SIGNATURE):
+        return ascii_tables.read(text, format="ecsv")
+    if options.get("format") == "csv":  # astropy's CSV reader knows no comments.
+        text = re.sub(r"\A(#.*\n)+", "", text)
     if not text.isascii():
         options["fast_reader"] = False
     table = ascii_tables.read(text, **options)
     name_column = _find_column(table, "name", columns)
-    if name_column and table[name_column].dtype.kind in "if" and not text.startswith("# %ECSV"):
+    if name_column and table[name_column].dtype.kind in "if":
         # As numbers, the names 007 and 1.10 would lose digits.
         options |= {"fast_reader": False, "converters": {name_column: str}}
         table[name_column] = ascii_tables.read(text, **options)[name_column]
@@ -195,7 +210,9 @@ def _check_degrees(ra_name: str, ra: _Floats, dec: _Floats) -> None:
 
 def _read_radii(table: Table, columns: Mapping[str, str]) -> _Floats:
     if (name := _find_column(table, "radius", columns)) is None:
-        raise InvalidInputError("found no radius: add a column radius_arcsec, or pass --watchlist-radius ARCSEC")
+        raise InvalidInputError(
+            "found no radius: add a column radius_arcsec, or pass --watchlist-radius ARCSEC"
+        )
     if _get_unit(table, name) is None:
         raise InvalidInputError(
             f"column {name!r} has no unit: rename it to radius_arcsec, radius_arcmin or radius_deg"

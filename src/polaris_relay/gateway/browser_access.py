@@ -23,7 +23,9 @@ _ALGORITHM = "HS256"
 _KEY_CONTEXT = "polaris-relay stream ticket v1"
 _API_PREFIX = "/v1/"
 _PREFLIGHT_HEADERS = {
-    "Access-Control-Allow-Headers": f"Authorization, {stream.CURSOR_HEADER}, {stream.SCHEMA_VERSION_HEADER}",
+    "Access-Control-Allow-Headers": ", ".join(
+        ("Authorization", "Content-Type", stream.CURSOR_HEADER, stream.SCHEMA_VERSION_HEADER)
+    ),
     "Access-Control-Allow-Methods": "GET, POST, PUT",
     "Access-Control-Max-Age": "86400",
 }

@@ -74,6 +74,11 @@ class AlertColumns:
                 self.operands[field.name] = self.numbers[field.name] = values.astype(np.float64)
 
     @cached_property
+    def alert_ids(self) -> list[str]:
+        alert_ids: list[str] = self.values["alertId"].list_values()
+        return alert_ids
+
+    @cached_property
     def unit_vectors(self) -> NDArray[np.float64]:
         """Shape (3, alert_count)."""
         return compute_unit_vectors(self.numbers["ra"], self.numbers["dec"])

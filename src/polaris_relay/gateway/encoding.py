@@ -7,16 +7,18 @@ from typing import Protocol
 
 import msgspec
 import numpy as np
+import zstandard
 from blake3 import blake3
 from numpy.typing import NDArray
 
 from polaris_relay.gateway.columns import AlertColumns
 from polaris_relay.gateway.scheduler import Steps
+from polaris_relay.gateway.sky_selections.selector import MatchReport
 from polaris_relay.gateway.state import ServedBatch
 from polaris_relay.model import stream_codec
 from polaris_relay.model.alert_fields import LEGACY_SCHEMA_VERSION
 from polaris_relay.model.alert_values import create_alerts, encode_records
-from polaris_relay.model.avro import Codec
+from polaris_relay.model.avro import Codec, encode_block, frame_block
 from polaris_relay.model.batch import Batch, TimeSource
 from polaris_relay.model.records import decode_record
 from polaris_relay.model.stream import BatchEnvelope, Checkpoint, DetectorProblem, Heartbeat, StreamFailure
@@ -24,10 +26,11 @@ from polaris_relay.model.times import format_time
 
 ControlEvent = Checkpoint | Heartbeat | StreamFailure
 _DEFLATE_STEP_BYTES = 128 * 1024
+_MAX_UNSLICED_MATCH_BYTES = 256 * 1024
 _ALERT_MEMORY_BYTES = 1000
 """The memory of one alert's columns, Avro record and JSON object."""
-_OBJECT_STARTS = (b'{"alertId":', b'{"detector":')
-"""The start of an alert and of a DetectorProblem. JSON escapes quotes, so no string contains either."""
+_OBJECT_STARTS = (b'{"alertId":', b'{"detector":', b'{"alert_id":')
+"""The start of an alert, a DetectorProblem and a match. JSON escapes quotes, so no string contains one."""
 _GZIP_HEADER = b"\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
 """RFC 1952, section 2.3: deflate, with no optional field."""
 
@@ -96,7 +99,9 @@ class EncodedBatch:
         )
         return envelope, records
 
-    def encode_json(self, indexes: NDArray[np.intp], is_late: bool, schema_version: int) -> Steps[bytes]:
+    def encode_json(
+        self, indexes: NDArray[np.intp], is_late: bool, schema_version: int, report: MatchReport | None
+    ) -> Steps[bytes]:
         """Return one line: the envelope's fields and `alerts`. A legacy batch keeps its `alerts_digest`."""
         envelope, _ = self.select_records(
             indexes, is_late, LEGACY_SCHEMA_VERSION if self._is_legacy else schema_version
@@ -104,7 +109,12 @@ class EncodedBatch:
         yield
         alerts = msgspec.Raw(b"[%b]" % b",".join(self._json_objects[indexes].tolist()))
         yield
-        return msgspec.json.encode(msgspec.structs.asdict(envelope) | {"alerts": alerts})
+        fields = msgspec.structs.asdict(envelope) | {"alerts": alerts}
+        if report is not None:
+            parts = yield from report.encode_chunks(lambda matches: msgspec.json.encode(matches)[1:-1])
+            fields["matches"] = msgspec.Raw(b"[%b]" % b",".join(parts))
+            yield
+        return msgspec.json.encode(fields)
 
 
 def _name_extensions_in_reasons(envelope: BatchEnvelope) -> BatchEnvelope:
@@ -127,7 +137,9 @@ class StreamFormat(Hashable, Protocol):
     is_checkpoint_first: bool
     """Whether a Checkpoint precedes its batch. An SSE `id:` takes effect only when its event is complete."""
 
-    def encode_batch(self, batch: EncodedBatch, indexes: NDArray[np.intp], is_late: bool) -> Steps[bytes]:
+    def encode_batch(
+        self, batch: EncodedBatch, indexes: NDArray[np.intp], is_late: bool, report: MatchReport | None
+    ) -> Steps[bytes]:
         """Return the bytes of a batch with the alerts at `indexes`, without its Checkpoint."""
 
     def encode_event(self, event: ControlEvent) -> bytes: ...
@@ -142,12 +154,30 @@ class AvroFormat:
         self.headers = {"Content-Type": "application/avro"}
         self.preamble = stream_codec.encode_header(codec, schema_version)
 
-    def encode_batch(self, batch: EncodedBatch, indexes: NDArray[np.intp], is_late: bool) -> Steps[bytes]:
+    def encode_batch(
+        self, batch: EncodedBatch, indexes: NDArray[np.intp], is_late: bool, report: MatchReport | None
+    ) -> Steps[bytes]:
         envelope, records = batch.select_records(indexes, is_late, self.schema_version)
         if self.schema_version == LEGACY_SCHEMA_VERSION:
             envelope = _name_extensions_in_reasons(envelope)
         yield
-        return stream_codec.encode_batch(envelope, records, self.codec, self.schema_version)
+        blocks = None if report is None else (yield from report.encode_chunks(stream_codec.encode_matches))
+        record = stream_codec.encode_batch_record(envelope, records, self.schema_version, blocks)
+        if sum(map(len, blocks or ())) <= _MAX_UNSLICED_MATCH_BYTES:
+            return encode_block(record, self.codec)
+        return frame_block((yield from self._compress_in_steps(record)))
+
+    def _compress_in_steps(self, record: bytes) -> Steps[bytes]:
+        compressor = (
+            zstandard.ZstdCompressor(level=1, write_checksum=True).compressobj(len(record))
+            if self.codec is Codec.ZSTANDARD
+            else zlib.compressobj(1, wbits=-zlib.MAX_WBITS)
+        )
+        parts = []
+        for offset in range(0, len(record), _DEFLATE_STEP_BYTES):
+            yield
+            parts.append(compressor.compress(record[offset : offset + _DEFLATE_STEP_BYTES]))
+        return b"".join((*parts, compressor.flush()))
 
     def encode_event(self, event: ControlEvent) -> bytes:
         return stream_codec.encode_event(event, self.codec, self.schema_version)
@@ -165,8 +195,10 @@ class _EventStreamFormat:
         self.headers = {"Content-Type": "text/event-stream; charset=utf-8"}
         self.preamble = b""
 
-    def encode_batch(self, batch: EncodedBatch, indexes: NDArray[np.intp], is_late: bool) -> Steps[bytes]:
-        data = yield from batch.encode_json(indexes, is_late, self.schema_version)
+    def encode_batch(
+        self, batch: EncodedBatch, indexes: NDArray[np.intp], is_late: bool, report: MatchReport | None
+    ) -> Steps[bytes]:
+        data = yield from batch.encode_json(indexes, is_late, self.schema_version, report)
         for start in _OBJECT_STARTS if self._is_multiline else ():
             yield
             data = data.replace(start, b"\ndata: " + start)
@@ -193,8 +225,10 @@ class _GzipEventStreamFormat(_EventStreamFormat):
         self.headers["Content-Encoding"] = "gzip"
         self.preamble = _GZIP_HEADER
 
-    def encode_batch(self, batch: EncodedBatch, indexes: NDArray[np.intp], is_late: bool) -> Steps[bytes]:
-        data = yield from super().encode_batch(batch, indexes, is_late)
+    def encode_batch(
+        self, batch: EncodedBatch, indexes: NDArray[np.intp], is_late: bool, report: MatchReport | None
+    ) -> Steps[bytes]:
+        data = yield from super().encode_batch(batch, indexes, is_late, report)
         parts = []
         for part in _deflate_segment(data):
             parts.append(part)

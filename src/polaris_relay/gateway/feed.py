@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import Counter, deque
 from functools import lru_cache, partial
+from pathlib import Path
 from typing import NamedTuple, Protocol
 from weakref import WeakValueDictionary
 
@@ -13,10 +14,11 @@ from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.browser_access import TicketIssuer
 from polaris_relay.gateway.cache import LoadingCache
 from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
-from polaris_relay.gateway.filters import AlertFilter
 from polaris_relay.gateway.positions import PositionTable
 from polaris_relay.gateway.scheduler import Account, Computation, Steps, WorkScheduler
 from polaris_relay.gateway.shared_ring import SharedRing
+from polaris_relay.gateway.sky_selections.selector import AlertSelector
+from polaris_relay.gateway.sky_selections.store import SelectionStore
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.errors import AuthenticationError
@@ -37,7 +39,7 @@ class PayloadKey(NamedTuple):
 
     sequence: SequenceNumber
     stream_format: StreamFormat
-    filter_text: str
+    selector_key: tuple[str, ...]
     is_late: bool
 
 
@@ -58,6 +60,8 @@ class Feed:
         self.is_current = False
         self.positions = PositionTable()
         self.scheduler = WorkScheduler()
+        data_directory = Path(config.nodes[node_name].data_directory)
+        self.selections = SelectionStore(data_directory / "sky-selections", self.scheduler)
         self.listeners: set[FeedListener] = set()
         self.counters: Counter[str] = Counter()
         self.encode_heartbeat = lru_cache(maxsize=256)(self._encode_heartbeat)
@@ -178,18 +182,18 @@ class Feed:
     async def _load_batch(self, sequence: SequenceNumber) -> EncodedBatch:
         return EncodedBatch(await self.backend.call_method(GatewayBackend.get_batch, sequence))
 
-    async def get_payload(self, key: PayloadKey, alert_filter: AlertFilter, account: Account) -> bytes:
-        """Return the bytes for `key`, whose `filter_text` is that of `alert_filter`."""
+    async def get_payload(self, key: PayloadKey, selector: AlertSelector, account: Account) -> bytes:
+        """Return the bytes for `key`, whose `selector_key` is that of `selector`."""
         if (payload := self._payloads.get(key)) is not None:
             return payload
         batch = await self.get_batch(key.sequence)
         if (encoding := self._encodings.get(key)) is None:
-            encoding = self._encodings[key] = Computation(self._encode_payload(key, alert_filter, batch))
+            encoding = self._encodings[key] = Computation(self._encode_payload(key, selector, batch))
         return await account.run_computation(encoding)
 
-    def _encode_payload(
-        self, key: PayloadKey, alert_filter: AlertFilter, batch: EncodedBatch
-    ) -> Steps[bytes]:
-        indexes = yield from alert_filter.evaluate_in_steps(batch.columns)
-        payload = self._payloads[key] = yield from key.stream_format.encode_batch(batch, indexes, key.is_late)
+    def _encode_payload(self, key: PayloadKey, selector: AlertSelector, batch: EncodedBatch) -> Steps[bytes]:
+        indexes, report = yield from selector.select_alerts(batch.columns)
+        payload = self._payloads[key] = yield from key.stream_format.encode_batch(
+            batch, indexes, key.is_late, report
+        )
         return payload

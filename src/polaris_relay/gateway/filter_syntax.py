@@ -6,8 +6,8 @@ from typing import NamedTuple, NoReturn
 
 from polaris_relay.model.alert_fields import ALERT_FIELDS
 from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.stream import FILTER_LENGTH_MESSAGE, MAX_FILTER_LENGTH
 
-MAX_FILTER_LENGTH = 4096
 MAX_FILTER_TOKENS = 1024
 MAX_FILTER_DEPTH = 16
 _MAX_RECURSION_DEPTH = 200
@@ -69,7 +69,7 @@ def reject_filter(offset: int, problem: str) -> NoReturn:
 def parse_filter(text: str) -> list[Token]:
     """Return `text` in postfix order. Raises InvalidInputError with the one-based position of a mistake."""
     if len(text) > MAX_FILTER_LENGTH:
-        reject_filter(MAX_FILTER_LENGTH, f"a filter has at most {MAX_FILTER_LENGTH} characters")
+        reject_filter(MAX_FILTER_LENGTH, FILTER_LENGTH_MESSAGE)
     return _Parser(_tokenize_filter(text)).parse_filter()
 
 
@@ -85,7 +85,10 @@ def _tokenize_filter(text: str) -> list[Token]:
         if group == "unexpected":
             reject_filter(offset, f"unexpected {value[:80]!r}")
         if len(tokens) == MAX_FILTER_TOKENS:
-            reject_filter(offset, f"a filter has at most {MAX_FILTER_TOKENS} tokens")
+            reject_filter(
+                offset,
+                f"a filter has at most {MAX_FILTER_TOKENS} tokens; for many positions, use a watch list",
+            )
         depth += (value == "(") - (value == ")")
         if depth > MAX_FILTER_DEPTH:
             reject_filter(offset, f"parentheses nest at most {MAX_FILTER_DEPTH} deep")

@@ -5,13 +5,13 @@ from typing import Any
 
 import msgspec
 
-from polaris_relay.gateway.filter_syntax import MAX_FILTER_LENGTH
 from polaris_relay.model import stream
 from polaris_relay.model.alert_fields import SCHEMA_VERSION
 from polaris_relay.model.alerts import Alert, define_alert_schema, define_packet_schema
 from polaris_relay.model.api import ErrorBody
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.gateway_messages import CUTOUT_KINDS
+from polaris_relay.model.sky_selections import SelectionKind, UploadReply
 from polaris_relay.model.stream_codec import define_stream_schema
 
 MAX_LISTED_IMAGES = 10_000
@@ -27,6 +27,7 @@ _BODY_TYPES = (
     stream.Heartbeat,
     stream.ImageListing,
     stream.StreamTicket,
+    UploadReply,
     ErrorBody,
 )
 
@@ -57,7 +58,7 @@ def _describe_get(
 
 
 _ERROR_RESPONSE = {
-    "description": "400 invalid request, 401 bad token, 403 not a broker, 404 unknown, 429 limit, 503 retry.",
+    "description": "400 invalid, 401 token, 403 not a broker, 404 unknown, 424 upload, 429 limit, 503 retry.",
     "content": _describe_json(_refer_to_type(ErrorBody)),
 }
 _AVRO: _Json = {"application/avro": {}}
@@ -75,7 +76,11 @@ _VERSION_PARAMETER = _describe_parameter(
 _BATCH_PARAMETERS = (
     _VERSION_PARAMETER,
     _describe_parameter(
-        "query", "filter", "SQL condition on alert fields.", maxLength=MAX_FILTER_LENGTH, default=""
+        "query", "filter", "SQL condition on alert fields.", maxLength=stream.MAX_FILTER_LENGTH, default=""
+    ),
+    *(
+        _describe_parameter("query", kind, f"A digest from POST {kind.upload_path}.")
+        for kind in SelectionKind
     ),
     _describe_parameter("query", "codec", "Avro block codec.", enum=list(Codec), default=Codec.DEFLATE),
 )
@@ -155,6 +160,17 @@ _PATHS = {
             "A short-lived ticket with which a browser opens this gateway's stream.",
             _describe_json(_refer_to_type(stream.StreamTicket)),
         )["get"]
+    },
+    **{
+        kind.upload_path: {
+            "post": _describe_get(
+                f"upload{kind.title()}",
+                f"Stores a {kind} for this token at this gateway, and returns its digest.",
+                _describe_json(_refer_to_type(UploadReply)),
+                requestBody={"required": True, "content": {"application/jsonl": {}}},
+            )["get"]
+        }
+        for kind in SelectionKind
     },
     stream.REVOCATIONS_PATH: {
         "post": {

@@ -13,7 +13,7 @@ from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.browser_access import allow_cross_origin_requests
 from polaris_relay.gateway.encoding import AvroFormat, StreamFormat, get_avro_format, get_event_stream_format
 from polaris_relay.gateway.feed import Feed
-from polaris_relay.gateway.filters import AlertFilter, compile_filter
+from polaris_relay.gateway.filters import compile_filter
 from polaris_relay.gateway.openapi import (
     MAX_LISTED_IMAGES,
     PENDING_HEADER,
@@ -24,6 +24,7 @@ from polaris_relay.gateway.openapi import (
 from polaris_relay.gateway.packets import fetch_alert_cutouts
 from polaris_relay.gateway.positions import Position
 from polaris_relay.gateway.scheduler import Account
+from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.subscription import Subscription
 from polaris_relay.model import stream
 from polaris_relay.model.alert_fields import LEGACY_SCHEMA_VERSION, SCHEMA_VERSION
@@ -37,6 +38,7 @@ from polaris_relay.model.errors import (
 )
 from polaris_relay.model.gateway_messages import CUTOUT_KINDS
 from polaris_relay.model.http_errors import get_error_status
+from polaris_relay.model.sky_selections import SelectionKind
 from polaris_relay.model.times import parse_time
 from polaris_relay.model.tokens import REVOCATION_AUDIENCE, TokenClaims, verify_claims
 from polaris_relay.pipeline.cutout_format import render_png
@@ -115,10 +117,15 @@ def _get_schema_version(request: web.Request, default: int = SCHEMA_VERSION) -> 
     return min(_parse_count(stream.SCHEMA_VERSION_HEADER, text, _MAX_REQUESTED_VERSION), SCHEMA_VERSION)
 
 
-async def _compile_filter(admission: _Admission) -> AlertFilter:
-    return await admission.get_account(is_bulk=False).run_call(
-        partial(compile_filter, admission.query["filter"])
-    )
+async def _create_selector(admission: _Admission) -> AlertSelector:
+    feed, claims, query = admission
+    account = admission.get_account(is_bulk=False)
+    alert_filter = await account.run_call(partial(compile_filter, query["filter"]))
+    watchlist, region = [
+        await feed.selections.open_selection(claims, kind, query[kind]) if kind in query else None
+        for kind in (SelectionKind.WATCHLIST, SelectionKind.REGION)
+    ]
+    return AlertSelector(alert_filter, watchlist, region)
 
 
 async def _find_start_position(request: web.Request, admission: _Admission) -> Position:
@@ -174,8 +181,8 @@ async def _serve_stream(
 ) -> web.StreamResponse:
     feed, claims, _ = admission
     position = await _find_start_position(request, admission)
-    alert_filter = await _compile_filter(admission)
-    subscription = Subscription(feed, request, claims, position, alert_filter, stream_format, packet_codec)
+    selector = await _create_selector(admission)
+    subscription = Subscription(feed, request, claims, position, selector, stream_format, packet_codec)
     response = web.StreamResponse(headers=stream_format.headers | _STREAM_HEADERS)
     try:
         await feed.backend.call_method(GatewayBackend.open_stream, os.getpid(), id(request), claims)
@@ -198,9 +205,11 @@ async def _serve_stream(
 async def _handle_batch(request: web.Request) -> web.Response:
     request_time = time.monotonic()
     feed, _, query = admission = await _admit_request(request, stream.BATCH_PATH)
-    alert_filter, account = await _compile_filter(admission), admission.get_account(is_bulk=True)
-    if query["format"] == "record" and alert_filter.text:
-        raise InvalidInputError("format=record is the whole committed batch and takes no filter")
+    selector, account = await _create_selector(admission), admission.get_account(is_bulk=True)
+    if query["format"] == "record" and any(selector.key):
+        raise InvalidInputError(
+            "format=record is the whole committed batch and takes no filter, watchlist or region"
+        )
     async with account.acquire_turn():
         sequence = await feed.backend.call_method(
             GatewayBackend.find_sequence, request.match_info["image_id"]
@@ -209,12 +218,14 @@ async def _handle_batch(request: web.Request) -> web.Response:
         if query["format"] == "record":
             return web.Response(body=batch.served.data)
         columns = await account.run_call(lambda: batch.columns)
-        indexes = await account.run_steps(alert_filter.evaluate_in_steps(columns))
+        indexes, report = await account.run_steps(selector.select_alerts(columns))
         if query["format"] == "json":
-            steps = batch.encode_json(indexes, feed.is_late(batch), _get_schema_version(request))
+            steps = batch.encode_json(indexes, feed.is_late(batch), _get_schema_version(request), report)
             return web.json_response(body=await account.run_steps(steps))
         avro_format = _choose_avro_format(request, query)
-        payload = await account.run_steps(avro_format.encode_batch(batch, indexes, feed.is_late(batch)))
+        payload = await account.run_steps(
+            avro_format.encode_batch(batch, indexes, feed.is_late(batch), report)
+        )
     checkpoint = stream.Checkpoint("", 0, time.monotonic() - request_time + feed.get_remaining_s(batch))
     body = avro_format.preamble + payload + avro_format.encode_event(checkpoint)
     return web.Response(body=body, headers=avro_format.headers)
@@ -268,6 +279,16 @@ async def _handle_openapi(request: web.Request) -> web.Response:
 async def _handle_ticket(request: web.Request) -> web.Response:
     feed, claims, _ = await _admit_request(request, stream.TICKETS_PATH)
     return create_json_response(feed.tickets.issue_ticket(claims), headers={"Cache-Control": "no-store"})
+
+
+@_routes.post(SelectionKind.WATCHLIST.upload_path, name=SelectionKind.WATCHLIST)
+@_routes.post(SelectionKind.REGION.upload_path, name=SelectionKind.REGION)
+async def _handle_upload(request: web.Request) -> web.Response:
+    kind = SelectionKind(request.match_info.route.name or "")
+    feed, claims, _ = await _admit_request(request, kind.upload_path)
+    reply = await feed.selections.receive_upload(claims, kind, request.content)
+    feed.counters["selection_uploads"] += 1
+    return create_json_response(reply)
 
 
 @_routes.post(stream.REVOCATIONS_PATH)

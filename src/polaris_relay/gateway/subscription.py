@@ -20,10 +20,10 @@ from aiohttp import HttpVersion11, web
 
 from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat, encode_checkpoint
 from polaris_relay.gateway.feed import Feed, PayloadKey
-from polaris_relay.gateway.filters import AlertFilter
 from polaris_relay.gateway.packets import generate_packets
 from polaris_relay.gateway.positions import Position
 from polaris_relay.gateway.scheduler import Account
+from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S
 from polaris_relay.gateway.tls_transport import TlsTransport
 from polaris_relay.model.avro import Codec
@@ -57,7 +57,7 @@ class Subscription:
         request: web.Request,
         claims: TokenClaims,
         position: Position,
-        alert_filter: AlertFilter,
+        selector: AlertSelector,
         stream_format: StreamFormat,
         packet_codec: Codec | None,
     ) -> None:
@@ -69,7 +69,7 @@ class Subscription:
         self._is_chunked = request.version >= HttpVersion11
         self._claims = claims
         self._position = position
-        self._filter = alert_filter
+        self._selector = selector
         self._format = stream_format
         self._packet_codec = packet_codec
         self._urgent_account = feed.scheduler.get_account(claims, is_bulk=False)
@@ -200,11 +200,11 @@ class Subscription:
 
     async def _load_payload(self, batch: EncodedBatch, account: Account) -> _Delivery:
         feed = self._feed
-        key = PayloadKey(batch.served.sequence, self._format, self._filter.text, feed.is_late(batch))
-        self._payload = await feed.get_payload(key, self._filter, account)
+        key = PayloadKey(batch.served.sequence, self._format, self._selector.key, feed.is_late(batch))
+        self._payload = await feed.get_payload(key, self._selector, account)
         if feed.is_late(batch) and not key.is_late:  # The deadline has passed during the encoding.
             key = key._replace(is_late=True)
-            self._payload = await feed.get_payload(key, self._filter, account)
+            self._payload = await feed.get_payload(key, self._selector, account)
         # The rounding lets streams share the encoded Checkpoint.
         deadline = round(time.monotonic() + feed.get_remaining_s(batch), 2)
         return _Delivery(key, deadline, account, batch.served.load_monotonic)
@@ -212,7 +212,7 @@ class Subscription:
     async def _write_packets(self, sequence: SequenceNumber, codec: Codec, account: Account) -> _Delivery:
         """Return the delivery of the batch, with the late flag as of the last packet."""
         batch, self._payload = await self._feed.get_batch(sequence), b""
-        indexes = await account.run_steps(self._filter.evaluate_in_steps(batch.columns))
+        indexes, _ = await account.run_steps(self._selector.select_alerts(batch.columns))
         packets = generate_packets(self._feed, batch, indexes, self._format.schema_version)
         async with contextlib.aclosing(packets):
             async for record, cutouts in packets:
@@ -271,12 +271,14 @@ class Subscription:
         await self._transport.drain()
         if not self._has_fresh_batch():
             await self._run_bulk_work(self._restore_replay_payload(key))
-        self._payload = self._payload or await self._feed.get_payload(key, self._filter, self._urgent_account)
+        self._payload = self._payload or await self._feed.get_payload(
+            key, self._selector, self._urgent_account
+        )
 
     async def _restore_replay_payload(self, key: PayloadKey) -> None:
         """This overtakes other replays, because the stream can send no heartbeat while it waits."""
         async with self._bulk_account.acquire_turn(key.sequence, is_first=True):
-            self._payload = await self._feed.get_payload(key, self._filter, self._bulk_account)
+            self._payload = await self._feed.get_payload(key, self._selector, self._bulk_account)
 
     async def _drain_before_stall(self) -> bool:
         try:

@@ -75,6 +75,11 @@ def encode_block(record: bytes, codec: Codec, deflate_level: int = 1) -> bytes:
         body = _compressor.compress(record)
     else:
         body = zlib.compress(record, deflate_level, wbits=-zlib.MAX_WBITS)
+    return frame_block(body)
+
+
+def frame_block(body: bytes) -> bytes:
+    """Return the container block whose one compressed record is `body`."""
     return b"".join((encode_long(1), encode_long(len(body)), body, SYNC_MARKER))
 
 

@@ -33,6 +33,10 @@ class LimitExceededError(RetryableError):
     """A token is at one of its limits (HTTP 429)."""
 
 
+class MissingSelectionError(RetryableError):
+    """The gateway lacks the watch list or region whose digest the message names (HTTP 424)."""
+
+
 class StorageFullError(RetryableError):
     """A write was refused for lack of disk space."""
 

@@ -15,6 +15,7 @@ import msgspec
 from polaris_relay.model.alert_fields import SCHEMA_VERSION
 from polaris_relay.model.batch import DetectorStatus, TimeSource
 from polaris_relay.model.batch_outcome import BatchOutcome
+from polaris_relay.model.sky_selections import WatchlistMatch
 
 STREAM_PATH = "/v1/batches/stream"
 """Query: start=earliest|latest|ISO_TIME, filter=EXPR, format=sse|avro, codec=deflate|zstandard."""
@@ -41,6 +42,10 @@ SCHEMA_VERSION_HEADER = "Polaris-Schema-Version"
 """The latest schema version that the client reads. It is a header because gateways ignore unknown headers."""
 BINARY_QUERY = {"format": "avro", "codec": "zstandard"}
 """Selects the form that model.stream_codec.StreamDecoder reads."""
+MAX_FILTER_LENGTH = 4096
+FILTER_LENGTH_MESSAGE = (
+    f"a filter has at most {MAX_FILTER_LENGTH} characters; for many positions, use a watch list (--watchlist)"
+)
 HEARTBEAT_INTERVAL_S = 1.0
 """An idle stream carries a Heartbeat this often, and at once when `is_current` changes."""
 SILENCE_TIMEOUT_S = 2.0
@@ -79,6 +84,8 @@ class BatchEnvelope(msgspec.Struct, frozen=True):
     """Set for a supplementary image, whose alerts the batch of that image lacks."""
     time_source: TimeSource | None = None
     """READOUT if the time of any detector did not come from its header. None if the batch does not say."""
+    matches: list[WatchlistMatch] | None = None
+    """In the order of the alerts, and nearest first for each. None without a watch list."""
 
 
 class Checkpoint(msgspec.Struct, frozen=True):

@@ -2,7 +2,8 @@
 
 import functools
 import io
-from collections.abc import Callable, Iterable
+import struct
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import fastavro
@@ -21,16 +22,29 @@ from polaris_relay.model.avro import (
     encode_block,
     encode_long,
     encode_optional_bytes,
+    encode_string,
 )
 from polaris_relay.model.errors import CorruptDataError, ProtocolError
+from polaris_relay.model.sky_selections import WatchlistMatch
 from polaris_relay.model.stream import BatchDelivery, BatchEnvelope, Checkpoint, Heartbeat, StreamFailure
 
 _MAGIC = b"Obj\x01"
 _METADATA_SCHEMA = {"type": "map", "values": "bytes"}
 _VERSION_KEY = "polaris.schema_version"
 """A key of the container's metadata. Gateways of release 0.3.0 omit it."""
-_ADDED_FIELDS = {
-    "BatchEnvelope": {"parent_image_id": "string", "time_source": "string"},
+_MATCH_FIELDS = {"alert_id": "string", "name": "string", "separation_arcsec": "double"}
+_MATCH_SCHEMA = {
+    "type": "record",
+    "name": f"{SCHEMA_NAMESPACE}.WatchlistMatch",
+    "fields": [{"name": name, "type": field_type} for name, field_type in _MATCH_FIELDS.items()],
+}
+_DOUBLE = struct.Struct("<d")
+_ADDED_FIELDS: dict[str, dict[str, object]] = {
+    "BatchEnvelope": {
+        "parent_image_id": "string",
+        "time_source": "string",
+        "matches": {"type": "array", "items": _MATCH_SCHEMA},
+    },
     "DetectorProblem": {"extension": "string"},
     "Checkpoint": {"deadline_monotonic": "double"},
     "Heartbeat": {"monotonic_time": "double", "delivery_delay_s": "double"},
@@ -155,11 +169,26 @@ def encode_batch(
     envelope: BatchEnvelope, records: bytes, codec: Codec, schema_version: int = SCHEMA_VERSION
 ) -> bytes:
     """Return the block of a Batch whose alerts are the concatenated Avro `records`."""
-    count = encode_long(envelope.alert_count) if records else b""
-    return encode_block(
-        b"".join((_encode_branch(_BATCH_BRANCH, envelope, schema_version), count, records, encode_long(0))),
-        codec,
+    return encode_block(encode_batch_record(envelope, records, schema_version), codec)
+
+
+def encode_matches(matches: Sequence[WatchlistMatch]) -> bytes:
+    """Return one block of an Avro array. `matches` must not be empty."""
+    return encode_long(len(matches)) + b"".join(
+        encode_string(match.alert_id) + encode_string(match.name) + _DOUBLE.pack(match.separation_arcsec)
+        for match in matches
     )
+
+
+def encode_batch_record(
+    envelope: BatchEnvelope, records: bytes, schema_version: int, match_blocks: Sequence[bytes] | None = None
+) -> bytes:
+    """`match_blocks`, from `encode_matches`, replace `envelope.matches`, which is the last field and null."""
+    parts = [_encode_branch(_BATCH_BRANCH, envelope, schema_version)]
+    if match_blocks is not None and schema_version > LEGACY_SCHEMA_VERSION:
+        parts = [parts[0].removesuffix(encode_long(0)), encode_long(1), *match_blocks, encode_long(0)]
+    count = encode_long(envelope.alert_count) if records else b""
+    return b"".join((*parts, count, records, encode_long(0)))
 
 
 def _decode_record(data: bytes, schema_version: int) -> StreamRecord:

@@ -4,10 +4,12 @@ Run as a program, this module is the fork server that starts the workers.
 """
 
 import asyncio
+import importlib
 import pickle
 import socket
 import ssl
 import sys
+from functools import partial
 
 from aiohttp import web
 
@@ -15,6 +17,7 @@ from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.feed import Feed
 from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.gateway.process_metrics import TotalsCollector
+from polaris_relay.gateway.request_errors import SubscriberRequestHandler
 from polaris_relay.gateway.routes import create_application
 from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.gateway.tls_transport import accept_connections
@@ -54,21 +57,23 @@ async def serve_subscribers(
 
     app = create_application(feed)
     add_monitoring_routes(app, is_ready=lambda: feed.state.is_ready, collect=collect_status)
-    runner = web.AppRunner(
-        app,
-        access_log=None,
-        handler_cancellation=True,
+    runner = web.AppRunner(app, handler_cancellation=True)
+    await runner.setup()
+    assert runner.server is not None
+    create_handler = partial(
+        SubscriberRequestHandler,
+        runner.server,
+        loop=asyncio.get_running_loop(),
+        access_log=None,  # type: ignore[arg-type]
         keepalive_timeout=_IDLE_TIMEOUT_S,
         max_line_size=MAX_CURSOR_LENGTH,
         max_field_size=MAX_CURSOR_LENGTH,
     )
-    await runner.setup()
-    assert runner.server is not None
     handshakes = HandshakeQueue(feed.scheduler.has_urgent_work, feed.counters)
     start_periodic_collection()
     async with asyncio.TaskGroup() as tasks:
         acceptor = tasks.create_task(
-            accept_connections(socket.socket(fileno=listener_fd), context, runner.server, handshakes)
+            accept_connections(socket.socket(fileno=listener_fd), context, create_handler, handshakes)
         )
         ticker = tasks.create_task(feed.run_ticks())
         scheduler = tasks.create_task(feed.scheduler.run_jobs())
@@ -84,6 +89,8 @@ def main() -> None:
     record_process_metrics(config, node_name)
     context = create_server_context(config, node_name, require_client_certificate=False)
     context.num_tickets = 1
+    # In a worker, this import would stop all streams for 0.5 s at the first watch list.
+    importlib.import_module("cdshealpix")
 
     def run_worker(*descriptors: int) -> None:
         run_under_watchdog(

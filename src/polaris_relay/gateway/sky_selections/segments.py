@@ -70,7 +70,7 @@ class RegionSegment:
 
 def encode_segment(kind: SelectionKind, lines: Sequence[bytes], first_line: int) -> Steps[tuple[bytes, int]]:
     """Return the segment of `lines` and its row count. `first_line` is the one-based number of the first."""
-    rows = []
+    rows: list[Any] = []
     for line_number, line in enumerate(lines, first_line):
         try:
             if line.strip():
@@ -85,7 +85,8 @@ def encode_segment(kind: SelectionKind, lines: Sequence[bytes], first_line: int)
         return b"", 0
     if kind is SelectionKind.REGION:
         return _encode_ranges(rows), len(rows)
-    return (yield from _encode_positions(rows)), len(rows)
+    segment = yield from _encode_positions(rows)
+    return segment, len(rows)
 
 
 def _decode_row(kind: SelectionKind, line: bytes) -> Any:
@@ -100,7 +101,8 @@ def _decode_row(kind: SelectionKind, line: bytes) -> Any:
 
 def _encode_ranges(rows: list[RegionRow]) -> bytes:
     orders, firsts, lasts = np.array(rows, np.int64).T
-    return (np.array([firsts, lasts + 1]) << 2 * (MAX_ORDER - orders)).tobytes()
+    ranges: Integers = np.array([firsts, lasts + 1]) << 2 * (MAX_ORDER - orders)
+    return ranges.tobytes()
 
 
 def _encode_positions(rows: list[WatchlistRow]) -> Steps[bytes]:

@@ -1,6 +1,6 @@
 """Combines a request's filter, region and watch list. An alert must pass all that are present."""
 
-from collections.abc import Iterator
+from collections.abc import Callable
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
@@ -26,13 +26,17 @@ class MatchReport(NamedTuple):
     watchlist: OpenSelection
     columns: AlertColumns
 
-    def generate_chunks(self) -> Iterator[list[WatchlistMatch]]:
-        """Yield the matches in non-empty lists, each of which is one step of work."""
+    def encode_chunks(self, encode: Callable[[list[WatchlistMatch]], bytes]) -> Steps[list[bytes]]:
+        """Call `encode` on consecutive non-empty lists of the matches, one in each step."""
+        parts = []
         for start in range(0, len(self.matches.alert_indexes), _MATCHES_PER_STEP):
             chunk = self.matches.select_pairs(slice(start, start + _MATCHES_PER_STEP))
             alert_ids = map(self.columns.alert_ids.__getitem__, chunk.alert_indexes.tolist())
             names = chunk.list_names(self.watchlist.segments)
-            yield list(map(WatchlistMatch, alert_ids, names, chunk.compute_separations_arcsec().tolist()))
+            separations = chunk.compute_separations_arcsec().tolist()
+            parts.append(encode(list(map(WatchlistMatch, alert_ids, names, separations))))
+            yield
+        return parts
 
 
 class AlertSelector:

@@ -128,7 +128,9 @@ async def _read_chunk(body: StreamReader) -> bytes:
     except asyncio.IncompleteReadError as error:
         return error.partial
     except (TimeoutError, ConnectionError) as error:
-        raise RetryableError(f"the upload sent under {_CHUNK_BYTES} bytes in {_READ_TIMEOUT_S:g} s") from error
+        raise RetryableError(
+            f"the upload sent under {_CHUNK_BYTES} bytes in {_READ_TIMEOUT_S:g} s"
+        ) from error
     except web.RequestPayloadError as error:
         raise InvalidInputError(f"undecodable request body: {error}") from error
 

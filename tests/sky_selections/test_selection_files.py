@@ -1,0 +1,154 @@
+"""Watch lists and regions as users save them."""
+
+import json
+
+import numpy as np
+import pytest
+from astropy import units
+from astropy.coordinates import SkyCoord
+from astropy.io import fits
+from astropy.table import Table
+from cdshealpix import to_ring
+from mocpy import MOC
+
+from polaris_relay.client import InvalidInputError, read_region, read_watchlist
+
+ROWS = [["M 31", 10.5, 41.25, 0.05], ["007", 359.5, -0.5, 0.5]]
+
+
+def decode_rows(selection):
+    return [json.loads(line) for line in selection.document.splitlines()]
+
+
+def assert_rows(selection, expected=ROWS):
+    assert decode_rows(selection) == [pytest.approx(row) for row in expected]
+
+
+@pytest.mark.parametrize("suffix", ["ecsv", "fits", "fits.gz", "vot"])
+def test_table_formats_keep_units(tmp_path, suffix):
+    table = Table(
+        rows=ROWS, names=["Name", "RAJ2000", "DEJ2000", "radius"], units=[None, "deg", "deg", "deg"]
+    )
+    table["radius"] = table["radius"].to(units.arcmin)
+    table.write(path := tmp_path / f"list.{suffix}", format="votable" if suffix == "vot" else None)
+    assert_rows(read_watchlist(path))
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("plain.csv", "name,ra,dec,radius_arcmin\nM 31,10.5,41.25,3\n007,359.5,-0.5,30\n"),
+        (
+            "excel.CSV",
+            "\ufeffName,RA (deg),Dec (deg),Radius (arcsec)\r\nM 31,10.5,41.25,180\r\n007,359.5,-0.5,1800",
+        ),
+        (
+            "comment.csv",
+            "# targets\nname, ra, dec, radius_deg\nM 31, 10.5, 41.25, 0.05\n007, 359.5, -0.5, 0.5\n",
+        ),
+        ("colons.csv", "id,ra,dec,radius_deg\nM 31,00:42:00,+41:15:00,0.05\n007,23 58 00.0,-00 30 00,0.5\n"),
+        (
+            "letters.txt",
+            'target ra dec radius_deg\n"M 31" 0h42m00s 41d15m00s 0.05\n007 359d30m \u22120d30m 0.5\n',
+        ),
+        (
+            "hours.tsv",
+            "name\tra_hours\tdec\tradius_deg\nM 31\t0.7\t41.25\t0.05\n007\t23.966666667\t-0.5\t0.5\n",
+        ),
+        ("header.dat", '# name ra dec radius_deg\n"M 31" 10.5 41.25 0.05\n007 359.5 -0.5 0.5\n'),
+    ],
+)
+def test_text_files(tmp_path, name, text):
+    (path := tmp_path / name).write_text(text)
+    assert_rows(read_watchlist(path))
+
+
+def test_numeric_names_keep_their_digits_and_null_positions_are_reported(tmp_path, caplog):
+    (path := tmp_path / "list.csv").write_text("id,ra,dec\n007,1,2\n8,,\n1.10,3,4\n,5,6\n")
+    expected = [["007", 1, 2, 0.001], ["1.10", 3, 4, 0.001], ["row 4", 5, 6, 0.001]]
+    assert_rows(read_watchlist(path, radius_arcsec=3.6), expected)
+    assert "1 watch list rows without a position, first row 2" in caplog.text
+
+
+def test_coordinate_column_and_explicit_columns():
+    coordinates = SkyCoord([10.5, 359.5], [41.25, -0.5], unit="deg").galactic
+    table = Table({"label": ["M 31", "007"], "position": coordinates, "size": [3, 30] * units.arcmin})
+    assert_rows(read_watchlist(table, columns={"name": "label", "radius": "size"}))
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("ra,dec\n1,2", "found no radius"),
+        ("ra,dec,radius\n1,2,3", "'radius' has no unit"),
+        ("RAJ2000,RA_ICRS,dec,radius_deg\n1,1,2,3", "'RAJ2000' and 'RA_ICRS' could each be the ra"),
+        ("1,2,3\n4,5,6", "found no columns ra and dec among '1', '2', '3'"),
+        ("ra,dec,radius_deg\n1,2,3\n1,91,3", "row 2: expected a declination"),
+        ("ra,dec,radius_deg\n1,2,", "row 1: expected a radius"),
+        ("ra,dec,radius_deg\n1,2,11", "row 1: expected a radius"),
+        ("ra,dec,radius_deg\n1,2,3\n1:75:00,2,3", "row 2: '1:75:00' in column 'ra'"),
+        (f"name,ra,dec,radius_deg\n{'é' * 41},1,2,3", "exceeds 80 bytes"),
+        ("ra,dec,radius_deg\n" + "".join(f"{hour},{hour * 3},1\n" for hour in range(24)), "ra_hour"),
+        ("ra,dec,radius_deg\n" + "".join(f"{index / 4},1,1\n" for index in range(24)), "ra_rad"),
+        ("ra,dec,radius_deg\n", "found 0"),
+        ("", "list.csv"),
+    ],
+)
+def test_ambiguous_or_invalid_watchlist_names_the_cause(tmp_path, text, message):
+    (path := tmp_path / "list.csv").write_text(text)
+    with pytest.raises(InvalidInputError, match=message):
+        read_watchlist(path)
+
+
+@pytest.mark.parametrize("read_file", [read_watchlist, read_region])
+@pytest.mark.parametrize("content", [None, b"\xff\x00\xfe", b"SIMPLE  = T", b"\x1f\x8b\x08 truncated"])
+@pytest.mark.filterwarnings("ignore")
+def test_unreadable_file(tmp_path, read_file, content):
+    path = tmp_path / "input.fits"
+    if content:
+        path.write_bytes(content)
+    with pytest.raises(InvalidInputError, match=r"input\.fits"):
+        read_file(path)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"format": "fits"}, {"format": "fits", "v1_compatible": True}, {"format": "json"}, {"format": "ascii"}],
+)
+def test_moc_formats(tmp_path, options):
+    moc = MOC.from_cone(0 * units.deg, 10 * units.deg, radius=2 * units.deg, max_depth=9)
+    moc.save(path := tmp_path / "region", **options)
+    assert read_region(path) == read_region(moc)
+    with pytest.raises(InvalidInputError, match="takes no credible level"):
+        read_region(path, credible_level=0.5)
+
+
+def list_cells(selection, order):
+    return [
+        cell
+        for row_order, first, last in decode_rows(selection)
+        for cell in range(first << 2 * (order - row_order), (last + 1) << 2 * (order - row_order))
+    ]
+
+
+@pytest.mark.parametrize("layout", ["NESTED", "RING", "rows", "NUNIQ"])
+def test_credible_level_of_a_sky_map(tmp_path, layout):
+    """In the multi-order map, cells 40 to 43 are one cell with the most probability and the least density."""
+    probabilities, cells = np.zeros(192), np.arange(192)
+    probabilities[[7, 100, 150, 40, 41, 42, 43]] = [0.25, 0.2, 0.15, 0.1, 0.1, 0.1, 0.1]
+    if layout == "NUNIQ":
+        cells = cells[cells // 4 != 10]
+        table = Table({"UNIQ": [*(cells + 64), 26], "PROBDENSITY": [*probabilities[cells], 0.1]})
+    elif layout == "RING":
+        table = Table({"PROB": probabilities[np.argsort(to_ring(cells, 2))], "DISTMU": np.ones(192)})
+    else:
+        table = Table({"PROB": probabilities.reshape(-1, 16) if layout == "rows" else probabilities})
+    table.meta = {"ORDERING": layout.replace("rows", "NESTED"), "COORDSYS": "C"}
+    table.write(path := tmp_path / "map.fits.gz")
+    assert list_cells(read_region(path, credible_level=0.5), 2) == [7, 100, 150]
+    assert list_cells(read_region(path, credible_level=0.95), 2) == [7, 40, 41, 42, 43, 100, 150]
+    with pytest.raises(InvalidInputError, match="invalid credible level 90"):
+        read_region(path, credible_level=90)
+    fits.setval(path, "COORDSYS", value="G", ext=1)
+    with pytest.raises(InvalidInputError, match="expected equatorial"):
+        read_region(path)
