@@ -51,7 +51,9 @@ def export_two_batches(kafka, failure=None, properties=None):
     """Return the committed cursors. `failure` is injected after the first commit."""
     records = [(f"image:detector:{index}", bytes(20)) for index in range(ALERT_COUNT)]
     batches = [
-        types.SimpleNamespace(image_id=cursor, late=False, cursor=cursor, split_records=lambda: records)
+        types.SimpleNamespace(
+            matches=None, image_id=cursor, late=False, cursor=cursor, split_records=lambda: records
+        )
         for cursor in ("1", "2")
     ]
     cursors = []
