@@ -22,7 +22,7 @@ from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.file_store import FileStore
 from polaris_relay.storage.files.direct_io import MIN_DIRECT_BYTES
 from polaris_relay.transport import sockets
-from polaris_relay.transport.data_stream import DataStream
+from polaris_relay.transport.encrypted_stream import EncryptedStream
 from polaris_relay.transport.frames import ChunkHeader, Frame
 from polaris_relay.transport.stream import SocketStream, StreamCallbacks, TlsStream
 
@@ -102,7 +102,7 @@ class DataPlane:
     def _create_stream(self, connection: ssl.SSLSocket, secret: bytes, *, is_dialer: bool) -> SocketStream:
         callbacks = StreamCallbacks(self._handle_frames, self._writable.set, _raise_error)
         if not self._settings.uses_tls:
-            return DataStream(connection, secret, callbacks, is_dialer=is_dialer)
+            return EncryptedStream(connection, secret, callbacks, is_dialer=is_dialer)
         stream = TlsStream(connection, callbacks)
         stream._decoder = AlignedDecoder()
         return stream

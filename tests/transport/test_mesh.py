@@ -12,7 +12,7 @@ from polaris_relay.model.network import Priority
 from polaris_relay.model.wire import MAX_MESSAGE_BYTES
 from polaris_relay.runtime.encryption import create_codecs
 from polaris_relay.testbed.network.conditions import LinkChange
-from polaris_relay.transport.data_stream import DataStream
+from polaris_relay.transport.encrypted_stream import EncryptedStream
 from polaris_relay.transport.stream import TlsStream
 from tests.polling import wait_until
 from tests.transport.harness import (
@@ -146,7 +146,7 @@ async def test_pool_shrinks_after_a_transfer_without_a_channel_failure(
     assert [channel.ended_session_count for channel in channels] == [0, 0]
 
 
-async def test_each_data_stream_has_its_own_secret_and_control_streams_stay_on_tls(
+async def test_each_stream_has_its_own_secret(
     stopped_cluster: MeshCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     dialer_secrets = []
@@ -155,12 +155,12 @@ async def test_each_data_stream_has_its_own_secret_and_control_streams_stay_on_t
         dialer_secrets.extend([stream_secret] * is_dialer)
         return create_codecs(stream_secret, is_dialer=is_dialer)
 
-    monkeypatch.setattr("polaris_relay.transport.data_stream.create_codecs", record_secret)
+    monkeypatch.setattr("polaris_relay.transport.encrypted_stream.create_codecs", record_secret)
     await stopped_cluster.start_nodes("base-relay-0", "main-relay-0")
     channel = stopped_cluster.nodes["main-relay-0"].mesh._table.by_peer["base-relay-0"][0]
     await wait_until(lambda: len(channel.data_streams) > 1)
-    assert {type(stream) for stream in channel.data_streams} == {DataStream}
-    assert {type(stream) for stream in channel.control_streams} == {TlsStream}
+    assert {type(stream) for stream in channel.data_streams} == {EncryptedStream}
+    assert {type(stream) for stream in channel.control_streams} == {EncryptedStream}
     assert len(set(dialer_secrets)) == len(dialer_secrets) > 1
 
 

@@ -4,6 +4,7 @@ import asyncio
 import os
 import socket
 import threading
+from unittest import mock
 
 import pytest
 import uvloop
@@ -14,8 +15,8 @@ from polaris_relay.runtime.blocking_sockets import detach_tls
 from polaris_relay.runtime.buffers import is_page_aligned
 from polaris_relay.runtime.encryption import create_codecs, create_stream_secret
 from polaris_relay.runtime.framing import MAX_PAYLOAD_BYTES
-from polaris_relay.transport import data_stream, sockets
-from polaris_relay.transport.data_stream import DataStream
+from polaris_relay.transport import encrypted_stream, sockets
+from polaris_relay.transport.encrypted_stream import EncryptedStream
 from polaris_relay.transport.frames import Frame, Padding, encode_frame
 from polaris_relay.transport.stream import StreamCallbacks, TlsStream
 from tests.polling import wait_until
@@ -25,13 +26,13 @@ LARGE_FRAME = Frame(Padding(), os.urandom(MAX_PAYLOAD_BYTES), 1)
 
 
 class Endpoint:
-    def __init__(self, connection, stream_type=DataStream, *, is_dialer=False):
+    def __init__(self, connection, stream_type=EncryptedStream, *, is_dialer=False):
         self.frames, self.errors, self.received_bytes, self.writable_count = [], [], 0, 0
         callbacks = StreamCallbacks(self.handle_received, self.handle_writable, self.handle_error)
         if stream_type is TlsStream:
             self.stream = TlsStream(connection, callbacks)
         else:
-            self.stream = DataStream(connection, SECRET, callbacks, is_dialer=is_dialer)
+            self.stream = EncryptedStream(connection, SECRET, callbacks, is_dialer=is_dialer)
 
     def handle_received(self, byte_count, frames):
         assert threading.current_thread() is threading.main_thread()
@@ -85,7 +86,7 @@ def encrypt_frames(*frames):
     return bytearray(b"".join(buffer for frame in frames for buffer in encode_frame(frame, encoder)))
 
 
-@pytest.mark.parametrize("stream_type", [TlsStream, DataStream])
+@pytest.mark.parametrize("stream_type", [TlsStream, EncryptedStream])
 @pytest.mark.parametrize("run_loop", [asyncio.run, uvloop.run])
 def test_large_and_small_frames_arrive_in_order_in_both_directions(config, stream_type, run_loop):
     sizes = [MAX_PAYLOAD_BYTES, 10, 600_000, 0, 100_000, *[200_000] * 20, *[5000] * 500, MAX_PAYLOAD_BYTES]
@@ -107,7 +108,7 @@ def test_large_and_small_frames_arrive_in_order_in_both_directions(config, strea
     run_loop(exchange_frames())
 
 
-@pytest.mark.parametrize("stream_type", [TlsStream, DataStream])
+@pytest.mark.parametrize("stream_type", [TlsStream, EncryptedStream])
 async def test_stream_closed_during_a_large_write_ends_without_a_callback(config, stream_type):
     sender, receiver = await connect_endpoints(config, stream_type)
     for _ in range(20):
@@ -119,14 +120,14 @@ async def test_stream_closed_during_a_large_write_ends_without_a_callback(config
 
 async def test_large_frame_is_decrypted_off_the_event_loop_into_aligned_memory(raw_peer, monkeypatch):
     connection, endpoint = raw_peer
-    decrypting_threads, consume_bytes = [], data_stream.consume_bytes
+    decrypting_threads, consume_bytes = [], encrypted_stream.consume_bytes
 
     def record_thread(decoder, byte_count):
         if frame := consume_bytes(decoder, byte_count):
             decrypting_threads.append(threading.current_thread())
         return frame
 
-    monkeypatch.setattr(data_stream, "consume_bytes", record_thread)
+    monkeypatch.setattr(encrypted_stream, "consume_bytes", record_thread)
     await asyncio.to_thread(connection.sendall, encrypt_frames(LARGE_FRAME))
     await wait_until(lambda: endpoint.frames)
     assert endpoint.frames == [LARGE_FRAME] and is_page_aligned(endpoint.frames[0].payload)
@@ -151,6 +152,22 @@ async def test_altered_frame_fails_the_stream_and_is_not_delivered(raw_peer, fra
     await asyncio.to_thread(connection.sendall, data)
     await wait_until(lambda: endpoint.errors)
     assert isinstance(endpoint.errors[0], ProtocolError) and not endpoint.frames
+
+
+async def test_small_frames_of_one_iteration_share_a_call_and_precede_a_large_frame(config, monkeypatch):
+    sender, receiver = await connect_endpoints(config, EncryptedStream)
+    send = mock.Mock(wraps=encrypted_stream.immediate_calls.send_immediately)
+    monkeypatch.setattr(encrypted_stream.immediate_calls, "send_immediately", send)
+    small_frames = [Frame(Padding(), bytes([index])) for index in range(20)]
+    for frame in small_frames:
+        sender.stream.write_frame(frame)
+    await wait_until(lambda: receiver.frames == small_frames)
+    assert send.call_count == 1
+    for frame in (*small_frames, LARGE_FRAME, *small_frames):
+        sender.stream.write_frame(frame)
+    await wait_until(lambda: receiver.frames[20:] == [*small_frames, LARGE_FRAME, *small_frames])
+    for endpoint in (sender, receiver):
+        endpoint.stream.close()
 
 
 async def test_stream_is_not_writable_until_its_peer_reads(raw_peer):

@@ -30,6 +30,7 @@ MAX_BYTES_PER_KEY = 2**36
 """A fifth of what TLS 1.3 allows one AES-GCM key (RFC 8446, section 5.5)."""
 MAX_RECORDS_PER_KEY = 2**24
 _NONCE_BYTES = 12
+_TLS_RECORD_TYPE = 23
 
 
 class Direction(enum.Enum):
@@ -96,6 +97,11 @@ class DecryptingDecoder(FrameDecoder):
     def __init__(self, stream_secret: bytes, direction: Direction) -> None:
         super().__init__()
         self._keys = _KeySchedule(stream_secret, direction)
+
+    def _validate_version(self, version: int) -> None:
+        if version == _TLS_RECORD_TYPE:  # In TLS 1.3, a client learns of a refusal only after its handshake.
+            raise ConnectionError("the peer sent a TLS record, such as an alert that refuses the certificate")
+        super()._validate_version(version)
 
     def _get_body_size(self, header_bytes: int, payload_bytes: int) -> int:
         return _get_ciphertext_size(header_bytes, payload_bytes)

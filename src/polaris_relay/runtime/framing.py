@@ -56,7 +56,8 @@ class FrameDecoder:
             return None
         version, header_bytes, payload_bytes, transfer_id = PREFIX.unpack(self._prefix)
         if self._body is None:
-            _validate_prefix(version, header_bytes, payload_bytes)
+            self._validate_version(version)
+            _validate_sizes(header_bytes, payload_bytes)
             self._body = self._unfilled = allocate_frame_memory(
                 self._get_body_size(header_bytes, payload_bytes)
             )
@@ -64,6 +65,10 @@ class FrameDecoder:
         frame = RawFrame(*self._split_body(self._body, header_bytes), transfer_id)
         self._body, self._unfilled = None, self._prefix
         return frame
+
+    def _validate_version(self, version: int) -> None:
+        if version != WIRE_VERSION:
+            raise ProtocolError(f"unsupported wire version: expected={WIRE_VERSION} actual={version}")
 
     def _get_body_size(self, header_bytes: int, payload_bytes: int) -> int:
         return header_bytes + payload_bytes
@@ -80,9 +85,7 @@ def pack_prefix(frame: RawFrame) -> bytes:
     return PREFIX.pack(WIRE_VERSION, len(frame.header), len(frame.payload), frame.transfer_id)
 
 
-def _validate_prefix(version: int, header_bytes: int, payload_bytes: int) -> None:
-    if version != WIRE_VERSION:
-        raise ProtocolError(f"unsupported wire version: expected={WIRE_VERSION} actual={version}")
+def _validate_sizes(header_bytes: int, payload_bytes: int) -> None:
     if not 0 < header_bytes <= MAX_HEADER_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
         raise ProtocolError(
             f"frame size out of range: header_bytes={header_bytes} (1 to {MAX_HEADER_BYTES}) "

@@ -24,7 +24,7 @@ from polaris_relay.model.credentials import (
 )
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.generations import GenerationTable
-from polaris_relay.runtime.encryption import create_stream_secret
+from polaris_relay.runtime.encryption import create_codecs, create_stream_secret
 from polaris_relay.runtime.framing import FrameDecoder
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport import sockets
@@ -126,7 +126,7 @@ class Connector:
                         raise ProtocolError(
                             f"unexpected first frame: expected=Hello actual={type(hello).__name__}"
                         )
-                    await self._refuse_if_replaced(peer, secured)
+                    await self._refuse_if_replaced(peer, secured, hello.stream_secret)
                     self._on_stream(self._find_channel(peer, hello), secured, hello)
         except (OSError, ProtocolError) as error:
             self._log_refusal("incoming", error)
@@ -137,13 +137,21 @@ class Connector:
             raise ProtocolError(f"the certificate is not that of a peer node: name={name} role={role}")
         return name
 
-    async def _refuse_if_replaced(self, peer: str, connection: ssl.SSLSocket) -> None:
+    async def _refuse_if_replaced(
+        self, peer: str, connection: ssl.SSLSocket, stream_secret: bytes | None
+    ) -> None:
+        """A peer that has sent a `stream_secret` has left TLS, so its notice is an encrypted frame."""
         generation = get_peer_generation(connection)
         if self._generations.accept_generation(peer, generation):
             return
         newest = self._generations.get_generation(peer)
         with contextlib.suppress(OSError):
-            connection.send(b"".join(encode_frame(Frame(ReplacementNotice(newest)))))
+            notice = Frame(ReplacementNotice(newest))
+            if stream_secret is None:
+                connection.send(b"".join(encode_frame(notice)))
+            else:
+                encoder, _ = create_codecs(stream_secret, is_dialer=False)
+                socket.socket.send(connection, b"".join(encode_frame(notice, encoder)))
             await asyncio.sleep(_NOTICE_TIMEOUT_S)
         raise ProtocolError(
             f"the peer has been replaced: name={peer} generation={generation} newest={newest}"
@@ -198,8 +206,8 @@ class Connector:
             with sockets.close_on_error(secured):
                 if (name := self._authenticate_peer(secured)) != spec.peer:
                     raise ProtocolError(f"wrong node at {spec.address}: expected={spec.peer} actual={name}")
-                await self._refuse_if_replaced(name, secured)
-                if not hello.is_control and secured.selected_alpn_protocol() == ALPN_PROTOCOL:
+                await self._refuse_if_replaced(name, secured, None)
+                if secured.selected_alpn_protocol() == ALPN_PROTOCOL:
                     hello = replace(hello, stream_secret=create_stream_secret())
                 if channel.ended_session_count != ended_count:
                     raise ConnectionError("the session ended during the handshake")

@@ -27,7 +27,7 @@ from polaris_relay.transport.channel_table import ChannelStatus, ChannelTable, s
 from polaris_relay.transport.chunk_handler import ChunkHandler
 from polaris_relay.transport.chunk_receiver import ChunkReceiver
 from polaris_relay.transport.connector import ALPN_PROTOCOL, Connector
-from polaris_relay.transport.data_stream import DataStream
+from polaris_relay.transport.encrypted_stream import EncryptedStream
 from polaris_relay.transport.frames import (
     ChunkHeader,
     Feedback,
@@ -165,7 +165,9 @@ class Mesh:
         if hello.stream_secret is None:
             stream = TlsStream(connection, callbacks)
         else:
-            stream = DataStream(connection, hello.stream_secret, callbacks, is_dialer=channel.spec.is_dialer)
+            stream = EncryptedStream(
+                connection, hello.stream_secret, callbacks, is_dialer=channel.spec.is_dialer
+            )
         if hello.is_control:
             channel.control_streams.append(stream)
             self._write_feedback([channel])

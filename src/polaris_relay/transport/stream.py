@@ -90,7 +90,7 @@ class SocketStream(abc.ABC):
 
 
 class TlsStream(SocketStream):
-    """A control stream, or a data stream to a peer that negotiates no keys. It uses no thread."""
+    """A stream to a peer that negotiates no keys, such as a node of release 0.3.0. It uses no thread."""
 
     _connection: ssl.SSLSocket
 

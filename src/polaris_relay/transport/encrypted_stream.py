@@ -1,7 +1,7 @@
 """One stream of frames that are encrypted with AES-GCM. Threads move its large frames.
 
 Each direction has one owner at a time: the event loop, or a thread of a shared pool. The event loop handles a
-small frame itself, without blocking, because a hand-off would cost more. An idle stream has no thread.
+small frame itself, without blocking or releasing the interpreter lock. An idle stream has no thread.
 
 Invariants:
 - Only the owner of a direction uses its keys and buffers, and only the event loop changes the owner.
@@ -19,10 +19,13 @@ from concurrent.futures import ThreadPoolExecutor
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.runtime.blocking_sockets import detach_tls, interrupt_calls, set_kernel_timeout
 from polaris_relay.runtime.encryption import create_codecs
+from polaris_relay.transport import immediate_calls
 from polaris_relay.transport.frames import Frame, consume_bytes, encode_frame
 from polaris_relay.transport.stream import READ_BUDGET_BYTES, SocketStream, StreamCallbacks
 
 MIN_THREADED_BYTES = 128 * 1024
+_MAX_JOINED_BYTES = 16 * 1024
+"""Frames that need no acknowledgement share one call in each iteration of the event loop, up to this size."""
 _PROGRESS_INTERVAL_S = 0.05
 """A thread reports the bytes of an incomplete frame at this interval, and leaves a stream that is idle."""
 _MAX_UNDELIVERED_COUNT = 4
@@ -32,7 +35,7 @@ _executor = ThreadPoolExecutor(4096, "stream")
 """It starts a thread only if none is idle, so its size follows the number of busy streams."""
 
 
-class DataStream(SocketStream):
+class EncryptedStream(SocketStream):
     def __init__(
         self, connection: ssl.SSLSocket, stream_secret: bytes, callbacks: StreamCallbacks, *, is_dialer: bool
     ) -> None:
@@ -40,22 +43,28 @@ class DataStream(SocketStream):
         self._encoder, self._decoder = create_codecs(stream_secret, is_dialer=is_dialer)
         super().__init__(detach_tls(connection), callbacks)
         self._unsent_frames: deque[Frame] = deque()
+        """Frames for the sending thread, not yet encrypted."""
+        self._joined_frames = bytearray()
+        """Encrypted, and sent by the next `_flush_frames`. Empty unless the stream is writable."""
         self._thread_count = 0
         self._posted_count = self._delivered_count = 0
         set_kernel_timeout(self._connection, socket.SO_RCVTIMEO, _PROGRESS_INTERVAL_S)
         self._watch_socket()
 
     def write_frame(self, frame: Frame) -> None:
-        self._unsent_frames.append(frame)
         if not self.is_writable:
-            return
-        if len(frame.payload) < MIN_THREADED_BYTES:
-            with contextlib.suppress(OSError):  # The thread repeats the call and reports the error.
-                self._send_frames(socket.MSG_DONTWAIT)
-                if self._poller.poll(0):
-                    return
-        self.is_writable = False
-        self._start_thread(self._send_until_writable, self._finish_sending)
+            self._unsent_frames.append(frame)
+        elif len(frame.payload) >= MIN_THREADED_BYTES:
+            self._unsent_frames.append(frame)
+            self._start_sending()
+        else:
+            is_first = not self._joined_frames
+            for buffer in encode_frame(frame, self._encoder):
+                self._joined_frames += buffer
+            if frame.transfer_id or len(self._joined_frames) >= _MAX_JOINED_BYTES:
+                self._flush_frames()
+            elif is_first:
+                self._loop.call_soon(self._flush_frames)
 
     def close(self) -> None:
         if self._thread_count:
@@ -64,6 +73,22 @@ class DataStream(SocketStream):
             interrupt_calls(self._connection)
         else:
             super().close()
+
+    def _flush_frames(self) -> None:
+        if self._is_closed or not self._joined_frames:
+            return
+        with contextlib.suppress(OSError):  # The thread repeats the call and reports the error.
+            sent_bytes = immediate_calls.send_immediately(self._connection, memoryview(self._joined_frames))
+            self._joined_frames = self._joined_frames[sent_bytes:]
+        if self._joined_frames or not immediate_calls.is_writable(self._connection):
+            self._start_sending()
+
+    def _start_sending(self) -> None:
+        if self._joined_frames:
+            self._unsent.append(memoryview(self._joined_frames))
+            self._joined_frames = bytearray()
+        self.is_writable = False
+        self._start_thread(self._send_until_writable, self._finish_sending)
 
     def _start_thread(self, run: Callable[[], None], on_finished: Callable[[], None]) -> None:
         self._thread_count += 1
@@ -84,17 +109,17 @@ class DataStream(SocketStream):
         else:
             callback(*arguments)
 
-    def _send_frames(self, flags: int) -> None:
+    def _send_frames(self) -> None:
         while self._unsent or self._unsent_frames:
             if not self._unsent:
                 self._unsent.extend(map(memoryview, encode_frame(self._unsent_frames[0], self._encoder)))
                 self._unsent_frames.popleft()
-            self._drop_sent_bytes(self._connection.send(self._unsent[0], flags))
+            self._drop_sent_bytes(self._connection.send(self._unsent[0]))
 
     def _send_until_writable(self) -> None:
         while True:
             with contextlib.suppress(BlockingIOError):  # See `_watch_socket`.
-                self._send_frames(0)
+                self._send_frames()
             [(_, events)] = self._poller.poll()
             if events & (select.POLLERR | select.POLLHUP):
                 raise ConnectionError("the stream was reset")
@@ -103,7 +128,7 @@ class DataStream(SocketStream):
 
     def _finish_sending(self) -> None:
         if self._unsent_frames:
-            self._start_thread(self._send_until_writable, self._finish_sending)
+            self._start_sending()
         else:
             self.is_writable = True
             self._callbacks.on_writable()
@@ -112,10 +137,10 @@ class DataStream(SocketStream):
         self._loop.add_reader(self._descriptor, self._handle_readable)
         self._connection.setblocking(True)  # uvloop has just made it non-blocking.
 
-    def _receive_bytes(self, flags: int) -> tuple[int, Frame | None]:
+    def _receive_bytes(self, receive: Callable[[socket.socket, memoryview], int]) -> tuple[int, Frame | None]:
         """Return the number of bytes read, which is zero if the call would block, and the frame they end."""
         try:
-            byte_count = self._connection.recv_into(self._decoder.get_buffer(), 0, flags)
+            byte_count = receive(self._connection, self._decoder.get_buffer())
         except BlockingIOError:
             return 0, None
         if not byte_count:
@@ -125,7 +150,7 @@ class DataStream(SocketStream):
     def _read_frames(self) -> tuple[int, list[Frame]]:
         total_bytes, frames = 0, []
         while total_bytes < READ_BUDGET_BYTES:
-            byte_count, frame = self._receive_bytes(socket.MSG_DONTWAIT)
+            byte_count, frame = self._receive_bytes(immediate_calls.receive_immediately)
             total_bytes += byte_count
             if frame:
                 frames.append(frame)
@@ -142,7 +167,7 @@ class DataStream(SocketStream):
         unreported_bytes = 0
         while not self._is_closed:
             requested_bytes = len(self._decoder.get_buffer())
-            byte_count, frame = self._receive_bytes(socket.MSG_WAITALL)
+            byte_count, frame = self._receive_bytes(_receive_until_timeout)
             unreported_bytes += byte_count
             if unreported_bytes and (frame or byte_count < requested_bytes):
                 self._posted_count += 1
@@ -163,3 +188,7 @@ class DataStream(SocketStream):
                 self._callbacks.on_received(byte_count, frames)
             except ProtocolError as error:
                 self._callbacks.on_error(error)
+
+
+def _receive_until_timeout(connection: socket.socket, buffer: memoryview) -> int:
+    return connection.recv_into(buffer, 0, socket.MSG_WAITALL)
