@@ -22,7 +22,7 @@ from data_plane import HOST, DataPlane, PlaneSettings, StoredChunk
 from msgspec.structs import replace
 
 from polaris_relay.model.credentials import create_client_context, create_server_context
-from polaris_relay.model.custody_messages import Chunk, CustodySignal, Urgency
+from polaris_relay.model.custody_messages import Chunk, CustodySignal, Forwarding, Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
 from polaris_relay.runtime.framing import MAX_PAYLOAD_BYTES
 from polaris_relay.runtime.tasks import TaskSet
@@ -141,7 +141,14 @@ class Coordinator:
             group = files[start : start + 16]
             for block in range(0, max(file.block_count for file in group), _CHUNK_BLOCK_COUNT):
                 self._queue.extend(
-                    Chunk(file, block, min(block + _CHUNK_BLOCK_COUNT, file.block_count), Urgency.FRESH, 0.0)
+                    Chunk(
+                        file,
+                        block,
+                        min(block + _CHUNK_BLOCK_COUNT, file.block_count),
+                        Urgency.FRESH,
+                        0.0,
+                        Forwarding(0, None),
+                    )
                     for file in group
                     if block < file.block_count
                 )

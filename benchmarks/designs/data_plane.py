@@ -72,6 +72,7 @@ class DataPlane:
         """Open the store, dial the next node, and return the port for the previous node."""
         settings = self._settings
         self._store = await FileStore.open(settings.directory)
+        self._store.set_forwarding(settings.next_port is not None)
         listener = sockets.create_listener(HOST, 0)
         self._tasks.start_task(self._accept_streams(listener))
         if settings.next_port is not None:
@@ -115,8 +116,6 @@ class DataPlane:
 
     async def _store_chunk(self, chunk: Chunk, data: ChunkData) -> None:
         custody = await self._store.write_chunk(chunk, data)
-        if self._outgoing:
-            self._store.cache_chunk(chunk, data, custody)
         self._on_stored(StoredChunk(chunk, custody))
 
     async def _load_chunk(self, chunk: Chunk) -> None:
