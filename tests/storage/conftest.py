@@ -51,7 +51,7 @@ def started_calls(monkeypatch):
 
     def run_call_when_allowed(pools, call):
         calls.may_run.wait()
-        run_call(pools, call)
+        return run_call(pools, call)
 
     monkeypatch.setattr(ThreadPools, "_start_call", record_call)
     monkeypatch.setattr(ThreadPools, "_run_call", run_call_when_allowed)

@@ -1,24 +1,30 @@
 """The order in which queued writes and queries start when every thread of their pool is busy."""
 
+import asyncio
 import itertools
+import time
 
+import pytest
 from msgspec.structs import replace
 
 from polaris_relay.model.custody_messages import Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, ObjectKey, ObjectKind
+from polaris_relay.storage.thread_pools import THREAD_COUNTS, PoolName
 from tests.storage.samples import SampleFile, store_image
 
+SIZES = [300_000, 600_000]
+"""Files of the first size are written in batches."""
 FILE_COUNT = 20
 """Exceeds the thread count of a write pool."""
 
 
 def list_started_chunks(calls):
-    return [chunk for name, arguments in calls if name == "write_chunks" for chunk, _ in arguments[0]]
+    return [chunk for name, arguments in calls if name.startswith("write_") for chunk, _ in arguments[0]]
 
 
-def create_writes(image_id, urgency, age_s):
+def create_writes(image_id, urgency, age_s, size):
     for index in range(FILE_COUNT):
-        chunk, data = SampleFile(f"{index}.fits").create_chunk(urgency=urgency)
+        chunk, data = SampleFile(f"{index}.fits", size).create_chunk(urgency=urgency)
         file = replace(chunk.file, object_key=ObjectKey(ObjectKind.IMAGE, image_id))
         yield replace(chunk, file=file, age_s=age_s + index / 10), data
 
@@ -32,20 +38,26 @@ def list_image_order(chunks):
     return [image_id for image_id, _ in itertools.groupby(c.file.object_key.object_id for c in chunks)]
 
 
-async def test_queued_fresh_chunks_start_oldest_image_first(open_store, started_calls):
-    old_writes = list(create_writes("old", Urgency.FRESH, 50.0))
+@pytest.mark.parametrize("size", SIZES)
+async def test_queued_fresh_chunks_start_oldest_image_first(open_store, started_calls, size):
+    old_writes = list(create_writes("old", Urgency.FRESH, 50.0, size))
     await write_concurrently(
-        await open_store(), [*create_writes("new", Urgency.FRESH, 0.0), *old_writes], started_calls
+        await open_store(), [*create_writes("new", Urgency.FRESH, 0.0, size), *old_writes], started_calls
     )
-    assert list_image_order(list_started_chunks(started_calls)) == ["new", "old", "new"]
+    image_order = list_image_order(list_started_chunks(started_calls))
+    assert image_order == ["new", "old", "new"]
     expected_chunks = [chunk for chunk, _ in old_writes]
     assert [
         chunk for chunk in list_started_chunks(started_calls) if chunk in expected_chunks
     ] == expected_chunks
 
 
-async def test_bulk_writes_start_after_queued_fresh_writes(open_store, started_calls):
-    writes = [*create_writes("fresh", Urgency.FRESH, 0.0), *create_writes("backlog", Urgency.BACKLOG, 100.0)]
+@pytest.mark.parametrize("size", SIZES)
+async def test_bulk_writes_start_after_queued_fresh_writes(open_store, started_calls, size):
+    writes = [
+        *create_writes("fresh", Urgency.FRESH, 0.0, size),
+        *create_writes("backlog", Urgency.BACKLOG, 100.0, size),
+    ]
     await write_concurrently(await open_store(), writes, started_calls)
     assert list_image_order(list_started_chunks(started_calls)) == ["fresh", "backlog"]
 
@@ -57,6 +69,15 @@ async def test_chunks_of_one_file_leave_threads_to_other_files(open_store, start
     await started_calls.gather_queued(*itertools.starmap(store.write_chunk, writes))
     assert list_started_chunks(started_calls).index(writes[-1][0]) == 2
     assert store.counters["stored_files"] == 2
+
+
+async def test_no_further_call_starts_while_the_event_loop_is_busy(open_store, started_calls):
+    store, sample = await open_store(), SampleFile()
+    queries = asyncio.gather(*(store.get_custody([sample.key]) for _ in range(FILE_COUNT)))
+    await asyncio.sleep(0)
+    time.sleep(0.2)
+    assert 0 < [name for name, _ in started_calls].count("get_custody") <= THREAD_COUNTS[PoolName.QUERY]
+    await queries
 
 
 async def test_queued_queries_start_in_ascending_order(open_store, started_calls):

@@ -24,19 +24,19 @@ from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.files import shares
 from polaris_relay.storage.files.chunk_cache import count_blocks, join_parts
 from polaris_relay.storage.files.chunk_store import ChunkStore
+from polaris_relay.storage.files.direct_io import MIN_DIRECT_BYTES
 from polaris_relay.storage.files.maintenance import Maintenance
 from polaris_relay.storage.files.memory_copies import MemoryCopy
 from polaris_relay.storage.files.small_files import SmallFileWriter
 from polaris_relay.storage.files.upload import Upload
 from polaris_relay.storage.reserve import SpaceReserve
-from polaris_relay.storage.space import is_needed_for_alerts
 from polaris_relay.storage.thread_pools import PoolName, ThreadPools
 
 MAINTENANCE_INTERVAL_S = 1.0
 _RESERVE_BYTES = 4 * 1024**2
 _THREADS_PER_FILE = 2
 """One writes while the other syncs or hashes. More would wait for the inode, and starve other files."""
-_SMALL_FILE_THREADS = 4
+_SMALL_FILE_THREADS = 3
 """More threads would spend their time passing the interpreter lock at each system call."""
 _PATH_LOOKUP_ORDER = -1.0
 """Below the default `order`, so that a pipeline run does not wait for queued chunk reads."""
@@ -125,20 +125,21 @@ class FileStore:
     async def write_chunk(self, chunk: Chunk, data: ChunkData) -> FileCustody:
         """Verify and store `chunk`, and return every block now held. A failure is a refusal, not an error.
 
-        The queued chunks of a file share one sync, as do single-block files that alerts do not depend on.
+        The queued chunks of a file share one sync, and small files share the sync of their directory.
         Queued fresh chunks are written oldest image first.
         """
-        pool, order = PoolName.BULK_WRITE, 0.0
+        pool, order, image_key = PoolName.BULK_WRITE, 0.0, None
         if chunk.urgency is Urgency.FRESH:
-            pool = PoolName.URGENT_WRITE
-            order = self._readouts.record_readout(chunk.file.object_key, time.monotonic() - chunk.age_s)
-        is_small = chunk.file.block_count == 1 and not is_needed_for_alerts(chunk.urgency)
+            pool, image_key = PoolName.URGENT_WRITE, chunk.file.object_key
+            order = self._readouts.record_readout(image_key, time.monotonic() - chunk.age_s)
+        is_small = chunk.size == chunk.file.size < MIN_DIRECT_BYTES
         return await self._pools.submit_item(
             pool,
             self._small_files.write_files if is_small else self._store.write_chunks,
             (chunk, data),
-            batch_key=(None if is_small else chunk.file, chunk.urgency),
+            batch_key=(image_key if is_small else chunk.file, chunk.urgency),
             payload_bytes=chunk.size,
+            limit_key=None if is_small else chunk.file,
             max_running_count=_SMALL_FILE_THREADS if is_small else _THREADS_PER_FILE,
             order=order,
         )
@@ -205,7 +206,7 @@ class FileStore:
         Look-ups that wait for a thread share one call.
         """
         return await self._pools.submit_item(
-            PoolName.URGENT_READ, self._store.get_paths, file, order=_PATH_LOOKUP_ORDER
+            PoolName.URGENT_READ, self._store.get_paths, file, max_running_count=2, order=_PATH_LOOKUP_ORDER
         )
 
     def take_memory_copy(self, file: FileKey) -> MemoryCopy | None:

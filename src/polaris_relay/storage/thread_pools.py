@@ -1,10 +1,12 @@
 """The threads that run a file store's blocking calls for the event loop.
 
-A thread that finishes a call starts the next one itself, so a busy event loop leaves no thread idle.
+A thread gets its next call only once the event loop has taken the last result. The loop waits for the
+interpreter lock after each of its system calls, so threads that fetched their own calls would starve it
+under a backlog. Thus a thread costs an iteration one call at most, and a slow loop makes larger batches.
 
 Invariants:
 - The calls of a pool start in ascending `order`, then in the order in which they were made.
-- At most `max_running_count` calls of one batch key run at once. The others let later calls pass.
+- At most `max_running_count` calls of one `limit_key` run at once. The others let later calls pass.
 - No bulk write starts while an urgent write is queued.
 - No item waits for its batch to fill, so batches form only while no thread can take them.
 """
@@ -46,11 +48,11 @@ class PoolName(enum.Enum):
 
 
 THREAD_COUNTS = {
-    PoolName.URGENT_WRITE: 8,
+    PoolName.URGENT_WRITE: 16,
     PoolName.URGENT_READ: 4,
     PoolName.BULK_WRITE: 8,
     PoolName.BULK_READ: 4,
-    PoolName.QUERY: 8,
+    PoolName.QUERY: 4,
     PoolName.VERIFICATION: 4,
 }
 
@@ -64,6 +66,7 @@ class Call:
     """A batch has one future for each item."""
     batch_key: Hashable = None
     payload_bytes: int = 0
+    limit_key: Hashable = None
     max_running_count: float = math.inf
 
     def set_results(self, results: list[Any]) -> None:
@@ -87,17 +90,17 @@ class _Pool:
     queued_calls: list[_QueueEntry] = field(default_factory=list)
     """A heap."""
     deferred_calls: dict[Hashable, list[_QueueEntry]] = field(default_factory=dict)
-    """By batch key, the calls that wait for a running call of that key."""
+    """By limit key, the calls that wait for a running call of that key."""
     running_counts: Counter[Hashable] = field(default_factory=Counter)
     started_calls: SimpleQueue[Call | None] = field(default_factory=SimpleQueue)
     """Calls for which a thread is reserved. None ends one thread."""
 
-    def finish_call(self, batch_key: Hashable) -> None:
+    def release_thread(self, limit_key: Hashable) -> None:
         self.idle_count += 1
-        self.running_counts[batch_key] -= 1
-        if not self.running_counts[batch_key]:
-            del self.running_counts[batch_key]
-        for entry in self.deferred_calls.pop(batch_key, ()):
+        self.running_counts[limit_key] -= 1
+        if not self.running_counts[limit_key]:
+            del self.running_counts[limit_key]
+        for entry in self.deferred_calls.pop(limit_key, ()):
             heapq.heappush(self.queued_calls, entry)
 
 
@@ -106,7 +109,6 @@ class ThreadPools:
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
-        self._mutex = threading.Lock()
         self._pools = {name: _Pool(count) for name, count in THREAD_COUNTS.items()}
         self._open_batches: dict[Hashable, Call] = {}
         self._arrival_indexes = itertools.count()
@@ -124,8 +126,7 @@ class ThreadPools:
     ) -> "asyncio.Future[T]":
         """Queue a call. Cancelling its future prevents the call only until it starts."""
         future: asyncio.Future[T] = self._loop.create_future()
-        with self._mutex:
-            self._queue_call(name, Call(function, arguments, [future]), order)
+        self._queue_call(name, Call(function, arguments, [future]), order)
         return future
 
     def submit_item(
@@ -136,6 +137,7 @@ class ThreadPools:
         *,
         batch_key: Hashable = None,
         payload_bytes: int = 0,
+        limit_key: Hashable = None,
         max_running_count: float = math.inf,
         order: float,
     ) -> "asyncio.Future[T]":
@@ -145,34 +147,42 @@ class ThreadPools:
         """
         key = (function, batch_key)
         future: asyncio.Future[T] = self._loop.create_future()
-        with self._mutex:
-            call = self._open_batches.get(key)
-            if (
-                call is None
-                or len(call.futures) >= MAX_BATCH_ITEMS
-                or call.payload_bytes + payload_bytes > MAX_BATCH_BYTES
-            ):
-                self._queue_call(
-                    name, Call(function, ([item],), [future], key, payload_bytes, max_running_count), order
-                )
-            else:
-                call.arguments[0].append(item)
-                call.futures.append(future)
-                call.payload_bytes += payload_bytes
+        call = self._open_batches.get(key)
+        if (
+            call is None
+            or len(call.futures) >= MAX_BATCH_ITEMS
+            or call.payload_bytes + payload_bytes > MAX_BATCH_BYTES
+        ):
+            self._queue_call(
+                name,
+                Call(
+                    function,
+                    ([item],),
+                    [future],
+                    key,
+                    payload_bytes,
+                    (function, limit_key),
+                    max_running_count,
+                ),
+                order,
+            )
+        else:
+            call.arguments[0].append(item)
+            call.futures.append(future)
+            call.payload_bytes += payload_bytes
         return future
 
     def stop(self) -> None:
         """Fail the queued calls, and end each thread after its current call."""
-        with self._mutex:
-            self._is_closed = True
-            self._open_batches.clear()
-            for name, pool in self._pools.items():
-                for *_, call in itertools.chain(pool.queued_calls, *pool.deferred_calls.values()):
-                    call.set_error(RetryableError(_CLOSED_MESSAGE))
-                pool.queued_calls.clear()
-                pool.deferred_calls.clear()
-                for _ in range(THREAD_COUNTS[name]):
-                    pool.started_calls.put(None)
+        self._is_closed = True
+        self._open_batches.clear()
+        for name, pool in self._pools.items():
+            for *_, call in itertools.chain(pool.queued_calls, *pool.deferred_calls.values()):
+                call.set_error(RetryableError(_CLOSED_MESSAGE))
+            pool.queued_calls.clear()
+            pool.deferred_calls.clear()
+            for _ in range(THREAD_COUNTS[name]):
+                pool.started_calls.put(None)
 
     def join_threads(self) -> None:
         """Block until the running calls have returned. It follows `stop`, outside the event loop."""
@@ -198,8 +208,8 @@ class ThreadPools:
     def _fill_pool(self, pool: _Pool) -> None:
         while pool.queued_calls and pool.idle_count:
             *_, call = entry = heapq.heappop(pool.queued_calls)
-            if pool.running_counts[call.batch_key] >= call.max_running_count:
-                pool.deferred_calls.setdefault(call.batch_key, []).append(entry)
+            if pool.running_counts[call.limit_key] >= call.max_running_count:
+                pool.deferred_calls.setdefault(call.limit_key, []).append(entry)
                 continue
             if self._open_batches.get(call.batch_key) is call:
                 del self._open_batches[call.batch_key]
@@ -208,31 +218,31 @@ class ThreadPools:
 
     def _start_call(self, pool: _Pool, call: Call) -> None:
         pool.idle_count -= 1
-        pool.running_counts[call.batch_key] += 1
+        pool.running_counts[call.limit_key] += 1
         pool.started_calls.put(call)
+
+    def _finish_call(self, pool: _Pool, call: Call, outcome: list[Any] | Exception) -> None:
+        if isinstance(outcome, Exception):
+            call.set_error(outcome)
+        else:
+            call.set_results(outcome)
+        pool.release_thread(call.limit_key)
+        self._start_calls(pool)
 
     def _run_thread(self, pool: _Pool) -> None:
         while call := pool.started_calls.get():
-            self._run_call(call)
-            batch_key = call.batch_key
-            del call  # An idle thread references no payload.
-            with self._mutex:
-                pool.finish_call(batch_key)
-                self._start_calls(pool)
+            outcome = self._run_call(call)
+            with contextlib.suppress(RuntimeError):  # A cancelled start-up may have closed the loop.
+                self._loop.call_soon_threadsafe(self._finish_call, pool, call, outcome)
+            if isinstance(outcome, Exception) and not isinstance(outcome, PolarisError):
+                raise outcome  # The store's state is unknown, and `threading.excepthook` ends a node.
+            del call, outcome  # An idle thread references no payload.
 
-    def _run_call(self, call: Call) -> None:
+    def _run_call(self, call: Call) -> list[Any] | Exception:
         try:
             result = call.function(*call.arguments)
         except OSError as error:
-            converted = convert_os_error(error, f"files ({call.function.__name__})")
-            self._call_on_loop(call.set_error, converted)
+            return convert_os_error(error, f"files ({call.function.__name__})")
         except Exception as error:
-            self._call_on_loop(call.set_error, error)
-            if not isinstance(error, PolarisError):
-                raise  # The store's state is unknown, and `threading.excepthook` ends a node.
-        else:
-            self._call_on_loop(call.set_results, [result] if call.batch_key is None else result)
-
-    def _call_on_loop(self, callback: Callable[[T], None], argument: T) -> None:
-        with contextlib.suppress(RuntimeError):  # A cancelled start-up may have closed the loop.
-            self._loop.call_soon_threadsafe(callback, argument)
+            return error
+        return [result] if call.batch_key is None else list(result)

@@ -36,12 +36,13 @@ from polaris_relay.storage.files.digests import (
 from polaris_relay.storage.files.disk_space import DiskSpace
 from polaris_relay.storage.files.faults import FaultLog
 from polaris_relay.storage.files.file_index import FileIndex
-from polaris_relay.storage.files.layout import StoreLayout, format_partial_name, list_directory
+from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.storage.files.locks import FileLocks
 from polaris_relay.storage.files.manifest_files import read_manifest
 from polaris_relay.storage.files.memory_copies import MemoryCopies
 from polaris_relay.storage.files.partial_file import ChunkWrite, PartialFile
 from polaris_relay.storage.files.partial_store import PartialStore
+from polaris_relay.storage.files.presence import PresenceChecker
 from polaris_relay.storage.files.transit_cache import TransitCache
 from polaris_relay.storage.space import get_reserved_bytes, is_needed_for_alerts
 
@@ -52,8 +53,6 @@ _BLOCKS_PER_COPY = 64
 _REORDER_CACHE_BYTES = 128 * 1024**2
 _FORWARDING_CACHE_BYTES = 320 * 1024**2
 _COPY_BYTES_PER_WORKER = 64 * 1024**2
-_MIN_FILES_PER_LISTING = 32
-"""Fewer files are looked up one by one, because their directory may have thousands of entries."""
 
 
 class ChunkStore:
@@ -74,6 +73,7 @@ class ChunkStore:
         self.transit = TransitCache(self.locks, self.reorder_cache)
         self.index = FileIndex(self.layout)
         self.complete = CompleteFiles(self.layout, self.index, self.counters)
+        self.presence = PresenceChecker(self.layout, self.index, self.partials, self.transit)
         self.space = DiskSpace(
             directory, capacity_bytes, lambda: self.index.summary.used_bytes + self.partials.total_bytes
         )
@@ -96,28 +96,15 @@ class ChunkStore:
         self.counters.increment("refused_chunks", sum(custody.refusal is not None for custody in custodies))
         return custodies
 
-    def find_absent_files(self, files: list[FileKey]) -> set[FileKey]:
-        """Return those of `files` that directory listings show to be absent, with no system call per file."""
-        if len(files) < _MIN_FILES_PER_LISTING:
-            return set()
-        try:
-            # The order follows a file's states, so a concurrent rename cannot hide it.
-            candidates = [file for file in files if not self.transit.get_partial(file)]
-            partial_names = list_directory(self.layout.partial_directory)
-            names = {
-                key: self.layout.list_file_names(key) | self.index.list_file_names(key)
-                for key in {file.object_key for file in candidates}
-            }
-        except _STORAGE_ERRORS:
-            return set()  # The look-up of each file reports the error.
-        return {
-            file
-            for file in candidates
-            if file.name not in names[file.object_key] and format_partial_name(file) not in partial_names
-        }
+    def cache_whole_file(self, chunk: Chunk, data: ChunkData) -> None:
+        """Keep a file that has just been installed from one chunk for the next hop."""
+        if self.is_forwarding and chunk.forwarding is not None:
+            self.forwarding_cache.add_chunk(chunk.file, 0, data)
 
     def get_custody(self, files: list[FileKey], accepts_transit: bool) -> list[FileCustody]:
-        custodies = {file: FileCustody(file, EMPTY_RANGES) for file in self.find_absent_files(files)}
+        held, absent = self.presence.check_files(files)
+        custodies = {file: FileCustody(file, EMPTY_RANGES) for file in absent}
+        custodies |= {file: FileCustody(file, file.all_blocks) for file in held}
         for file in files:
             if file not in custodies:
                 with self.locks.get_lock(file):
@@ -137,7 +124,8 @@ class ChunkStore:
         return list(map(self.read_chunk, chunks))
 
     def get_paths(self, files: list[FileKey]) -> list[Path | None]:
-        return list(map(self._get_path, files))
+        held = self.presence.check_files(files).held
+        return [self.layout.get_file_path(file) if file in held else self._get_path(file) for file in files]
 
     def _get_path(self, file: FileKey) -> Path | None:
         with self.locks.get_lock(file):
@@ -267,8 +255,7 @@ class ChunkStore:
             except _STORAGE_ERRORS:
                 self.partials.delete_partial(file)
                 raise
-        if self.is_forwarding and chunk.forwarding is not None:
-            self.forwarding_cache.add_chunk(file, 0, data)
+        self.cache_whole_file(chunk, data)
         self.counters.increment("stored_bytes", file.size)
         return FileCustody(file, file.all_blocks)
 

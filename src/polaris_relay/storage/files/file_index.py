@@ -89,6 +89,7 @@ class FileIndex:
 
     def __init__(self, layout: StoreLayout) -> None:
         self.summary = Summary()
+        self.rebuild_count = 0
         self._layout = layout
         self._mutex = threading.Lock()
         self._database_mutex = threading.Lock()
@@ -111,9 +112,10 @@ class FileIndex:
         with self._lock_row(file.object_key) as row:
             return row.entries.get(_get_entry_key(file, is_alternate))
 
-    def list_file_names(self, key: ObjectKey) -> set[str]:
+    def copy_entries(self, key: ObjectKey) -> dict[str, IndexEntry]:
+        """Return the object's entries. That of a primary path is under its file's name."""
         with self._lock_row(key) as row:
-            return {entry.name for entry in row.entries.values()}
+            return row.entries.copy()
 
     def get_sequences(self, key: ObjectKey) -> SequenceSet:
         """Return the object's confirmed sequences."""
@@ -300,6 +302,7 @@ class FileIndex:
     def _rebuild(self) -> None:
         """Start again from the manifest files. The ledger then queries each share, which adopts its files."""
         with self._mutex:
+            self.rebuild_count += 1
             self._cached_rows.clear()
             self._dirty_rows.clear()
             self.summary = self._written_summary = Summary(

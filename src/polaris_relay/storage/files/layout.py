@@ -2,11 +2,14 @@
 
 import functools
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
 from blake3 import blake3
 
+from polaris_relay.model.durable import create_directory
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.sequence import SequenceNumber
 
@@ -33,12 +36,27 @@ def format_partial_name(file: FileKey) -> str:
     return f"{blake3(msgspec.msgpack.encode(file)).hexdigest(16)}.v1"
 
 
-def list_directory(directory: Path) -> set[str]:
+def list_directory(directory: Path | str) -> set[str]:
     """Return the names in `directory`, which need not exist."""
     try:
         return set(os.listdir(directory))
     except FileNotFoundError:
         return set()
+
+
+@contextmanager
+def create_file(path: Path) -> Iterator[int]:
+    """Open a new file for writing. Its directory is created durably if it is missing."""
+    flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
+    try:
+        descriptor = os.open(path, flags, 0o666)
+    except FileNotFoundError:
+        create_directory(path.parent)
+        descriptor = os.open(path, flags, 0o666)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
 
 
 class StoreLayout:
@@ -53,11 +71,15 @@ class StoreLayout:
     def get_object_directory(self, key: ObjectKey) -> Path:
         return self.root / _format_object_path(key)
 
+    def format_object_directory(self, key: ObjectKey) -> str:
+        """Like `get_object_directory`, without the cost of a Path."""
+        return f"{self.root}/{_format_object_path(key)}"
+
     def list_file_names(self, key: ObjectKey) -> set[str]:
         """Return the names of the object's files on disk, at primary and alternate paths."""
-        alternates = self.root / f"alternates/{_format_object_path(key)}"
-        directories = [alternates / digest for digest in list_directory(alternates)]
-        return list_directory(self.get_object_directory(key)).union(*map(list_directory, directories))
+        alternates = f"{self.root}/alternates/{_format_object_path(key)}"
+        directories = [f"{alternates}/{digest}" for digest in list_directory(alternates)]
+        return list_directory(self.format_object_directory(key)).union(*map(list_directory, directories))
 
     def get_file_path(self, file: FileKey, is_alternate: bool = False) -> Path:
         """Return the primary path of `file`, or the one used while other bytes occupy the primary path."""

@@ -1,7 +1,6 @@
 """The partial files on a relay's disk: creation, recovery on first use, and garbage collection."""
 
 import contextlib
-import os
 import threading
 import time
 from pathlib import Path
@@ -9,15 +8,13 @@ from pathlib import Path
 from polaris_relay.model.block_digests import Buffer
 from polaris_relay.model.durable import (
     TEMPORARY_SUFFIX,
-    create_directory,
-    open_descriptor,
     sync_directory,
     sync_file,
 )
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.storage.files.chunk_cache import ChunkCache
 from polaris_relay.storage.files.direct_io import write_payload
-from polaris_relay.storage.files.layout import StoreLayout
+from polaris_relay.storage.files.layout import StoreLayout, create_file, format_partial_name
 from polaris_relay.storage.files.locks import FileLocks
 from polaris_relay.storage.files.partial_file import PartialFile
 
@@ -38,6 +35,14 @@ class PartialStore:
         self._partials: dict[FileKey, PartialFile] = {}
         for path in layout.partial_directory.glob(f"*{TEMPORARY_SUFFIX}"):
             path.unlink()
+        self._unloaded_names = {path.name for path in layout.partial_directory.glob("*")}
+        """The partial files that may be on disk without being in `_partials`."""
+
+    def may_exist(self, file: FileKey) -> bool:
+        """Return False if `file` has no partial file. It needs no lock and no system call."""
+        return file in self._partials or (
+            bool(self._unloaded_names) and format_partial_name(file) in self._unloaded_names
+        )
 
     def get_loaded(self, file: FileKey) -> PartialFile | None:
         return self._partials.get(file)
@@ -60,23 +65,22 @@ class PartialStore:
     def write_whole_file(self, file: FileKey, content: Buffer, *, is_direct: bool) -> Path:
         """Write and sync `content`. It gets no table and its name is not synced, as it is renamed at once."""
         path = self._layout.get_partial_path(file)
-        create_directory(self._layout.partial_directory)
-        with open_descriptor(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL) as descriptor:
+        with create_file(path) as descriptor:
             write_payload(descriptor, content, 0, is_direct=is_direct)
             sync_file(descriptor)
         return path
 
     def create_partial(self, file: FileKey) -> PartialFile:
         path = self._layout.get_partial_path(file)
-        create_directory(self._layout.partial_directory)
-        os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666))
-        sync_directory(self._layout.partial_directory)
+        with create_file(path):
+            sync_directory(self._layout.partial_directory)
         return self._add_partial(
             PartialFile(file, path, self._locks.get_lock(file), self._reorder_cache, is_durable=True)
         )
 
     def _add_partial(self, partial: PartialFile) -> PartialFile:
         self._partials[partial.file] = partial
+        self._unloaded_names.discard(partial.path.name)
         with self._total_mutex:
             self.total_bytes += partial.file.size
         return partial
@@ -100,9 +104,11 @@ class PartialStore:
         for partial in self._partials.copy().values():
             with partial.lock:
                 if not partial.is_closed and time.monotonic() - partial.last_use_time > IDLE_TIMEOUT_S:
+                    self._unloaded_names.add(partial.path.name)
                     self.unload_partial(partial.file)
         loaded_paths = {partial.path for partial in self._partials.copy().values()}
         for path in self._layout.partial_directory.glob("*"):
             with contextlib.suppress(FileNotFoundError):
                 if path not in loaded_paths and time.time() - path.stat().st_mtime > retention_s:
                     path.unlink()
+                    self._unloaded_names.discard(path.name)

@@ -29,10 +29,11 @@ def confirm_share(
 ) -> Share:
     key, files = manifest.object_key, [entry.file for entry in manifest.entries]
     corrupt, faults = [], []
-    absent_files = store.find_absent_files(files)
+    presence = store.presence.check_files(files)
+    settled_files = presence.absent if verify else presence.absent | presence.held
     for index, file in enumerate(files):
         try:
-            if file not in absent_files and _check_file(store, file, verify):
+            if file not in settled_files and _check_file(store, file, verify):
                 corrupt.append(index)
         except (OSError, RetryableError) as error:
             faults.append(store.faults.record_fault(key, file.name, error))

@@ -1,4 +1,4 @@
-"""Stores a batch of single-block files, which share their writeback and one sync of each directory.
+"""Stores a batch of small files, which share their writeback and one sync of each directory.
 
 Invariants:
 - A file is reported only after the syncs of its content and its name, and its lock is held until then.
@@ -9,7 +9,6 @@ Invariants:
 
 import contextlib
 import logging
-import os
 from collections.abc import Sequence
 
 from blake3 import blake3
@@ -21,6 +20,7 @@ from polaris_relay.model.identifiers import FileKey
 from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.complete_files import StagedFile
 from polaris_relay.storage.files.digests import is_chunk_valid
+from polaris_relay.storage.files.layout import create_file
 from polaris_relay.storage.files.partial_file import ChunkWrite
 
 logger = logging.getLogger(__name__)
@@ -31,7 +31,7 @@ class SmallFileWriter:
         self._store = store
 
     def write_files(self, writes: Sequence[ChunkWrite]) -> list[FileCustody]:
-        """Each of `writes` is a whole file that alerts do not depend on."""
+        """Each of `writes` is a whole file."""
         stored: set[FileKey] = set()
         try:
             stored = self._write_batch(writes)
@@ -46,7 +46,7 @@ class SmallFileWriter:
 
     def _write_batch(self, writes: Sequence[ChunkWrite]) -> set[FileKey]:
         store, staged_files, descriptors = self._store, [], []
-        durable.create_directory(store.layout.partial_directory)
+        staged_writes: list[ChunkWrite] = []
         available_bytes = store.space.measure_available_bytes()
         with contextlib.ExitStack() as resources, contextlib.ExitStack() as rollback:
             for chunk, data in writes:
@@ -54,19 +54,21 @@ class SmallFileWriter:
                     continue
                 resources.enter_context(store.space.admit_file(chunk.file, chunk.urgency, available_bytes))
                 path = store.layout.get_partial_path(chunk.file)
-                descriptor = resources.enter_context(
-                    durable.open_descriptor(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
-                )
+                descriptor = resources.enter_context(create_file(path))
                 rollback.callback(path.unlink, missing_ok=True)
                 durable.write_at_offset(descriptor, data.payload, 0)
-                # This starts writeback, so that the first sync's journal commit covers every file.
-                durable.drop_cached_pages(descriptor)
+                if len(writes) > 1:
+                    # This starts writeback, so that the first sync's journal commit covers every file.
+                    durable.drop_cached_pages(descriptor)
                 descriptors.append(descriptor)
+                staged_writes.append((chunk, data))
                 staged_files.append(StagedFile(chunk.file, path, data.block_digests))
             for descriptor in descriptors:
                 durable.sync_file(descriptor)
             store.complete.install_files(staged_files)
             rollback.pop_all()
+            for chunk, data in staged_writes:
+                store.cache_whole_file(chunk, data)
         store.counters.increment("stored_bytes", sum(staged.file.size for staged in staged_files))
         return {staged.file for staged in staged_files}
 

@@ -1,7 +1,6 @@
 """One attempt to ingest a file. Its temporary name is unique, so its clean-up cannot affect a retry."""
 
 import contextlib
-import os
 import secrets
 
 from polaris_relay.model import durable
@@ -12,6 +11,7 @@ from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
 from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.digests import FileHasher
 from polaris_relay.storage.files.direct_io import write_payload
+from polaris_relay.storage.files.layout import create_file
 
 
 class Upload:
@@ -61,7 +61,5 @@ class Upload:
 
     def _create_file(self) -> int:
         self._resources.enter_context(self._store.space.admit_file(self._file, Urgency.FRESH))
-        durable.create_directory(self._path.parent)
         self._resources.callback(self._path.unlink, missing_ok=True)
-        flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
-        return self._resources.enter_context(durable.open_descriptor(self._path, flags))
+        return self._resources.enter_context(create_file(self._path))
