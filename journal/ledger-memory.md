@@ -1,5 +1,7 @@
 # Memory and descriptors of ledgers and gateways
 
+Most of the mechanisms below were removed in 0.4. See [storage-path.md](storage-path.md).
+
 In [whole nights](whole-night.md) on 30 machines, the main and archive ledgers grew by 17 to 21 MiB (limit 16), the archive
 ledger by 10 to 13 descriptors (limit 8), and the gateways by 8% (limit 10%). [Memory growth](memory-growth.md) has the
 earlier attempts and the relays.

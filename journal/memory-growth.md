@@ -1,5 +1,7 @@
 # Memory growth through a night
 
+Most of the mechanisms below were removed in 0.4. See [storage-path.md](storage-path.md).
+
 A node's PSS, with its children, may grow by 10% or 16 MiB between the first and the last hundred images of a
 [night](whole-night.md). Relays grew by 140 to 330 MiB in the first night. After a [first round](#the-first-round) of fixes they
 still grew by 47 to 68 MiB at main, 26 to 37 at the archive and up to 27 at the summit. This entry covers relays and gateway

@@ -1,5 +1,7 @@
 # Processes against threads in a relay
 
+Most of the mechanisms below were removed in 0.4. See [storage-path.md](storage-path.md).
+
 A 60 MB frame took 1.7 s or more from readout to the last durable file at `main`, where the transport alone needs about
 0.9 s for the ocean hop. All figures are from a shared 32-core virtual machine with ext4 and the packet-level emulator.
 Other jobs ran throughout, so compare figures only within a row or a table.

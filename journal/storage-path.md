@@ -1,0 +1,120 @@
+# The storage half of the data path
+
+## Problem
+
+A forwarding hop of 0.3.0 took 10 to 22 core-seconds per GB, where a Python probe that only decrypts, hashes, writes, syncs and
+encrypts takes about 2. On the storage side each byte was copied through shared memory to a store process, hashed twice (once in
+64 KiB calls), written through the page cache, read back if it had arrived out of order, and read and hashed again by a worker.
+
+All figures are from one shared 32-core virtual machine at a load average of 30 to 130. CPU times varied by up to 2 times between
+runs and wall times by 4, so only the large differences mean anything.
+
+## Steps
+
+`benchmarks/file_store.py`, 32 files of 32 MB in 4 MiB chunks, three runs, core-seconds for the 1.02 GB:
+
+| Step | ext4 | tmpfs |
+| --- | --- | --- |
+| Store process | 5.83, 2.45, 2.83 | 2.59, 2.55, 3.38 |
+| Threads in the relay (d90f686) | 1.87, 1.93, 1.89 | 1.73, 2.47, 1.56 |
+| XXH3 block digests, reordering in memory, direct I/O (528eccd) | 0.56, 0.56, 0.57 | 1.09, 1.19, 0.98 |
+
+Direct I/O does nothing on tmpfs, so that column separates the last row: about 0.7 comes from hashing and reordering, and on ext4
+another 0.6 from direct I/O. The floor is BLAKE3 (0.22) plus XXH3 (0.04) plus the kernel's write.
+
+The first step alone made the wall time worse (2.4 to 3.4 s against 1.6 to 2.8 s on ext4). BLAKE3 releases the interpreter lock
+for every 64 KiB block.
+
+### Block digests
+
+| One 4 MiB chunk | Core-s/GB | GB/s in 8 threads | Context switches for 800 chunks |
+| --- | --- | --- | --- |
+| BLAKE3, one call | 0.22 | 9.2 | 91 |
+| BLAKE3 of each block | 0.28 to 0.33 | 3.4 | 2,474 |
+| XXH3-128 of each block | 0.04 | 26 | 101 |
+| `zlib.crc32`, one call | 0.38 | not run | not run |
+
+- **BLAKE3's own subtrees** would give block digests and the file digest in one pass. The Python binding does not expose chaining
+  values.
+- **No block check at the receiver** is truly one pass, but a sender's bit rot would be acknowledged, forwarded, and found only by
+  the file digest, and a partial file could not be recovered block by block.
+- **XXH3** was chosen. It is strictly a second pass, at a sixth of the cost. Block digests never protected against an adversary:
+  the sender computes them, and AES-GCM authenticates the frame. Both kinds have 16 bytes, so the wire and table layouts are
+  unchanged, and a digest is valid if it is of either kind.
+
+### Forwarding from memory
+
+The first version kept the old rule: the driver cached a chunk when its write returned. Counters at base showed 798 reads from
+the file for 1,171 chunks. The thread that wrote a chunk was still hashing while another thread's reply already listed its blocks,
+so the sender asked first. Caching in the writer thread, in the same critical section that marks the blocks as held, left no read.
+A full cache now refuses new chunks. Evicting the oldest would evict exactly the chunks that are sent next.
+
+### Threads for each file
+
+Chunks arrive file by file, so all eight writers worked on one file, and `perf` showed 13% of a relay's CPU spinning on its inode
+lock on tmpfs. Now two calls run for a file, their writes take a mutex, and the rest form groups of up to 16 MiB: 1,195 chunks
+took 456 syncs. One call at a time would be simpler, but would not overlap the write and the hash of a single large file.
+
+### Pixels for the workers
+
+Direct I/O alone would make each worker read the device into fresh pages. The relay therefore copies a science file into a reused
+memory file while it hashes it. Skipping the worker's hash for a file on disk was rejected: bit rot between the relay's check and
+the worker's read would give wrong alerts. The gain of the copy was not timed by itself.
+
+## Result for a hop
+
+Camera to summit, base and main on loopback, one relay a site, 48 files of 32 MB, calibration frames, no scrubbing, with the probe
+run just before. Core-seconds per GB, three images each (b553ed2):
+
+| | Forwarding (base) | Probe | Ratio | Receiving (main) | Probe |
+| --- | --- | --- | --- | --- | --- |
+| ext4 | 2.95, 2.86, 2.83 | 1.69 | 1.7 | 1.85, 1.84, 1.81 | 1.03 |
+| tmpfs | 3.13, 3.18, 3.08 | 2.20 | 1.4 | 2.19, 2.29, 2.21 | 1.58 |
+
+The store's threads account for 0.75 of that on ext4. A wrong reading on the way: `confirm_share` seemed to cost 0.3 per GB. It was
+the scrubber, which reads the first object of a new cluster at once.
+
+## The collapse under a backlog
+
+On separate virtual machines, with 320 kB files, relays never recovered from a 60 s outage once the store shared their process. One
+iteration of the event loop took about a second. The wrong guess was that a thread should fetch its next call itself, so as not to
+wait for a busy loop. Sixteen such threads took the interpreter lock after each of the loop's system calls, and repeated queries
+kept them supplied. Three changes went in together (ddc5653), and were not timed separately:
+
+- A thread gets its next call from the loop, as the channels of the store process did. A slow loop now throttles the store, and
+  its batches grow.
+- A query uses a snapshot of the index and one `stat` for each held file. Before, it built paths and locks, and listed three
+  directories; `os.listdir` releases the interpreter lock for every entry.
+- Every whole file under 512 KiB goes through the batch writer.
+
+## Small files
+
+10,000 files of 10 kB, `benchmarks/goodput.py`, ext4, single runs, Mb/s overall and sustained. The target was rsync's 218 overall,
+and 0.3.0 had 117 and 172 on a quieter machine.
+
+| Variant | Load | Mb/s |
+| --- | --- | --- |
+| Threads in the relay | 29 | 93, 118 |
+| Three system calls fewer for each file, batched reads | 32 | 105, 139 |
+| The same with 4 writer threads in place of 2 | 61 | 107, 161 |
+| 3 threads and a switch interval of 0.3 ms | 72 | 88, 120 |
+
+The target is missed. Reconnection takes 1.5 s of the 3.7 s that it allows, which leaves 0.43 ms a file for each of two relays. The
+receiver's event loop alone takes about that, and the store 0.35 ms when it runs alone. Reaching it needs several files in one frame
+and one custody entry.
+
+Frames of 60 MB (`benchmarks/data_path.py`) reached main in 0.91 and 1.03 s with 0.3.0, in 1.32 s with the new streams and the store
+process, and in 1.45 to 1.9 s with the store in the relay, before the fix of the collapse. The store's threads were 16% of that CPU
+time and the event loop 57%.
+
+## A nearly full disk
+
+On a 4 GB ext4 image with 790 MB free in 256 KiB holes, 512 MB cost the store process 1.2 to 5.4 core-seconds (1.9 to 4.1 when
+empty), and direct I/O 0.28 to 0.32 (0.27 to 0.31), at no lower rate. This does not reproduce the slowdown of the real-size runs, so
+its cause is not established. Preallocation was not tried, since there was nothing left for it to gain here.
+
+## Allocator settings
+
+The re-execution with `PYTHONMALLOC=malloc`, interning, `GLIBC_TUNABLES`, `mallopt`, the trimming thread, `MADV_REMOVE` and worker
+recycling served a growth limit of 16 MiB, which is withdrawn. What remains has a measurement: the cycle collector's schedule
+([memory-growth.md](memory-growth.md)), and a worker's retention of its heap between jobs, which it releases after 120 s of idleness.
