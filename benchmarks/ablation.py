@@ -1,6 +1,7 @@
 """Runs one workload of transport.py on several variants of rate control, side by side. Needs root.
 
-A variant is a copy of the package in which one rule is disabled. Each has its own link and its own cores.
+A variant is a copy of the package in which one rule is disabled. Each has its own link and its own cores,
+and needs about four at 1 Gb/s: with fewer, the figures describe the processor and not the rule.
 Arguments after `--` go to transport.py. Example:
 
     python benchmarks/ablation.py unchanged no-pacing -- burst --count 8
@@ -24,12 +25,10 @@ VARIANTS: dict[str, list[tuple[str, str]]] = {
     "off": [("if uses_bbr and settings.rate_control", "if False")],
     "no-pacing": [("if limit != self._pacing_limit and", "if False and")],
     "no-fresh-pacing": [("_FRESH_PACING_GAIN = 1.3", "_FRESH_PACING_GAIN = 1000")],
-    "no-burst-restart": [("_RESTART_IDLE_S = 2.0", "_RESTART_IDLE_S = 1e9")],
     "no-periodic-restart": [("_MAX_MODEL_AGE_S = 8.0", "_MAX_MODEL_AGE_S = 1e9")],
     "no-underuse-restart": [
         ("if not stream.is_writable and stream.congestion", "if False and stream.congestion")
     ],
-    "no-early-restart": [("or (underused_count and priority", "or (False and priority")],
     "no-stale-limit": [("_STALE_LIMIT_SAMPLE_COUNT = 12", "_STALE_LIMIT_SAMPLE_COUNT = 10**9")],
     "no-lossy-state": [("LinkLoad.LOSSY if delay_s", "LinkLoad.OVERFLOWING if delay_s")],
     "no-short-queue": [("_SHORT_QUEUE_DELAY_S = 0.025", "_SHORT_QUEUE_DELAY_S = 0")],
@@ -38,8 +37,6 @@ VARIANTS: dict[str, list[tuple[str, str]]] = {
     "no-starting-gain": [("if not has_overflowed and rtt_s > LONG_RTT_S:", "if False:")],
     "no-receive-buffer": [("        enlarge_receive_buffer(connection)\n", "")],
     "fixed-window-cap": [("max(_MAX_WINDOW_BYTES, int(", "max(_MAX_WINDOW_BYTES, 0 * int(")],
-    "64-idle-streams": [("FAST_CHANNEL_STREAM_COUNT = 32", "FAST_CHANNEL_STREAM_COUNT = 64")],
-    "128-idle-streams": [("FAST_CHANNEL_STREAM_COUNT = 32", "FAST_CHANNEL_STREAM_COUNT = 128")],
 }
 """Replacements in the source of `polaris_relay.transport`. Each text must occur exactly once."""
 
@@ -77,7 +74,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("variants", nargs="*", metavar="VARIANT", help=f"default: {' '.join(VARIANTS)}")
     separator_index = sys.argv.index("--") if "--" in sys.argv else len(sys.argv)
-    names = parser.parse_args(sys.argv[1:separator_index]).variants or list(VARIANTS)[:16]
+    names = parser.parse_args(sys.argv[1:separator_index]).variants or list(VARIANTS)
     workload, cores = sys.argv[separator_index + 1 :], sorted(os.sched_getaffinity(0))
     core_count = len(cores) // len(names)
     if not core_count:

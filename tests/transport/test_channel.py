@@ -95,13 +95,14 @@ def test_at_most_one_probe_waits_ahead_of_a_later_chunk() -> None:
     assert len(channel.transfers) == 1
 
 
-def test_paced_bulk_stream_restarts_at_the_first_underused_sample(
+def test_paced_bulk_stream_restarts_at_the_third_underused_sample(
     node: VirtualNode, channel: Channel
 ) -> None:
     (stream,) = channel.data_streams
     overflow, underuse = TcpStatistics(1000, 200, 0.05, 1_000_000), TcpStatistics(1000, 10, 0.0, 500_000)
     stream.is_writable = False
-    for node.now, stream.congestion.statistics in enumerate((overflow, overflow, underuse)):
+    for node.now, stream.congestion.statistics in enumerate((overflow, overflow, *[underuse] * 3)):
+        assert stream.congestion.restart_count == 0
         node.take_frames(channel)
     assert stream.congestion.restart_count == 1
 

@@ -10,7 +10,6 @@ import enum
 import math
 import weakref
 from collections.abc import Collection
-from dataclasses import dataclass
 
 from polaris_relay.model.network import Priority
 from polaris_relay.transport.capacity import LONG_RTT_S, CapacityEstimator, TransferLimits, compute_limits
@@ -18,12 +17,13 @@ from polaris_relay.transport.congestion import LoadTracker
 from polaris_relay.transport.link_monitor import LinkMonitor
 from polaris_relay.transport.transfer import Stream
 
-_RESTART_IDLE_S = 2.0
-"""After this idle time an image starts all streams at the same rate, instead of at their stale estimates."""
 _RESTART_SAMPLE_COUNT = 3
 """A restart during loss recovery costs a few round trips, which a short burst would not regain."""
 _MAX_MODEL_AGE_S = 8.0
-"""After 10 s, BBR's PROBE_RTT would stop all streams together for 0.2 s and two round trips."""
+"""After 10 s, BBR's PROBE_RTT would stop all streams together for 0.2 s and two round trips.
+
+It also makes an image start all streams at the same rate, instead of at their stale estimates.
+"""
 
 
 class SenderState(enum.Enum):
@@ -90,17 +90,11 @@ class RateController:
         return self._estimator.peak_rate
 
 
-@dataclass
-class _StreamTimes:
-    write_time: float
-    restart_time: float
-
-
 class BbrRateController(RateController):
     def __init__(self, monitor: LinkMonitor, estimator: CapacityEstimator, partner_count: int) -> None:
         super().__init__(monitor, estimator, partner_count, uses_bbr=True)
         self._load = LoadTracker(self._partner_count)
-        self._times: weakref.WeakKeyDictionary[Stream, _StreamTimes] = weakref.WeakKeyDictionary()
+        self._restart_times: weakref.WeakKeyDictionary[Stream, float] = weakref.WeakKeyDictionary()
 
     @property
     def has_overflowed(self) -> bool:
@@ -115,11 +109,8 @@ class BbrRateController(RateController):
         if (self._monitor.rtt_s or 0.0) <= LONG_RTT_S:
             return
         self._limit_streams([stream], priority, stream_count)
-        times = self._times.setdefault(stream, _StreamTimes(now, now))
-        is_burst_start = priority is Priority.FRESH and now - times.write_time > _RESTART_IDLE_S
-        times.write_time = now
-        if is_burst_start or (priority > Priority.ALERT and now - times.restart_time > _MAX_MODEL_AGE_S):
-            times.restart_time = now
+        if now - self._restart_times.setdefault(stream, now) > _MAX_MODEL_AGE_S and priority > Priority.ALERT:
+            self._restart_times[stream] = now
             stream.congestion.restart_startup()
 
     def observe_sender(
@@ -145,7 +136,7 @@ class BbrRateController(RateController):
         if state is SenderState.IDLE:
             self._load.mark_idle()
         elif now - self._load.sample_time >= rtt_s:
-            self._sample_load(streams, priority, now)
+            self._sample_load(streams, now)
             if priority is Priority.BULK:
                 # On a slow link, a stream's next write can be seconds away.
                 self._limit_streams(streams, priority, stream_count)
@@ -161,14 +152,11 @@ class BbrRateController(RateController):
         for stream in streams:
             stream.congestion.set_pacing_limit(self.get_pacing_limit(priority) / stream_count)
 
-    def _sample_load(self, streams: Collection[Stream], priority: Priority, now: float) -> None:
+    def _sample_load(self, streams: Collection[Stream], now: float) -> None:
         """Restart the blocked streams if the link is underused."""
         samples = [stream.congestion.sample_statistics() for stream in streams]
-        underused_count = self._load.add_sample(samples, now)
-        is_persistent = underused_count >= _RESTART_SAMPLE_COUNT
-        if is_persistent:
+        if self._load.add_sample(samples, now) >= _RESTART_SAMPLE_COUNT:
             self._estimator.mark_idle()  # The rate is that of the streams or the hosts, not of the link.
-        if is_persistent or (underused_count and priority is Priority.BULK and self.has_overflowed):
             for stream in streams:
                 if not stream.is_writable and stream.congestion.has_left_startup():
                     stream.congestion.restart_startup()
