@@ -21,10 +21,11 @@ from msgspec.structs import replace
 from polaris_relay.model.api import Stage
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
-from polaris_relay.model.custody_messages import ProcessRequest, ProcessResults
+from polaris_relay.model.custody_messages import ProcessRequest, ProcessResults, Urgency
 from polaris_relay.model.manifest import Manifest, Stamp, scale_retry_interval
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
 from polaris_relay.model.records import encode_record
+from polaris_relay.model.scheduling import SchedulingKey, is_within_deadline
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.publication.assembly import EarlyResults, ImageResults, assemble_batch
 from polaris_relay.publication.failover import FailoverPolicy, FailoverReason
@@ -326,7 +327,7 @@ class Publisher:
         if now < image.request_time:
             return
         age_s = now - image.readout_monotonic
-        is_fresh = age_s < self._config.cluster.deadline_s
+        is_fresh = is_within_deadline(age_s, self._config.cluster)
         interval_s = _FRESH_REQUEST_INTERVAL_S if is_fresh else _LATE_REQUEST_INTERVAL_S
         image.request_time = now + scale_retry_interval(interval_s, self._count_queued_tasks(image, now))
         request = ProcessRequest(list(image.results.missing_tasks), age_s)
@@ -336,9 +337,10 @@ class Publisher:
     def _count_queued_tasks(self, image: _PendingImage, now: float) -> int:
         """Count the missing results of `image` and of the images that the relays process before it."""
 
-        def get_order(pending: _PendingImage) -> tuple[bool, float]:
-            readout = pending.readout_monotonic
-            return now - readout >= self._config.cluster.deadline_s, readout
+        def get_order(pending: _PendingImage) -> SchedulingKey:
+            return SchedulingKey(Urgency.FRESH, pending.readout_monotonic).apply_deadline(
+                self._config.cluster, now
+            )
 
         preceding = (other for other in self._images.values() if get_order(other) <= get_order(image))
         return sum(len(other.results.missing_tasks) for other in preceding)
