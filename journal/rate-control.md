@@ -1,0 +1,57 @@
+# Which rate control rules the measurements support
+
+`Channel` reached into the pacer's state throughout, and nothing could turn the layer above BBR off. It is now
+`RateController`, which sizes windows and pools, and `BbrRateController`, which adds pacing and restarts. The setting
+`rate_control` chooses. `benchmarks/ablation.py` disables one rule at a time in a copy of the package.
+
+## The ablation
+
+An otherwise idle 32-core machine, packet-level links, 150 ms, 1% loss, MTU 1500, two relays a site, no disk. Sixteen
+variants ran side by side on two cores each, once.
+
+**That was too few cores, which was our mistake.** Four of the six workloads (an image beside bulk, flaps, 5% loss, and a
+step from 10 to 500 Mb/s) saturated them: two unchanged copies differed by up to 45%, and reached 280 to 300 Mb/s of 500
+at 5% loss, where the same code with more cores carries 850 of 1,000. Those four show only that the whole layer helps
+(207 Mb/s without it at 5% loss). The other two workloads are below. The image's figure is the mean of seven after the
+first, and differences under 0.1 s are noise. The alert's is the mean of ten, with noise of 0.05 s.
+
+| Variant | 30 MB at 500 Mb/s, s | Overflow | 400 kB alert on a saturated 10 Mb/s link, s | Overflow | Decision |
+| --- | --- | --- | --- | --- | --- |
+| Unchanged, twice | 1.00, 1.01 | 1.7%, 1.1% | 0.76, 0.75 | 16%, 17% | |
+| Rate control off | 1.27 | 4.3% | 1.25 | 32% | On by default |
+| No pacing | 0.92 | 22% | 0.85 | 49% | Kept |
+| No pacing of fresh chunks | 0.87 | 25% | 0.73 | 16% | Kept: 0.13 s would cost a quarter of the packets on a shared link |
+| No restart when an image starts | 0.96 | 2.2% | 0.72 | 16% | **Dropped.** Images are over 8 s apart, so the periodic restart does the same. |
+| No restart at the first underused sample | 0.96 | 2.3% | 0.76 | 17% | **Dropped.** It also gained nothing in transport-ramp.md. |
+| No periodic restart | 1.01 | 2.5% | 0.80 | 17% | Kept in place of the restart at an image's start |
+| No empty frames behind the tail | 1.07 | 1.7% | 0.76 | 15% | Kept; six of seven images were slower than the unchanged mean |
+| No enlarged receive buffer | 1.02 | 2.9% | 0.83 | 21% | Kept |
+| No tail duplicates | 1.03 | 2.4% | 0.75 | 17% | Kept for a stream that stalls, which neither workload has |
+| No restart after lasting underuse | 0.91 | 2.8% | 0.74 | 17% | Undecided |
+| No rise of a stale limit | 0.94 | 2.3% | 0.76 | 17% | Undecided |
+| No state for loss without a queue | 1.00 | 1.5% | 0.73 | 18% | Undecided |
+| No state for a short queue | 1.00 | 1.3% | 0.77 | 17% | Undecided |
+| No room for slow start | 0.96 | 4.0% | 0.71 | 16% | Undecided |
+
+The undecided rules act in the four workloads that were spoiled. In the step to 500 Mb/s, the variants without the first
+two had the lowest means (187 and 164 Mb/s, against 218 and 238), so they stay until a run with four cores a variant.
+
+## 10 Gb/s with one relay
+
+`transport.py burst --rate-mbps 10000 --mtu 9000 --relays 1 --image-mb 6048`, 16 idle cores, no disk, three images. The
+target of 8.5 Gb/s is 5.7 s, and the roofline 5.2 s.
+
+| Variant | Seconds | Median Gb/s |
+| --- | --- | --- |
+| Window of at most 256 MiB | 10.0, 9.5, 9.1 | 5.1 |
+| **Window of up to four round trips at the delivered rate** | 7.4, 7.2, 6.9 | 6.7 |
+| The same, with 64 streams open in advance | 10.0, 7.9, 9.0 | 5.3 |
+| The same, with 128 | 9.7, 8.7, 8.6 | 5.6 |
+
+The link holds 187 MB in flight, and loss delays an acknowledgement by two round trips, so 256 MiB could not fill it. We
+expected more open streams to shorten the ramp, and they made it worse. We did not find out why.
+
+The whole product is far below this: `goodput.py polaris:relays=1,connected=1` gave 2.2 Gb/s on the idle machine, with all
+three sites on one RAM disk. In a trace on a loaded machine the link never overflowed, the window was mostly not full, and
+the forwarding relay's 50 ms tick took up to 170 ms, so the limit there is the host and not the rate rules. The slow first
+touch of a RAM disk's pages is a guess that we did not test. **The target is missed.**
