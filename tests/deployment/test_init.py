@@ -34,6 +34,7 @@ def test_each_bundle_holds_only_its_own_private_keys(tmp_path):
         "admin": ["admin"],
         "ingest": ["ingest"],
         "monitor": ["monitor"],
+        "reader": ["reader"],
     }
     secret_paths = [*tmp_path.rglob("*.key"), *tmp_path.rglob("*.token")]
     assert {path.stat().st_mode & 0o777 for path in secret_paths} == {0o600}

@@ -8,17 +8,20 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from polaris_relay.cli import gateway_options as gateway
+from polaris_relay.cli import image_selection
 from polaris_relay.cli import selection_options as sky
 from polaris_relay.cli.batch_formats import BatchFormat, create_batch_writer, open_stdout, save_batch
 from polaris_relay.cli.operator_session import run_operator_query
 from polaris_relay.cli.options import JsonOption, OptionalConfigOption, create_app
 from polaris_relay.cli.output import format_bytes, print_json, show_progress
+from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption
 from polaris_relay.client.download import download_object
 from polaris_relay.model.config_file import load_config
 from polaris_relay.model.durable import write_atomically
-from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.errors import InvalidInputError, NotFoundError, PolarisError
 from polaris_relay.model.gateway_messages import CUTOUT_KINDS
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.image_selection import ImageSelection
 
 if TYPE_CHECKING:
     from polaris_relay.client.subscriber import Subscriber
@@ -45,6 +48,23 @@ def _fetch_files(
     else:
         size = format_bytes(sum(file.size for file in files))
         typer.echo(f"{output_directory}: {len(files)} verified file{'s' * (len(files) != 1)}, {size}")
+
+
+def _fetch_images(
+    config_path: Path, image_ids: list[str], output_directory: Path, site: str | None, as_json: bool
+) -> None:
+    """Fetch each image into a subdirectory. One that fails does not stop the others."""
+    failure_count = 0
+    for image_id in image_ids:
+        try:
+            _fetch_files(
+                config_path, ObjectKey(ObjectKind.IMAGE, image_id), output_directory / image_id, site, as_json
+            )
+        except PolarisError as error:
+            failure_count += 1
+            typer.echo(f"Error: {error}", err=True)
+    if failure_count:
+        raise PolarisError(f"{failure_count} of {len(image_ids)} images were not fetched completely")
 
 
 def _fetch_batch(
@@ -84,8 +104,9 @@ def _fetch_cutouts(
 @app.command()
 def fetch_data(
     identifier: Annotated[
-        str, typer.Argument(metavar="ID", help="An image ID, or an alert ID (IMAGE_ID:DETECTOR:INDEX).")
-    ],
+        str | None,
+        typer.Argument(metavar="[ID]", help="An image ID, or an alert ID (IMAGE_ID:DETECTOR:INDEX)."),
+    ] = None,
     config_path: OptionalConfigOption = None,
     output_directory: Annotated[
         Path | None,
@@ -113,6 +134,15 @@ def fetch_data(
     column_assignments: sky.ColumnsOption = None,
     region_path: sky.RegionOption = None,
     credible_level: sky.CredibleLevelOption = None,
+    night: NightOption = None,
+    since: SinceOption = None,
+    until: UntilOption = None,
+    field: image_selection.FieldOption = None,
+    band: image_selection.BandOption = None,
+    frame_type: image_selection.FrameTypeOption = None,
+    min_mjd: image_selection.MinMjdOption = None,
+    max_mjd: image_selection.MaxMjdOption = None,
+    problems: image_selection.ProblemsOption = None,
     urls: gateway.UrlsOption = None,
     token: gateway.TokenOption = None,
     token_file: gateway.TokenFileOption = None,
@@ -121,7 +151,8 @@ def fetch_data(
 ) -> None:
     """Download an image's verified files, its alert batch, or an alert's three cutouts.
 
-    Files need --config with the admin certificate. Batches and cutouts need only a subscriber token.
+    Without an ID, it fetches every image that the options of `polaris images` select. Files need --config
+    with the reader or admin certificate. Batches and cutouts need only a subscriber token.
     """
     for option, value in {
         "filter": filter_expression,
@@ -133,25 +164,40 @@ def fetch_data(
     selections = sky.read_selections(
         watchlist_path, radius_arcsec, column_assignments, region_path, credible_level
     )
-    if is_batch or ":" in identifier:
+    selection = ImageSelection(field, band, frame_type, min_mjd, max_mjd, problems)
+    if (identifier is None) == (selection == ImageSelection() and not (night or since or until)):
+        raise InvalidInputError("expected either an ID, or options that select images, such as --night")
+    identifiers = [identifier] if identifier is not None else []
+    if identifier is None:
+        if is_reference:
+            raise InvalidInputError("--reference needs an ID")
+        access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
+        images = image_selection.list_selected_images(access, (night, since, until), selection)
+        identifiers = [image.image_id for image in images if image.batch_digest or not is_batch]
+        if not identifiers:
+            raise NotFoundError("no image matches the selection")
+    if is_batch or ":" in identifiers[0]:
         from polaris_relay.client.subscriber import Subscriber
 
         if is_reference or site is not None:
             raise InvalidInputError("--reference and --site apply only to files, not to batches or cutouts")
         access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
         with Subscriber(*access, filter=filter_expression, **selections) as subscriber:
-            if is_batch:
-                _fetch_batch(
-                    subscriber, identifier, "jsonl" if as_json else format_name or "table", output_directory
-                )
-            else:
-                _fetch_cutouts(
-                    subscriber, identifier, format_name or "fits", output_directory or Path(), as_json
-                )
+            for item in identifiers:
+                if is_batch:
+                    _fetch_batch(
+                        subscriber, item, "jsonl" if as_json else format_name or "table", output_directory
+                    )
+                else:
+                    _fetch_cutouts(
+                        subscriber, item, format_name or "fits", output_directory or Path(), as_json
+                    )
     elif config_path is None or format_name is not None:
         raise InvalidInputError(
             "an image's files need --config and take no --format; for its alerts, add --batch"
         )
+    elif identifier is None:
+        _fetch_images(config_path, identifiers, output_directory or Path(), site, as_json)
     else:
         object_key = ObjectKey(ObjectKind.REFERENCE if is_reference else ObjectKind.IMAGE, identifier)
         _fetch_files(config_path, object_key, output_directory or Path(identifier), site, as_json)

@@ -5,13 +5,14 @@ from typing import Annotated
 import typer
 
 from polaris_relay.cli import gateway_options as gateway
+from polaris_relay.cli import image_selection
 from polaris_relay.cli.options import JsonOption, OptionalConfigOption, create_app
 from polaris_relay.cli.output import print_json, print_table
-from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption, parse_time_range
-from polaris_relay.client.subscriber import Subscriber
+from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption
 from polaris_relay.health.notes import format_image_note
+from polaris_relay.model.image_selection import ImageSelection
 from polaris_relay.model.stream import ImageListing
-from polaris_relay.model.times import format_time, parse_time
+from polaris_relay.model.times import parse_time
 
 app = create_app()
 
@@ -49,18 +50,19 @@ def list_images(
     night: NightOption = None,
     since: SinceOption = None,
     until: UntilOption = None,
+    field: image_selection.FieldOption = None,
+    band: image_selection.BandOption = None,
+    frame_type: image_selection.FrameTypeOption = None,
+    min_mjd: image_selection.MinMjdOption = None,
+    max_mjd: image_selection.MaxMjdOption = None,
+    problems: image_selection.ProblemsOption = None,
     limit: Annotated[int, typer.Option(min=1, max=10_000, help="List only the newest images.")] = 10_000,
     as_json: JsonOption = False,
 ) -> None:
     """List a night's images, oldest first, with the state of each alert batch."""
-    start_time, end_time = parse_time_range(night, since, until)
+    selection = ImageSelection(field, band, frame_type, min_mjd, max_mjd, problems)
     access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
-    with Subscriber(*access) as subscriber:
-        images = subscriber.list_images(format_time(start_time), format_time(end_time), limit)[::-1]
-    if len(images) == limit:
-        typer.echo(
-            f"Warning: limit={limit} reached; for more, use --until {images[0].readout_time}", err=True
-        )
+    images = image_selection.list_selected_images(access, (night, since, until), selection, limit)
     if as_json:
         print_json(images)
         return
@@ -68,6 +70,10 @@ def list_images(
         (
             image.image_id,
             image.readout_time,
+            image.field,
+            image.band,
+            image.frame_type,
+            None if image.midpoint_mjd_tai is None else f"{image.midpoint_mjd_tai:.5f}",
             _format_state(image),
             image.alert_count,
             image.processing_site,
@@ -76,4 +82,5 @@ def list_images(
         )
         for image in images
     )
-    print_table(["IMAGE", "READOUT", "BATCH", "ALERTS", "PROCESSED AT", "COMMITTED AFTER", "NOTES"], rows)
+    exposure_columns = ["IMAGE", "READOUT", "FIELD", "BAND", "TYPE", "MJD"]
+    print_table([*exposure_columns, "BATCH", "ALERTS", "PROCESSED AT", "COMMITTED AFTER", "NOTES"], rows)

@@ -30,6 +30,7 @@ if TYPE_CHECKING:
     from polaris_relay.model.errors import RetryableError as RetryableError
     from polaris_relay.model.identifiers import ObjectKey as ObjectKey
     from polaris_relay.model.identifiers import ObjectKind as ObjectKind
+    from polaris_relay.model.image_selection import ImageSelection as ImageSelection
     from polaris_relay.model.manifest import Exposure as Exposure
 
 _NAMES_BY_MODULE = {
@@ -50,6 +51,7 @@ _NAMES_BY_MODULE = {
         "RetryableError",
     ),
     "model.identifiers": ("ObjectKey", "ObjectKind"),
+    "model.image_selection": ("ImageSelection",),
     "model.manifest": ("Exposure",),
 }
 

@@ -35,7 +35,7 @@ from polaris_relay.model.api import (
     UploadPlan,
 )
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
-from polaris_relay.model.credentials import get_key_path
+from polaris_relay.model.credentials import choose_client_name
 from polaris_relay.model.errors import InvalidInputError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import scale_retry_interval
@@ -108,8 +108,7 @@ class AsyncIngestClient(AsyncClient):
         self._ledgers = LedgerSelector(config)
         self._ledger_names = config.list_ledgers(summit)
         self._relay_names = config.list_nodes(summit, NodeRole.RELAY)
-        available_names = (name for name in ("ingest", "admin") if get_key_path(config, name).exists())
-        self._connections = ConnectionPool(config, next(available_names, "ingest"))
+        self._connections = ConnectionPool(config, choose_client_name(config, "ingest", "admin"))
         self.journal = IngestJournal(get_journal_path(config, journal_directory))
         self.config = config
         self._unfinished_file_count = 0

@@ -21,6 +21,7 @@ from polaris_relay.model.api import (
     VerifyRequest,
 )
 from polaris_relay.model.config import ClusterConfig, SiteRole
+from polaris_relay.model.credentials import choose_client_name
 from polaris_relay.model.errors import InvalidInputError, NotFoundError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.outages import LinkOutage
@@ -56,11 +57,11 @@ def list_unreachable_sites(results: dict[str, T | PolarisError]) -> dict[str, st
 
 
 class AsyncOperatorClient(AsyncClient):
-    """Uses the admin certificate. A request to a site that does not answer raises RetryableError."""
+    """Uses the admin or else the reader certificate. A site that does not answer raises RetryableError."""
 
     def __init__(self, config: ClusterConfig) -> None:
         self.config = config
-        self.connections = ConnectionPool(config, "admin")
+        self.connections = ConnectionPool(config, choose_client_name(config, "admin", "reader"))
         self._ledgers = LedgerSelector(config)
 
     async def close(self) -> None:

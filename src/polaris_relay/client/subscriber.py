@@ -29,6 +29,7 @@ from polaris_relay.model.credentials import SUBSCRIBER_TOKEN_FILE, get_ca_path, 
 from polaris_relay.model.durable import write_atomically
 from polaris_relay.model.errors import InvalidInputError, ProtocolError
 from polaris_relay.model.identifiers import validate_identifier
+from polaris_relay.model.image_selection import ImageSelection
 from polaris_relay.model.sky_selections import SelectionKind, SkySelection
 from polaris_relay.model.stream import BatchDelivery, ImageListing
 from polaris_relay.model.stream_codec import StreamDecoder
@@ -197,11 +198,16 @@ class AsyncSubscriber(AsyncClient):
         return await self._gateways.fetch_body(path, {"format": file_format})
 
     async def list_images(
-        self, since: str | datetime | None = None, until: str | datetime | None = None, limit: int = 10_000
+        self,
+        since: str | datetime | None = None,
+        until: str | datetime | None = None,
+        limit: int = 10_000,
+        selection: ImageSelection | None = None,
     ) -> list[ImageListing]:
-        """Return the newest `limit` images read out between `since` and `until`, newest first."""
+        """Return the newest `limit` selected images read out between `since` and `until`, newest first."""
         bounds = {"since": since, "until": until}
         query = {name: _format_query_time(value, name) for name, value in bounds.items() if value is not None}
+        query |= {name: str(value) for name, value in msgspec.to_builtins(selection or {}).items()}
         body = await self._gateways.fetch_body(stream.IMAGES_PATH, query | {"limit": str(limit)})
         try:
             return msgspec.json.decode(body, type=list[ImageListing])

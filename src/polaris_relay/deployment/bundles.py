@@ -26,7 +26,7 @@ def group_nodes_by_host(config: ClusterConfig) -> dict[str, list[str]]:
 
 
 def write_bundles(config: ClusterConfig, output_directory: Path) -> None:
-    """Write hosts/HOST and clients/{admin,ingest,monitor} under `output_directory`."""
+    """Write hosts/HOST and clients/{admin,ingest,monitor,reader} under `output_directory`."""
     # A node may have moved or been removed since the last run. Only generated copies match these patterns.
     for pattern in ("credentials/*.key", "credentials/*.pem", "systemd/polaris-*.service"):
         for path in output_directory.glob(f"hosts/*/{pattern}"):
@@ -36,6 +36,7 @@ def write_bundles(config: ClusterConfig, output_directory: Path) -> None:
         _write_host_bundle(config, output_directory / "hosts" / host, node_names)
     _write_bundle(config, output_directory / "clients/admin", ["admin"], SUBSCRIBER_TOKEN_FILE)
     _write_bundle(config, output_directory / "clients/ingest", ["ingest"])
+    _write_bundle(config, output_directory / "clients/reader", ["reader"])
     _write_monitor_bundle(config, output_directory / "clients/monitor")
 
 

@@ -102,7 +102,7 @@ def retire_authorities(config: ClusterConfig) -> None:
     authority = read_authority(config).certificate
     names = [
         name
-        for name in list_holder_names(config)
+        for name in list_installed_names(config)
         if read_certificates(config, name)[0].issuer != authority.subject
     ]
     if names:

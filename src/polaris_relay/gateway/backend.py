@@ -17,6 +17,7 @@ from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.gateway_messages import AlertPosition
+from polaris_relay.model.image_selection import ImageSelection
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.model.network import Envelope, Message, Priority
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -83,10 +84,15 @@ class GatewayBackend:
             return await self.replica.find_sequences_before(readout_time)
 
     async def list_images(
-        self, claims: TokenClaims, since: float | None, until: float | None, limit: int
+        self,
+        claims: TokenClaims,
+        since: float | None,
+        until: float | None,
+        limit: int,
+        selection: ImageSelection,
     ) -> tuple[list[ImageListing], bool]:
         async with self._limiter.acquire_query_turn(claims):
-            return await self._lister.list_images(since, until, limit)
+            return await self._lister.list_images(since, until, limit, selection)
 
     async def get_batch(self, sequence: SequenceNumber) -> ServedBatch:
         return await self.replica.create_served_batch(await self._read_batch(sequence))

@@ -1,7 +1,7 @@
 """The OpenAPI description of the gateway, from which gateway.routes also takes each route's parameters."""
 
 from functools import cache
-from typing import Any
+from typing import Any, get_args
 
 import msgspec
 
@@ -11,6 +11,7 @@ from polaris_relay.model.alerts import Alert, define_alert_schema, define_packet
 from polaris_relay.model.api import ErrorBody
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.gateway_messages import CUTOUT_KINDS
+from polaris_relay.model.image_selection import ProblemKind
 from polaris_relay.model.sky_selections import SelectionKind, UploadReply
 from polaris_relay.model.stream_codec import define_stream_schema
 
@@ -122,6 +123,14 @@ _PATHS = {
         _describe_json({"type": "array", "items": _refer_to_type(stream.ImageListing)}),
         _describe_parameter("query", "since", "Earliest readout time, ISO 8601."),
         _describe_parameter("query", "until", "Exclusive latest readout time, ISO 8601."),
+        _describe_parameter("query", "field", "Sky field."),
+        _describe_parameter("query", "band", "Filter band."),
+        _describe_parameter("query", "frame_type", "Frame type.", enum=list(stream.FrameType)),
+        _describe_parameter(
+            "query", "min_mjd", "Earliest middle of the exposure, MJD in TAI.", type="number"
+        ),
+        _describe_parameter("query", "max_mjd", "Exclusive latest middle of the exposure.", type="number"),
+        _describe_parameter("query", "problems", "Kind of detector problem.", enum=get_args(ProblemKind)),
         _describe_parameter(
             "query",
             "limit",

@@ -38,6 +38,7 @@ from polaris_relay.model.errors import (
 )
 from polaris_relay.model.gateway_messages import CUTOUT_KINDS
 from polaris_relay.model.http_errors import get_error_status
+from polaris_relay.model.image_selection import parse_selection
 from polaris_relay.model.sky_selections import SelectionKind
 from polaris_relay.model.times import parse_time
 from polaris_relay.model.tokens import REVOCATION_AUDIENCE, TokenClaims, verify_claims
@@ -237,7 +238,7 @@ async def _handle_images(request: web.Request) -> web.Response:
     since, until = (parse_time(query[name], name) if name in query else None for name in ("since", "until"))
     limit = _parse_count("limit", query["limit"], MAX_LISTED_IMAGES)
     listings, has_pending = await feed.backend.call_method(
-        GatewayBackend.list_images, claims, since, until, limit
+        GatewayBackend.list_images, claims, since, until, limit, parse_selection(query)
     )
     headers = {PENDING_HEADER: str(has_pending).lower()}
     return await admission.get_account(is_bulk=True).run_call(

@@ -118,6 +118,9 @@ class BatchSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     """In listings only. None for a batch that release 0.3.0 indexed."""
     failover_reason: str | None = None
     """In listings only. Why the standby site proposed the batch."""
+    exposure: Exposure | None = None
+    """In listings only, like `midpoint_mjd_tai`. None for a batch that release 0.3.0 indexed."""
+    midpoint_mjd_tai: float | None = None
 
     @property
     def availability_time(self) -> float:

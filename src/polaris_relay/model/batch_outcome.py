@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from polaris_relay.model.batch import Batch, CommittedBatch, DetectorStatus, Problem
+from polaris_relay.model.batch import Batch, DetectorStatus, Problem
 from polaris_relay.model.manifest import Manifest
 
 LOSS_LABELS = {
@@ -61,9 +61,8 @@ def list_detector_problems(manifest: Manifest, batch: Batch) -> dict[str, list[P
     return problems
 
 
-def summarize_outcome(committed: CommittedBatch) -> BatchOutcome:
-    batch = committed.decode_batch()
-    problems_by_detector = list_detector_problems(committed.manifest, batch)
+def summarize_outcome(manifest: Manifest, batch: Batch) -> BatchOutcome:
+    problems_by_detector = list_detector_problems(manifest, batch)
     counts = (
         ProblemCount(status, 1, detector, reason)
         for detector, problems in problems_by_detector.items()

@@ -30,9 +30,10 @@ class CredentialRole(enum.StrEnum):
     ADMIN = "admin"
     INGEST = "ingest"
     MONITOR = "monitor"
+    READER = "reader"
 
 
-CLIENT_NAMES = ("admin", "ingest", "monitor")
+CLIENT_NAMES = ("admin", "ingest", "monitor", "reader")
 """Certificate holders that are not nodes. Each name is also the holder's role."""
 
 
@@ -51,6 +52,11 @@ def get_certificate_path(config: ClusterConfig, name: str) -> Path:
 
 def get_key_path(config: ClusterConfig, name: str) -> Path:
     return get_credential_path(config, f"{name}.key")
+
+
+def choose_client_name(config: ClusterConfig, *names: str) -> str:
+    """Return the first of `names` whose key is installed, or else the first, which errors then name."""
+    return next((name for name in names if get_key_path(config, name).exists()), names[0])
 
 
 def get_ca_path(config: ClusterConfig) -> Path:

@@ -155,6 +155,11 @@ class BatchState(enum.StrEnum):
     """The image is sealed, and this gateway has no batch for it yet."""
 
 
+class FrameType(enum.StrEnum):
+    SCIENCE = "science"
+    CALIBRATION = "calibration"
+
+
 class ImageListing(msgspec.Struct, frozen=True):
     image_id: str
     readout_time: str
@@ -170,3 +175,8 @@ class ImageListing(msgspec.Struct, frozen=True):
     partial: bool = False
     """A declared file is missing or abandoned."""
     missing_file_count: int = 0
+    field: str | None = None
+    band: str | None = None
+    frame_type: FrameType | None = None
+    midpoint_mjd_tai: float | None = None
+    """The middle of the exposure by its headers. None until a detector with a time card is processed."""

@@ -57,7 +57,7 @@ class LedgerApi:
             web.get("/v1/incarnation", require_role(self._get_incarnation, ingest)),
             web.post("/v1/declarations", require_role(self._declare_object, ingest)),
             web.post("/v1/objects/image/{id}/abandonment", require_role(self._abandon_files, ingest)),
-            web.get(objects_path + "/{id}", require_role(self._get_object, ingest)),
+            web.get(objects_path + "/{id}", require_role(self._get_object, ingest, CredentialRole.READER)),
             web.get(objects_path, require_role(self._list_objects, CredentialRole.GATEWAY)),
             web.get("/v1/status", require_role(self._get_status)),
             web.get("/v1/outages", require_role(self._list_outages)),

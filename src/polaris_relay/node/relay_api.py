@@ -37,7 +37,10 @@ class RelayApi:
 
     def list_routes(self) -> list[web.RouteDef]:
         routes = [
-            web.get(f"/v1/files/{OBJECT_KIND_PATTERN}/{{id}}/{{name:[^/]+}}", require_role(self._get_file))
+            web.get(
+                f"/v1/files/{OBJECT_KIND_PATTERN}/{{id}}/{{name:[^/]+}}",
+                require_role(self._get_file, CredentialRole.READER),
+            )
         ]
         if self._driver.uploads is not None:
             routes += [
