@@ -89,6 +89,32 @@ With `--fault throttle`, main runs for 5% of the time (600 subscribers, one work
 | Last subscriber, s | 9.1 | 5.5 | 1.1 | 1.7 |
 | Subscribers at main afterwards | 363 | 89 | 89 | 89 |
 
+## Full size
+
+An idle 32-core AMD EPYC machine runs the gateways, mock ledgers and subscribers, on loopback with TLS. Batches have 10,000 alerts,
+and one stored batch has 40,000. A tenth of the subscribers are unfiltered, and the rest have up to 5,000 distinct filters and share
+one token. Main fails 50 ms after a commit. Each column is one run of commit 010e2e3, in which every delivery was correct. The earlier
+version was not run again at this size.
+
+| | Killed | Paused | Killed | Paused |
+| --- | --- | --- | --- | --- |
+| Subscribers, and those that replay 20 batches | 15,000, 10,000 | 15,000, 10,000 | 5,000, 0 | 5,000, 0 |
+| Gateways a site x workers | 1 x 12 | 3 x 4 | 1 x 12 | 1 x 12 |
+| Commit to the last subscriber, interrupted batch, s | 2.21 | 4.80 | 0.79 | 2.16 |
+| The same for later batches, at most, s | 1.00 | 1.09 | | |
+| Handshakes a subscriber before the fault | 1.89 | 1.41 | 2.00 | 2.00 |
+| Handshakes a subscriber during the outage | 0.11 | 0.60 | 0 | 0 |
+| Replay, including the connections and the failover, s | 25.8 | 23.2 | | |
+| Gateway CPU a connection, ms | 2.55 | 1.85 | 1.85 | 1.79 |
+| `/healthz` after the restart or resumption, s | 1.59 | 0.68 | 1.05 | 0.11 |
+
+Two handshakes are the steady state: the stream and the standby connection. Subscribers that had no standby yet made theirs during
+the outage. The return to main is spread over a minute and was not complete when the runs ended. With a pause, up to 2 s of the
+latency is the silence timeout. These times start at the commit, so the time from readout to commit comes on top.
+
+A connection's floor is the 0.5 ms handshake. The rest was not broken down, except that the main process takes 0.13 ms.
+The replay keeps the subscribers' processes as busy as the gateways.
+
 ## Ordinary fan-out
 
 Gateway CPU-seconds an image for `fanout.py standard --subscribers 625 --workers 1`, four versions side by side, three runs (loaded).
