@@ -71,3 +71,20 @@ def test_stall_that_the_other_end_reports_is_avoided_and_not_reported_back(relay
     assert send_message(relay) == [BACKUP]
     assert relay.link_state.create_report("base").routes[PRIMARY].estimate.is_stalled
     assert not relay.link_state.create_report("main").routes[PRIMARY].estimate.is_stalled
+
+
+@pytest.mark.parametrize(("is_announced", "expected_silence_s"), [(True, 0.4), (False, 0.64)])
+def test_link_stalls_sooner_only_if_the_peer_announces_faster_heartbeats(is_announced, expected_silence_s):
+    node, peer = VirtualNode("base-relay-0"), VirtualNode("main-relay-0")
+    channel, peer_channel = (
+        node.get_channel("main-relay-0", PRIMARY),
+        peer.get_channel("base-relay-0", PRIMARY),
+    )
+    peer_channel.write_feedback(Priority.BULK, [], 0.0)
+    announced_s = peer.frames[peer_channel][-1].header.stall_timeout_s
+    node.receive_feedback(channel, stall_timeout_s=announced_s if is_announced else None)
+    silence_s = 0.0
+    while not channel.monitor.is_stalled:
+        silence_s += 0.08
+        channel.monitor.check_timeout(silence_s)
+    assert silence_s == pytest.approx(expected_silence_s)

@@ -87,12 +87,10 @@ class VirtualNode:
         self.router.clear_routes()
 
     def stall_links(self, *links: str) -> None:
-        """Let the channels of `links` miss three heartbeats."""
+        """Let the channels of `links` be silent for 0.75 s."""
         for channel in (channel for link in links for channel in self.table.by_link[link]):
             for count in range(1, 4):
-                assert not channel.monitor.check_timeout(
-                    self.now + count * channel.monitor.heartbeat_interval_s
-                )
+                assert not channel.monitor.check_timeout(self.now + count * 0.25)
         self.router.clear_routes()
         self.scheduler.reroute_stalled_fragments()
 

@@ -47,7 +47,7 @@ _ACKNOWLEDGEMENT_REPEAT_COUNT = 3
 class Channel:
     def __init__(self, spec: ChannelSpec, settings: Settings, *, uses_bbr: bool) -> None:
         self.spec = spec
-        self.monitor = LinkMonitor(settings.link_timeout_s)
+        self.monitor = LinkMonitor(settings.link_timeout_s, is_link=spec.link is not None)
         self.estimator = CapacityEstimator()
         self.rate_controller = (
             BbrRateController(self.monitor, self.estimator, spec.partner_count)
@@ -181,6 +181,7 @@ class Channel:
             stream_count=self._count_sending_streams(),
             capacity_bytes_per_s=self.estimator.capacity,
             accepts_stream_end=True,
+            stall_timeout_s=self.monitor.announced_stall_timeout_s,
         )
         if self.write_control(Frame(feedback)):
             self._acknowledged_ids.append([])
@@ -197,6 +198,7 @@ class Channel:
     def handle_feedback(self, feedback: Feedback, now: float) -> None:
         if self.monitor.handle_heartbeat(feedback.send_time, feedback.echo_time, now):
             self.peer_feedback = feedback
+            self.monitor.peer_stall_timeout_s = feedback.stall_timeout_s
             self.estimator.add_sample(feedback.send_time, feedback.received_bytes, self.rtt_s)
         if not self.spec.is_dialer:
             self.retirement.close_streams()

@@ -53,6 +53,8 @@ class Feedback(_Header, frozen=True, tag=1):
     capacity_bytes_per_s: _Number | None
     accepts_stream_end: bool = False
     """False from versions that would fail the channel on a StreamEnd frame."""
+    stall_timeout_s: _Number | None = None
+    """The silence that the sender's heartbeat rate cannot explain. None from versions with a fixed rate."""
 
 
 class LinkRoute(msgspec.Struct, frozen=True, array_like=True):

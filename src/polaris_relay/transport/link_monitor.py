@@ -11,6 +11,11 @@ from polaris_relay.transport.windowed_filter import WindowedFilter
 _HEARTBEATS_PER_TIMEOUT = 8
 _STALL_HEARTBEAT_COUNT = 2.5
 """Silence, in heartbeat intervals, that one lost heartbeat cannot explain."""
+_LINK_HEARTBEATS_PER_TIMEOUT = 20
+_LINK_STALL_HEARTBEAT_COUNT = 3.5
+"""An image that a link's cut interrupts waits for the stall, so links have more heartbeats than sites."""
+_MIN_LINK_HEARTBEAT_INTERVAL_S = 0.1
+"""Two ticks of the mesh, which could not keep a shorter interval."""
 _FILTER_WINDOW_S = 20.0
 _MAX_EXCESS_DELAY_S = 0.5
 _MIN_REDIAL_DELAY_S = 0.05
@@ -18,8 +23,13 @@ _MAX_REDIAL_DELAY_S = 3.2
 
 
 class LinkMonitor:
-    def __init__(self, timeout_s: float) -> None:
-        self.heartbeat_interval_s = timeout_s / _HEARTBEATS_PER_TIMEOUT
+    def __init__(self, timeout_s: float, *, is_link: bool = False) -> None:
+        self._base_interval_s = self.heartbeat_interval_s = timeout_s / _HEARTBEATS_PER_TIMEOUT
+        self.announced_stall_timeout_s: float | None = None
+        """The silence after which the peer may take this channel for stalled, if not the default."""
+        if is_link and timeout_s / _LINK_HEARTBEATS_PER_TIMEOUT >= _MIN_LINK_HEARTBEAT_INTERVAL_S:
+            self.heartbeat_interval_s = timeout_s / _LINK_HEARTBEATS_PER_TIMEOUT
+            self.announced_stall_timeout_s = _LINK_STALL_HEARTBEAT_COUNT * self.heartbeat_interval_s
         self.is_up = False
         self.rtt_s: float | None = None
         """Minimum of the recent samples. It survives the end of a session."""
@@ -34,7 +44,8 @@ class LinkMonitor:
     @property
     def is_stalled(self) -> bool:
         """Whether the channel is up, but has probably failed. The next byte ends the stall."""
-        return self.is_up and self._silence_s >= _STALL_HEARTBEAT_COUNT * self.heartbeat_interval_s
+        timeout_s = self.peer_stall_timeout_s or _STALL_HEARTBEAT_COUNT * self._base_interval_s
+        return self.is_up and self._silence_s >= timeout_s
 
     @property
     def session_age_s(self) -> float:
@@ -44,6 +55,7 @@ class LinkMonitor:
     def start_session(self, now: float) -> None:
         self._start_time = self._receive_time = self._check_time = now
         self._silence_s = 0.0
+        self.peer_stall_timeout_s: float | None = None
         self._peer_send_time = -math.inf
         self._heartbeat_arrival_time = now
         self._offset_filter: WindowedFilter[float] = WindowedFilter(min, _FILTER_WINDOW_S)
@@ -76,7 +88,7 @@ class LinkMonitor:
 
     def check_timeout(self, now: float) -> bool:
         """Return whether the peer has been silent for the timeout. Call it on every tick."""
-        self._silence_s += min(now - self._check_time, self.heartbeat_interval_s)
+        self._silence_s += min(now - self._check_time, self._base_interval_s)
         self._check_time = now
         return self._silence_s >= self._timeout_s
 
