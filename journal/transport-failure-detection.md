@@ -42,3 +42,14 @@ Keeping streams through an outage would leave them in exponential back-off, so a
 Connection attempts overlap every 0.2 s, and the whole pool is dialed as soon as one succeeds. Damping applies only
 to sessions shorter than the timeout. A 1 Gb/s link that is up for 10 s in every 20 carried 737, 757 and 746 Mb/s
 while up (load 59): 75% of the line rate, and 78% of the 955 Mb/s that headers and loss leave.
+
+## Faster heartbeats on links
+
+In a trace of `link-faults`, `base` proposed 0.66 to 0.72 s after each cut, and the batch then needed 0.6 s on the backup. So
+the stall was the largest stage of the slowest images. Channels on links now send 20 heartbeats in a timeout instead of 8, and
+stall after 3.5 intervals: 0.35 s instead of 0.625 s, which also tolerates one more lost heartbeat. `Feedback` announces the
+threshold, so a peer of the previous release keeps the old one.
+
+One run on a machine with a load average of up to 147 on 32 cores tested for false stalls. Each relay at `base` counted 32 to 35
+channel stalls where the cuts explain 20, but no healthy image failed over, because a link stalls only with all its channels.
+The gain of 0.275 s is by construction: it was not timed on an idle machine.
