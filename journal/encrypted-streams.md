@@ -43,8 +43,9 @@ Version 50 releases it from a few kB. The lower bound is therefore 50. An earlie
 | A secret from each end | One more round trip for each stream. TLS already rules out a replayed `Hello`. |
 | **The dialer's secret in the `Hello`, on the stream's own TLS connection** | Chosen. Every existing certificate check comes first, unchanged. |
 
-ALPN tells the dialer whether the acceptor understands the secret, without a round trip. A node of 0.3.0 selects no protocol, and its data
-streams stay on the class that control streams need anyway. That class lost its own thread pool, so the upgrade costs one `if`.
+ALPN tells the dialer whether the acceptor understands the secret, without a round trip. A node of 0.3.0 selects no protocol, and its
+streams stay on TLS. At first control streams stayed there too, so the upgrade needed no code of its own. They have moved since (see below),
+and `TlsStream`, 50 lines, can go when 0.3.0 is no longer supported.
 
 The design relies on OpenSSL reading no byte beyond the `Hello`'s record, which is its default (no read-ahead). If it ever did, the first
 frame would fail authentication: the failure is closed, and every transport test would show it.
@@ -58,7 +59,28 @@ frame would fail authentication: the failure is closed, and every transport test
 | **The event loop until a frame is large, then a pooled thread with blocking calls** | Chosen. A chunk takes three lock round trips to send (encrypt, send, poll) and three to receive (prefix, body, decrypt). |
 
 `SO_RCVTIMEO` with `MSG_WAITALL` returns a partial count every 50 ms, which keeps failure detection and the rate estimate at byte level on
-a link that needs seconds for a chunk. uvloop makes a descriptor non-blocking each time it starts to watch it, so the stream sets it back.
+a link that needs seconds for a chunk.
+
+## The event loop behind the store's threads
+
+Once the store had moved into the relay's process, relays on separate machines collapsed under a backlog of small files, with loop iterations
+of a second. Every socket call released the interpreter lock, and the loop then queued behind 16 threads that each make short file system
+calls. A control message cost five such waits: TLS write, `poll`, two TLS reads and a failing one. Leaving control traffic on TLS was the
+wrong guess: OpenSSL calls always release the lock, even on a memory BIO.
+
+Control streams now use encrypted frames, since `cryptography` keeps the lock below 2 kB. The loop calls `send`, `recv` and `poll` through
+`ctypes.PyDLL`, which keeps it too, and joins the frames of one iteration. That gained less than expected, because uvloop itself releases the
+lock after each descriptor's callback. So all streams now sit behind one nested selector.
+
+Microseconds for each 200-byte frame: 24 pairs of streams on one loop, four frames each in a round, beside 8 threads that call `stat`.
+Three runs each at a load average of 90.
+
+| Streams | One uvloop reader each | One nested selector |
+| --- | --- | --- |
+| TLS | 681 to 1,275 | 682 to 815 |
+| Encrypted frames, calls that keep the lock, joined writes | 401 to 610 | 283 to 364 |
+
+Without the competing threads, all four took 30 to 60 in their better runs.
 
 ## Buffers
 
@@ -76,3 +98,30 @@ written that reply, nor the client when the session tickets had ended. So a `GET
 
 The client still hashes each file before it sends it, in threads that run ahead of the uploads. A digest in a trailer would save one read from
 the page cache, but the relay needs the digest first: it logs the upload while the bytes arrive, and refuses a conflict before it writes.
+
+## End to end, and what is left
+
+32 MB files from the camera through `summit` and `base` to `main`: one relay a site, loopback without an emulator, RAM disk, 2 GB an image,
+medians of two to four images. The machine was shared, at load averages of 13 to 120. Wall times varied fourfold with that load, so only
+CPU is compared, and it too moves by a quarter.
+
+| Version | `summit` | `base` | `main` (receiving) | Event loop of `base` | Client |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 6.5 | 6.1 | 5.0 | 2.48 | 1.9 |
+| Encrypted streams alone, with the store process | 4.5 | 4.4 | 3.3 | 0.87 | 1.6 |
+| With the store in threads and one hash | 2.6 to 2.9 | 2.9 to 4.1 | 2.4 to 2.9 | 0.29 to 0.39 | 1.5 to 2.0 |
+
+For 60 MB frames in 189 files, the streams alone took the event loop of `summit` from 11 to 6 core-s/GB, that of `base` from 14 to 9.4, and the
+client from 7.5 to 4.2. The time to the last file at `main` stayed at 1.0 to 1.1 s. Handling those 320 kB frames on the loop instead of in threads
+made no difference beyond the noise.
+
+At load 13 to 18, 2 GB were saved after 1.65 to 2.5 s. `perf` then showed 65% of `base` in the kernel, and 0.42 s/GB of Python and XXH3 under the
+interpreter lock, in a flat profile of 1,000 calls a chunk on the loop. That bounds one relay near 2 GB/s, which 6 GB in 3 s needs in full.
+
+| Tried, and not kept | Result |
+| --- | --- |
+| Chunks and upload parts of 8 MiB | The loop of `base` fell from 0.32 to 0.24, and the median time to saved from 1.8 to 1.5 s. 16 MiB gained no more. It is the next step, and needs a smaller limit for peers of 0.3.0. |
+| A switch interval of 0.3 or 0.5 ms | No effect beyond the noise. Threads give the lock up at a system call long before either interval. |
+| 8 to 16 uploads for each relay instead of 4 | No effect beyond the noise. |
+
+A third of the client's CPU is reading each file twice from the page cache, for the hash and for the upload.

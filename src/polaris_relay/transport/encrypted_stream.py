@@ -19,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.runtime.blocking_sockets import detach_tls, interrupt_calls, set_kernel_timeout
 from polaris_relay.runtime.encryption import create_codecs
-from polaris_relay.transport import immediate_calls
+from polaris_relay.transport import immediate_calls, read_selector
 from polaris_relay.transport.frames import Frame, consume_bytes, encode_frame
 from polaris_relay.transport.stream import READ_BUDGET_BYTES, SocketStream, StreamCallbacks
 
@@ -49,6 +49,7 @@ class EncryptedStream(SocketStream):
         self._thread_count = 0
         self._posted_count = self._delivered_count = 0
         set_kernel_timeout(self._connection, socket.SO_RCVTIMEO, _PROGRESS_INTERVAL_S)
+        self._connection.setblocking(True)
         self._watch_socket()
 
     def write_frame(self, frame: Frame) -> None:
@@ -69,7 +70,7 @@ class EncryptedStream(SocketStream):
     def close(self) -> None:
         if self._thread_count:
             self._is_closed = True
-            self._loop.remove_reader(self._descriptor)
+            read_selector.remove_reader(self._loop, self._descriptor)
             interrupt_calls(self._connection)
         else:
             super().close()
@@ -117,14 +118,10 @@ class EncryptedStream(SocketStream):
             self._drop_sent_bytes(self._connection.send(self._unsent[0]))
 
     def _send_until_writable(self) -> None:
-        while True:
-            with contextlib.suppress(BlockingIOError):  # See `_watch_socket`.
-                self._send_frames()
-            [(_, events)] = self._poller.poll()
-            if events & (select.POLLERR | select.POLLHUP):
-                raise ConnectionError("the stream was reset")
-            if not self._unsent:
-                return
+        self._send_frames()
+        [(_, events)] = self._poller.poll()
+        if events & (select.POLLERR | select.POLLHUP):
+            raise ConnectionError("the stream was reset")
 
     def _finish_sending(self) -> None:
         if self._unsent_frames:
@@ -134,8 +131,7 @@ class EncryptedStream(SocketStream):
             self._callbacks.on_writable()
 
     def _watch_socket(self) -> None:
-        self._loop.add_reader(self._descriptor, self._handle_readable)
-        self._connection.setblocking(True)  # uvloop has just made it non-blocking.
+        read_selector.add_reader(self._loop, self._descriptor, self._handle_readable)
 
     def _receive_bytes(self, receive: Callable[[socket.socket, memoryview], int]) -> tuple[int, Frame | None]:
         """Return the number of bytes read, which is zero if the call would block, and the frame they end."""
@@ -157,7 +153,7 @@ class EncryptedStream(SocketStream):
             if not byte_count:
                 break
             if len(self._decoder.get_buffer()) >= MIN_THREADED_BYTES:
-                self._loop.remove_reader(self._descriptor)
+                read_selector.remove_reader(self._loop, self._descriptor)
                 self._start_thread(self._receive_large_frames, self._watch_socket)
                 break
         return total_bytes, frames

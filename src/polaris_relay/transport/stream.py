@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.runtime.framing import FrameDecoder
+from polaris_relay.transport import read_selector
 from polaris_relay.transport.congestion import CongestionControl
 from polaris_relay.transport.frames import Frame, consume_bytes, encode_frame
 from polaris_relay.transport.sockets import enlarge_receive_buffer, set_tcp_option
@@ -66,7 +67,7 @@ class SocketStream(abc.ABC):
         self._is_closed = True
         if self._connection.fileno() < 0:
             return  # Another stream may have the descriptor by now.
-        self._loop.remove_reader(self._descriptor)
+        read_selector.remove_reader(self._loop, self._descriptor)
         self._loop.remove_writer(self._descriptor)
         with self._connection, contextlib.suppress(OSError):
             self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
@@ -97,7 +98,7 @@ class TlsStream(SocketStream):
     def __init__(self, connection: ssl.SSLSocket, callbacks: StreamCallbacks) -> None:
         super().__init__(connection, callbacks)
         self._decoder = FrameDecoder()
-        self._loop.add_reader(self._descriptor, self._handle_readable)
+        read_selector.add_reader(self._loop, self._descriptor, self._handle_readable)
         if connection.pending():
             self._loop.call_soon(self._handle_readable)
 
