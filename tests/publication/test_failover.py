@@ -92,7 +92,7 @@ def test_stalled_ocean_starts_failover_before_the_link_timeout():
     assert FailoverPolicy(cluster.config, replicas).find_reason(0, 10, 13, 10.7) is FailoverReason.UNREACHABLE
 
 
-@pytest.mark.parametrize(("start_time", "expected"), [(11.9, FailoverReason.UNREACHABLE), (12.1, None)])
+@pytest.mark.parametrize(("start_time", "expected"), [(14.9, FailoverReason.UNREACHABLE), (15.1, None)])
 def test_base_does_not_wait_for_main_just_after_an_outage(start_time, expected):
     config = RecordingCluster().config
     replicas = create_replica_monitor(config)
@@ -102,8 +102,8 @@ def test_base_does_not_wait_for_main_just_after_an_outage(start_time, expected):
         monitor.record_message(MAIN, now)
         replicas.handle_tick(now)
         policy.handle_tick(now)
-    monitor.record_message(MAIN, 12.5)
-    assert policy.find_reason(0, start_time, deadline=15.0, now=12.5) is expected
+    monitor.record_message(MAIN, 15.5)
+    assert policy.find_reason(0, start_time, deadline=18.0, now=15.5) is expected
 
 
 @pytest.mark.parametrize("ledger", [BASE, MAIN])

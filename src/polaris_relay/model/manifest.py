@@ -10,7 +10,7 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 
 MAX_FILES_PER_OBJECT = 20_000
-_RETRY_S_PER_FILE = 0.001
+_RETRY_S_PER_FILE = 0.003
 
 Label = Annotated[str, msgspec.Meta(max_length=200)]
 

@@ -7,8 +7,8 @@ from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.transport.routing import estimate_transfer_s
 
-_RECOVERY_S = 2.0
-"""After an outage, streams need about this long to connect and to leave slow start."""
+_RECOVERY_S = 5.0
+"""After an outage, the streams of a site with several relays need this long to connect and to speed up."""
 _MAX_EXTENSION_THRESHOLDS = 2
 """Bounds the wait of a standby site that has no result of its own."""
 _HOLD_DOWN_S = 15.0
