@@ -136,3 +136,17 @@ Polaris Relay at 1 Gb/s, MTU 1500 (ceiling 955), 2 relays, the same 9 cores (loa
 
 bbfb776, an idle 32-core machine, 10 Gb/s, 6 GB, movers alternating. Overall Mb/s: Polaris Relay with 8 relays 6,517, 6,840
 and 6,342; HDTN with 8 pairs at 98% 6,273, 6,244 and 6,282; rsync 3,274, 3,328 and 3,459; GridFTP 3,262, 2,870 and 2,862.
+
+## Parallel S3 PUTs
+
+The Rubin Observatory sends each detector's file as one S3 object. `movers/s3.py` does so with 32 curl connections over TLS and
+BBR to MinIO, whose settings we did not tune. 1 Gb/s, MTU 1500, 32 MB files, RAM disk, a machine with a load of 50 to 110, one run each. Mb/s of uptime,
+overall and sustained:
+
+| Link | Polaris Relay | S3 PUTs |
+| --- | --- | --- |
+| Steady, 3.2 GB | 870, 955 | 748, 903 |
+| 10 s up and 10 s cut, 2.6 GB | 608, 683 | 482, 631 (66 of 80 files when the run was stopped) |
+
+The 608 is below the earlier 764, so we ran the transport of release 0.3.0 and this one at the same time, with 8 s up and 8 s
+cut. Their medians were 669 and 713 Mb/s, which points to the load. [brief-cuts.md](brief-cuts.md) has S3 on a slow link.
