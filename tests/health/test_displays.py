@@ -266,6 +266,8 @@ async def test_lost_file_is_named_with_what_to_do(observatory):
     (path,) = directory.glob(f"images/*/{image_id}/log.dat")
     path.chmod(0o644)
     path.write_bytes(bytes(2000))
+    # For BLOCK_TIMEOUT_S after the upload, the relay would forward the intact bytes from its cache.
+    await observatory.restart_nodes(["summit-relay-0"])
     await observatory.set_link_state("summit-base", "up")
     try:
         status = await observatory.compare_displays("files_lost")
