@@ -51,7 +51,7 @@ Growth needs no new generation. The single ledger does not know its siblings, so
 Its answer proves that it runs the new configuration, and the lock on its data directory that the old process has ended.
 Before it answers, it records that it has siblings, so an old bundle cannot make it vote alone again. The same wait
 applies to a new cluster, which makes a configuration that was edited by hand as safe as the command. The price is that
-three ledgers must meet once before any of them starts.
+three ledgers must meet once before any of them votes. A summit ledger [takes images meanwhile](outage-restarts.md#pixels-before-the-token).
 
 ## Evidence and limits
 

@@ -64,3 +64,19 @@ processing site. For the token we looked for a rule that needs no wait. Letting 
 witness fails: a resubmission has no token, so two siblings could release it without that replica. With one host running,
 no witness can survive a fault. The ledger therefore withholds tokens for at most 20 s, which is within the ingest client's
 retries, and then takes the pixels anyway.
+
+## Pixels before the token
+
+That wait broke the promise that the summit always takes pixels. So did admission, which kept a new summit ledger from
+serving anything until both siblings had answered, and a replaced single one until the ocean returned.
+
+| Option | Verdict |
+| --- | --- |
+| Seal at once, and let the ledger attach a token later | The client may retry at a sibling meanwhile, so the ledger cannot know that no vote came first. |
+| A declaration with a flag that forbids sealing | The flag would have to survive replication, restarts and inheritance between submissions. |
+| Plan the upload without recording anything (chosen) | To the relays this is a ledger that has lost a declaration, which they already handle. Nothing can be sealed, so the token still precedes every vote. |
+| Admit the first ledger of a site without replies, and the others with its reply | Built, and dropped. A first host that is reinstalled from an old bundle would vote with a sibling's replaced predecessor. |
+| Run an unadmitted summit ledger, and drop its messages to and from all but its relays (chosen) | To the protocol this is a partition, and those are unlimited. |
+
+The files are durable at the summit at once. The call still returns only with the manifest, after at most 20 s. "Saved" could
+not come earlier in any design, because a manifest leaves only with a sibling's mark.

@@ -11,6 +11,7 @@ from polaris_relay.client.connections import UnreachableError
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.deployment.bundles import group_nodes_by_host
 from polaris_relay.model.config_file import load_config, write_config
+from polaris_relay.model.errors import RetryableError
 from tests.deployment.loopback import TIMEOUT_S, run_polaris, write_loopback_config
 from tests.deployment.observatory import run_observatory
 from tests.polling import wait_until
@@ -147,8 +148,9 @@ async def assert_ledgers_wait(deployment, names):
     async with AsyncOperatorClient(deployment.config) as client:
         for name in names:
             log_path = deployment.processes[name].log_path
-            await wait_until(lambda: "this new ledger starts when" in log_path.read_text(), TIMEOUT_S)  # noqa: B023
-            with pytest.raises(UnreachableError):
+            await wait_until(lambda: "this new ledger joins when" in log_path.read_text(), TIMEOUT_S)  # noqa: B023
+            is_summit = deployment.config.nodes[name].site == "summit"
+            with pytest.raises(RetryableError, match="is not admitted" if is_summit else "is unreachable"):
                 await client.get_ledger_status(name)
 
 

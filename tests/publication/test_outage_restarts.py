@@ -98,7 +98,7 @@ def test_release_to_the_archive_waits_for_a_single_base_ledger_that_is_starting(
     wait_for_batches(cluster)
 
 
-def test_only_running_summit_ledger_takes_images_after_a_bounded_wait():
+def test_only_running_summit_ledger_takes_files_before_the_token_and_seals_only_after_it():
     cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3)
     cluster.cut_links(*OCEAN_LINKS)
     for ledger in cluster.config.list_ledgers("summit")[1:]:
@@ -106,9 +106,15 @@ def test_only_running_summit_ledger_takes_images_after_a_bounded_wait():
     cluster.advance_past_failover()
     submission = cluster.submit_object()
     disk = cluster.relays["summit-relay-0"].disk
+    cluster.wait_until(lambda: all(map(disk.holds_file, submission.files.values())), "the upload", 1.0)
+    core = cluster.ledgers[SUMMIT].machine
+    cluster.scheduler.advance_clock(5.0)
+    assert submission.token is None and not core.contents.get_contents(submission.key).is_sealed
+    cluster.camera.stalled_names.update(submission.files)  # The manifest must come from the early upload.
     cluster.wait_until(
-        lambda: all(map(disk.holds_file, submission.files.values())), "the upload", FAILURE_TIMEOUT_S
+        lambda: core.contents.get_contents(submission.key).is_sealed, "the manifest", FAILURE_TIMEOUT_S - 5.0
     )
+    assert submission.token is not None and not core.contents.get_contents(submission.key).absent_names
 
 
 def test_stamp_survives_a_restart_so_that_an_image_commits_without_the_summit():

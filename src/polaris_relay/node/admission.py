@@ -1,7 +1,7 @@
-"""Keeps a new ledger from starting until no earlier ledger can contradict its votes. Sans-I/O.
+"""Keeps a new ledger from voting until no earlier ledger can contradict its votes. Sans-I/O.
 
 The commit protocol assumes one live process for each ledger name, and one size for each site. A ledger
-therefore runs its state machine only after it has been *admitted*, once for each generation.
+therefore exchanges no other message with any ledger until it has been *admitted*, once for each generation.
 
 Invariants:
 - A ledger answers a request only when it durably refuses every earlier generation that the request names.

@@ -12,8 +12,9 @@ from polaris_relay.gateway.revocations import RevocationSet
 from polaris_relay.health.site_problems import find_batch_problems, find_site_problems
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.api import LinkStatus, SiteStatus
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.custody_messages import RelayTelemetry
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.membership_messages import AdmissionReply, AdmissionRequest
 from polaris_relay.model.network import Envelope, NetworkView, Outgoing
 from polaris_relay.model.publication_messages import RecoveryReply
@@ -40,9 +41,16 @@ class Ledger:
         self._revocations = RevocationSet(config, node_name, self.mesh.send)
         self._node_name = node_name
         self._telemetry: dict[str, RelayTelemetry] = {}
+        self.is_summit = self._site == config.get_site(SiteRole.SOURCE)
+        self._early_peers = config.list_nodes(self._site, NodeRole.RELAY) if self.is_summit else []
+        """The peers before admission. To the commit protocol, the ledger is then cut off from all others."""
+
+    @property
+    def is_ready(self) -> bool:
+        return self._admission.is_admitted and self.driver.is_ready
 
     async def wait_for_admission(self) -> None:
-        """Return once the driver may start. Until then, the ledger drops every other message."""
+        """Return once the ledger may exchange messages with other ledgers."""
         warning_time = time.monotonic() + _ADMISSION_WARNING_INTERVAL_S
         while not self._admission.is_admitted:
             self._admission.send_requests()
@@ -50,12 +58,15 @@ class Ledger:
             if time.monotonic() >= warning_time:
                 warning_time += _ADMISSION_WARNING_INTERVAL_S
                 logger.warning(
-                    "this new ledger starts when these ledgers run and know of it: %s",
+                    "this new ledger joins when these ledgers run and know of it: %s",
                     ", ".join(self._admission.list_awaited_ledgers()),
                 )
         self._handle_view(self.mesh.view)
 
     async def collect_status(self) -> SiteStatus:
+        if not self._admission.is_admitted:
+            awaited_ledgers = ", ".join(self._admission.list_awaited_ledgers())
+            raise RetryableError(f"{self._node_name} is not admitted yet, and waits for {awaited_ledgers}")
         status = await self.driver.call_core(lambda core, now: get_site_status(core))
         links: dict[str, list[LinkStatus]] = {}
         for node in status.nodes:
@@ -68,8 +79,13 @@ class Ledger:
         status.links = [_merge_links(ends) for ends in links.values()]
         return status
 
+    def _is_peer_permitted(self, node_name: str) -> bool:
+        return self._admission.is_admitted or node_name in self._early_peers
+
     def _send_messages(self, messages: list[Outgoing]) -> None:
         for outgoing in messages:
+            if not self._is_peer_permitted(outgoing.destination):
+                continue
             message = outgoing.message
             if isinstance(message, RecoveryReply):
                 # Read after the snapshot, so it names every replacement that the snapshot has voted with.
@@ -80,7 +96,7 @@ class Ledger:
         if isinstance(envelope.message, AdmissionRequest | AdmissionReply):
             self._admission.handle_message(envelope)
             return
-        if not self._admission.is_admitted:
+        if not self._is_peer_permitted(envelope.source):
             return
         self._revocations.handle_message(envelope)
         if isinstance(envelope.message, RelayTelemetry):
@@ -89,7 +105,7 @@ class Ledger:
             self.driver.post_event(lambda core, now: core.handle_message(envelope, now))
 
     def _handle_view(self, view: NetworkView) -> None:
-        if self._admission.is_admitted:
+        if self._admission.is_admitted or self.is_summit:
             self.driver.post_event(lambda core, now: core.handle_view(view, now))
 
 
@@ -114,7 +130,7 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     app.add_routes(ReferenceApi(ledger.driver).list_routes())
     add_monitoring_routes(
         app,
-        is_ready=lambda: ledger.driver.is_ready,
+        is_ready=lambda: ledger.is_ready,
         collect=ledger.collect_status,
         list_channels=ledger.mesh.get_channel_statuses,
         find_problems=lambda status: [*find_site_problems(config, status), *find_batch_problems(status)],
@@ -122,8 +138,10 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     async with contextlib.AsyncExitStack() as stack:
         await ledger.mesh.start()
         stack.push_async_callback(ledger.mesh.close)
-        await ledger.wait_for_admission()
+        if not ledger.is_summit:  # The summit takes pixels while it waits.
+            await ledger.wait_for_admission()
         ledger.driver.start()
         stack.push_async_callback(ledger.driver.close)
         await stack.enter_async_context(serve_application(app, config, node_name))
+        await ledger.wait_for_admission()
         await asyncio.Event().wait()

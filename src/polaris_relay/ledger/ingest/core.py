@@ -82,15 +82,24 @@ class IngestCore:
         return [submission for submission in submissions if submission is not None]
 
     def declare_object(self, declaration: Declaration, now: float) -> UploadPlan:
-        state, key = self._state, declaration.object_key
-        names = [file.name for file in declaration.files]
-        if len(set(names)) != len(names):
-            raise InvalidInputError(f"{key} declares the same file name more than once")
-        validate_declaration(state, declaration)
+        names = self._list_validated_names(declaration)
         if (clocks := declaration.clocks) and self._is_token_issuer(clocks.summit.incarnation):
-            state.timeline.camera_clock.set_time(clocks.camera_time, clocks.summit.monotonic_time)
-        contents = self._index.get_contents(key)
-        submission = self._open_submission(declaration, contents, now)
+            self._state.timeline.camera_clock.set_time(clocks.camera_time, clocks.summit.monotonic_time)
+        contents = self._index.get_contents(declaration.object_key)
+        submission, is_new = self._resolve_submission(declaration, contents, now)
+        if is_new:
+            self._open_submission(submission, now)
+        return self._create_upload_plan(names, submission, contents, now)
+
+    def plan_early_upload(self, declaration: Declaration, now: float) -> UploadPlan:
+        """Return the plan that `declare_object` would, for a client that has no incarnation token yet.
+
+        No submission is opened, so no manifest can result, and a later token still precedes every vote.
+        The declaration that follows derives the same submission ID, under which the relays report the files.
+        """
+        names = self._list_validated_names(declaration)
+        contents = self._index.get_contents(declaration.object_key)
+        submission, _ = self._resolve_submission(declaration, contents, now)
         return self._create_upload_plan(names, submission, contents, now)
 
     def abandon_files(self, key: ObjectKey, abandonment: Abandonment, now: float) -> None:
@@ -151,8 +160,18 @@ class IngestCore:
     def _has_waited_for_peers(self, now: float) -> bool:
         return now > self._state.start_time + 2 * self._state.config.cluster.link_timeout_s
 
-    def _open_submission(self, declaration: Declaration, contents: ObjectContents, now: float) -> Submission:
-        """Return the submission of `declaration`. Create it unless it exists or has nothing to add."""
+    def _list_validated_names(self, declaration: Declaration) -> list[str]:
+        """Return the file names of `declaration`. Raises InvalidInputError if it is invalid."""
+        names = [file.name for file in declaration.files]
+        if len(set(names)) != len(names):
+            raise InvalidInputError(f"{declaration.object_key} declares the same file name more than once")
+        validate_declaration(self._state, declaration)
+        return names
+
+    def _resolve_submission(
+        self, declaration: Declaration, contents: ObjectContents, now: float
+    ) -> tuple[Submission, bool]:
+        """Return the submission of `declaration`, and whether it has files to add and is not open yet."""
         key, digest = declaration.object_key, compute_declaration_digest(declaration)
         open_object = self._open_objects.objects.get(key)
         submissions = open_object.submissions.values() if open_object else ()
@@ -163,26 +182,29 @@ class IngestCore:
         ):
             raise ConflictError(f"{key} already has a file {file.name!r} with other bytes")
         if extending := [item for item in own_submissions if item.extends(contents)]:
-            return max(extending, key=lambda submission: len(submission.files))
+            return max(extending, key=lambda submission: len(submission.files)), False
         earlier = self.find_submission(key) or (
             convert_contents(contents) if contents.is_sealed else self._plan_object(declaration, now)
         )
         check_repetition(declaration, earlier, contents)
         if all(file.name in contents.entries for file in declaration.files):
-            return earlier
+            return earlier, False
         if contents.is_sealed and not earlier.may_be_continued(declaration):
             raise ConflictError(f"{key} is already sealed with the files of another camera")
         if open_object is None and len(self._open_objects.objects) >= MAX_OPEN_OBJECTS:
             raise RetryableError(f"too many objects are waiting for files: limit={MAX_OPEN_OBJECTS}")
         submission = derive_submission(self._state, declaration, earlier)
         submission.declaring_ledger = earlier.declaring_ledger or self._state.node_name
+        return submission, True
+
+    def _open_submission(self, submission: Submission, now: float) -> None:
+        key = submission.object_key
         open_object = self._open_objects.add_submission(submission, now)
         open_object.record_progress(now)
         self._open_objects.send_query(open_object, now)
         timeline = self._state.timeline
         timeline.record_readout(key, now - timeline.estimate_age(key, submission.exposure, now))
         timeline.record_stage(key, "declared", now)
-        return submission
 
     def _plan_object(self, declaration: Declaration, now: float) -> Submission:
         """Pin and pair an object that this ledger has not heard of."""

@@ -1,11 +1,14 @@
 """The simulated ingest client. It journals a token and retries until the object is saved."""
 
+import contextlib
 import dataclasses
+
+from msgspec.structs import replace
 
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.ingest.tickets import decode_ticket
 from polaris_relay.ledger.status import has_reached
-from polaris_relay.model.api import Declaration, DeclaredFile, Milestone
+from polaris_relay.model.api import Declaration, DeclaredFile, Milestone, UploadPlan
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, FileEntry
@@ -93,26 +96,17 @@ class SimulatedCamera:
             try:
                 submission.token = core.publisher.issue_incarnation_token(self._scheduler.now)
             except RetryableError:
+                if isinstance(core, LedgerCore):
+                    self._upload_early(core, submission)
                 return
             submission.is_first = False
         self._scheduler.trace_event("camera submits", submission.key, "to", ledger.name)
-        exposure = Exposure(WALL_CLOCK_ORIGIN + self._scheduler.now)
         if not isinstance(core, LedgerCore):
+            exposure = Exposure(WALL_CLOCK_ORIGIN + self._scheduler.now)
             entries = [FileEntry(file, 0, name, reference=file) for name, file in submission.files.items()]
             core.seal_image(submission.key, exposure, entries, submission.token)
             submission.is_finished = ledger.batches.find_header(submission.key.object_id) is not None
             return
-        if submission.declaration is None:
-            files = [DeclaredFile(name) for name in submission.files]
-            camera_id = self._scheduler.rng.randbytes(8).hex()
-            submission.declaration = Declaration(
-                submission.key,
-                exposure,
-                files,
-                token=submission.token,
-                camera_id=camera_id,
-                is_single_host=submission.is_single_host,
-            )
         is_image = submission.key.kind is ObjectKind.IMAGE
         milestone = Milestone.SAVED if is_image else Milestone.DISTRIBUTED
         submission.is_finished = has_reached(core, submission.key, milestone)
@@ -120,14 +114,34 @@ class SimulatedCamera:
         if submission.is_finished:
             self._checker.check_declared_files(submission.files.values())
 
+    def _prepare_declaration(self, submission: Submission) -> Declaration:
+        if submission.declaration is None:
+            submission.declaration = Declaration(
+                submission.key,
+                Exposure(WALL_CLOCK_ORIGIN + self._scheduler.now),
+                [DeclaredFile(name) for name in submission.files],
+                camera_id=self._scheduler.rng.randbytes(8).hex(),
+                is_single_host=submission.is_single_host,
+            )
+        return replace(submission.declaration, token=submission.token)
+
+    def _upload_early(self, core: LedgerCore, submission: Submission) -> None:
+        assert core.ingest is not None
+        with contextlib.suppress(RetryableError):
+            plan = core.ingest.plan_early_upload(self._prepare_declaration(submission), self._scheduler.now)
+            self._start_uploads(plan, submission)
+
     def _upload_files(self, ledger: LedgerProcess, core: LedgerCore, submission: Submission) -> None:
-        assert core.ingest is not None and submission.declaration is not None
+        assert core.ingest is not None
         try:
-            plan = core.ingest.declare_object(submission.declaration, self._scheduler.now)
+            plan = core.ingest.declare_object(self._prepare_declaration(submission), self._scheduler.now)
             ledger.disk.check_space()
         except RetryableError:
             submission.is_finished = False
             return
+        self._start_uploads(plan, submission)
+
+    def _start_uploads(self, plan: UploadPlan, submission: Submission) -> None:
         for upload in (upload for upload in plan.uploads if upload.is_needed):
             submission.is_finished = False
             relay = next(
