@@ -30,6 +30,7 @@ from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from polaris_relay.testbed.sky.scoring import score_results
 from tests.pipeline.frames import create_task
 from tests.polling import wait_until
+from tests.storage.samples import flip_bit
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "sep-pipeline"
 FAULTS = [("kill", 2), ("hang", 1), ("raise", 1), ("kill", 9), ("hang", 9), ("raise", 9), ("nan", 9)]
@@ -97,6 +98,17 @@ async def test_worker_reads_the_memory_copy_in_place_of_the_stored_file(tmp_path
         assert await pool.run_task(task, science_path, reference_path, (0, 0.0), copy_path) == expected
         with pytest.raises(CorruptInputError):
             await pool.run_task(task, science_path, reference_path, (0, 0.0))
+
+
+async def test_plugin_never_gets_the_path_of_a_corrupt_file_that_has_an_intact_memory_copy(tmp_path, pairs):
+    task, (science_path, reference_path) = create_task(*pairs[0], "logging"), pairs[0]
+    copy_path, log_path = tmp_path / "copy", tmp_path / "calls"
+    copy_path.write_bytes(science_path.read_bytes())
+    flip_bit(science_path, science_path.stat().st_size // 2)
+    async with start_pool(1, {"logging": {"log_path": str(log_path), "fault": "none"}}) as pool:
+        with pytest.raises(CorruptInputError):
+            await pool.run_task(task, science_path, reference_path, (0, 0.0), copy_path)
+    assert not read_calls(log_path)
 
 
 async def test_queued_tasks_run_in_order_and_cancelled_ones_do_not_run(tmp_path, pairs):

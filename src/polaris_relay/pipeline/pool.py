@@ -24,7 +24,7 @@ from polaris_relay.pipeline.cutout_format import MAX_CUTOUTS_PER_CALL, CutoutPos
 from polaris_relay.pipeline.jobs import CorruptInputError, FailureKind, Job, Reply
 from polaris_relay.pipeline.plugin import Parameters
 from polaris_relay.pipeline.processes import ForkServer, WorkerProcess
-from polaris_relay.pipeline.registry import list_pipeline_ids
+from polaris_relay.pipeline.registry import BUILTIN_PIPELINE_ID, list_pipeline_ids
 from polaris_relay.runtime.tasks import TaskSet
 
 __all__ = ["CorruptInputError", "WorkerPool"]
@@ -137,6 +137,8 @@ class WorkerPool:
         Raises CorruptInputError if a file is absent or fails its digest, and RetryableError if this relay
         cannot run the pipeline.
         """
+        if task.pipeline_id != BUILTIN_PIPELINE_ID:
+            science_copy_path = None  # A plug-in may open `Image.path`, so the worker must verify that file.
         job = Job(
             task,
             str(science_path),
