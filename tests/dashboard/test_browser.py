@@ -1,5 +1,6 @@
 """The page in Chromium, against a live cluster."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -89,7 +90,9 @@ async def test_page_follows_images_through_faults_that_its_buttons_inject(page, 
         await expect(page.locator("[data-site=base] .badges")).to_contain_text("publishing")
         await expect(page.locator("[data-copy-site=main].unknown")).to_have_count(2)
         await expect(page.locator("#summary")).to_contain_text("of 2 images")
-        await expect(page.locator("[data-figure=disk]")).to_contain_text("-relay-0")
+        await expect(page.locator("[data-figure=disk]")).to_contain_text(
+            re.compile(r"full in\s*[\d.,]+\s(s|min|h)\s*\w+-relay-0")
+        )
         await check_layout(page)
 
         await click_button("Start main")

@@ -27,6 +27,11 @@ def test_observing_rate_is_steady_between_images_and_decays_after_the_last(now, 
     assert estimates.estimate_observing_rate(images, now) == expected_rate
 
 
+@pytest.mark.parametrize(("stored_bytes_per_s", "expected_s"), [(150, 8), (100, None), (99, None)])
+def test_backlog_drains_at_the_rate_that_new_images_leave(stored_bytes_per_s, expected_s):
+    assert estimates.estimate_drain_time(400, stored_bytes_per_s, observing_bytes_per_s=100) == expected_s
+
+
 def test_disk_forecast_subtracts_each_relays_share_of_the_backlog():
     nodes = [
         NodeStatus(name, NodeRole.RELAY, True, free_bytes) for name, free_bytes in (("a", 1100), ("b", 50))

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.health.cluster import evaluate_health
-from polaris_relay.health.sites import Observation
+from polaris_relay.health.sites import Backlog, Observation
 from polaris_relay.health.timeliness import compute_timeliness, evaluate_images, format_share
 from polaris_relay.model.api import NodeStatus, SiteStatus
 from polaris_relay.model.outages import LinkOutage, get_delivery_outage_name
@@ -78,6 +78,20 @@ def test_backlog_counts_unheard_of_images_and_no_references():
             create_status("main"), image_count=3, backlog_count=4, lacking_image_counts={"main": 1}
         )
     assert evaluate_health(CONFIG, observation).sites["main"].backlog.image_count == 3
+
+
+@pytest.mark.parametrize("reported_count", [1, 4], ids=["partitioned", "awaiting manifests"])
+def test_backlog_has_the_mean_size_once_for_each_image_without_a_manifest(reported_count):
+    images = [replace(create_summary(f"i{size}", 0, 1), total_bytes=size) for size in (0, 50, 150)]
+    observation = replace(observe_cluster(), images=images)
+    for name in MAIN_LEDGERS:
+        observation.ledger_statuses[name] = replace(
+            create_status("main"),
+            image_count=2,
+            backlog_count=reported_count,
+            lacking_image_counts={"main": 1},
+        )
+    assert evaluate_health(CONFIG, observation).sites["main"].backlog == Backlog(4, 400, is_estimate=False)
 
 
 @pytest.mark.parametrize(

@@ -47,7 +47,6 @@ async def test_failed_loop_of_a_relay_is_fatal(function_name, error_contexts, tm
         raise ZeroDivisionError
 
     monkeypatch.setattr(f"polaris_relay.{function_name}", raise_error)
-    monkeypatch.chdir(tmp_path)
     monkeypatch.chdir(tmp_path)  # The data directories of CONFIG are relative.
     config = replace(CONFIG, cluster=Settings(credentials_directory=str(tmp_path / "credentials")))
     with contextlib.closing(reserve_address_block(str(tmp_path))) as addresses:

@@ -105,10 +105,9 @@ class Collector:
         site = health.sites[name]
         if site.status is None or site.backlog is None:
             return SiteForecast(None, {})
-        net_rate = sum(self._rates[name].get_rate((node.name, "stored_bytes")) for node in site.nodes)
-        net_rate -= observing_rate
+        stored_rate = sum(self._rates[name].get_rate((node.name, "stored_bytes")) for node in site.nodes)
         return SiteForecast(
-            drain_s=site.backlog.size_bytes / net_rate if net_rate > 0 else None,
+            drain_s=estimates.estimate_drain_time(site.backlog.size_bytes, stored_rate, observing_rate),
             disk_full_s=estimates.estimate_disk_full_times(
                 site.status, site.backlog.size_bytes, observing_rate
             ),

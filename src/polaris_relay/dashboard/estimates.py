@@ -52,6 +52,14 @@ def estimate_observing_rate(images: Sequence[ObjectSummary], now: float) -> floa
     return sum(image.total_bytes for image in recent[1:]) / duration_s
 
 
+def estimate_drain_time(
+    backlog_bytes: int, stored_bytes_per_s: float, observing_bytes_per_s: float
+) -> float | None:
+    """Return the seconds until the backlog is gone, or None if it does not shrink."""
+    net_bytes_per_s = stored_bytes_per_s - observing_bytes_per_s
+    return backlog_bytes / net_bytes_per_s if net_bytes_per_s > 0 else None
+
+
 def estimate_disk_full_times(
     status: SiteStatus, backlog_bytes: int, observing_bytes_per_s: float
 ) -> dict[str, float]:
