@@ -39,3 +39,19 @@ before and 26 after, on 32 cores), so compare the sites and not the seconds.
 
 **Cost.** On an overloaded host a healthy image now waits for `main`, where `base` would have been earlier by about the
 transfer time, and a stalled `main` is replaced later: after twice the standby's own time instead of at once.
+
+## What the rule of twice the time cost on separate machines
+
+The rule assumes that an image which is slow at `base` is about as slow at `main`. Two cases broke that.
+
+| Case | Result at `base` | Commit | Change |
+| --- | --- | --- | --- |
+| 60 MB every 1.15 s while `main` catches up, which also loads `base` | 3 to 5 s | 6 to 10.5 s, image after image | For 15 s after a timeout, `base` does not wait (`recent_timeout`). |
+| 6 GB on 16 machines, where `main` has the image after 18 s or more | 8.8 to 10.9 s | 16.4 to 20.3 s | A finished result waits for at most `failover_threshold_s`. |
+
+An image that fails over during the 15 s does not extend them. Otherwise `main` would never publish again, because the files
+of an image that `base` has published travel as bulk. One image in 13 therefore still waits while `main` is behind. At the
+real cadence the hold-down ends before the next image.
+
+The time after an outage in which `base` does not wait rose from 2 to 5 s. With five relays a site, `main` had the first five
+images after an outage only 3.1 to 5.7 s after their readout.

@@ -1,0 +1,51 @@
+# A relay's event loop under a backlog
+
+Rehearsals of [the night](whole-night.md) on separate machines showed that catching up made new images late. All runs had
+three ledgers and five relays a site, 5,000 subscribers, and an image of 189 files of 320 kB every 1.15 s. That is 30 times
+the real rate of files, so the cost of each file matters far more than it does at the real cadence. Each row is one run, and
+the machines lost up to 20% of their processor time to their hosts.
+
+## Runs
+
+One host at `main` and one at `base` were dead during an ocean outage of 53 to 80 s. Then the ocean healed. Separately,
+`base` lost its power for 10 s.
+
+| Commit | Contains | Slowest commit of a batch after the ocean healed | First batch after `base` restarted |
+| --- | --- | --- | --- |
+| 6c70b90 | The store in the relay's process, threaded streams | 10.5 s; 19 images took 4 s or more | 14 s |
+| db6edf8 with the pause | The new write path, the hold-down and the bulk pause | **Collapse:** saving took 20 s or more, and did not recover | 16 s |
+| f75ea8a, patched | Batched reports, a third of the repeats, 14 store threads instead of 36, a switch interval of 0.5 ms | 6.9 s | 13 s |
+| ddc5653, patched | Batched reports, a third of the repeats, queries from the index, no release of the interpreter lock for control messages | 4.6 s | 11 s |
+
+The rows change several things at once, so they do not give the gain of each. The second run also had a summit host paused,
+and `relay_replacement_timeout_s = 90`, which added a refill to the backlog. No run without the pause followed the first, so
+**the pause's own gain is not measured.** It did not prevent the collapse.
+
+## What was wrong
+
+A relay at `base` used 45 to 68% of a core without any fault, and 12 to 17% when idle. With a backlog its event loop
+saturated. An iteration then took up to a second, and `/healthz` 2 to 11 s. A worker gets its next job only from the loop, so
+the workers were idle while the relay finished about one image a second.
+
+Our first guess was a timer, because ten images in a row were late by the same 26 s. It was a coincidence: the relay's
+throughput happened to equal the cadence. The second guess was that bulk chunks took the loop's time, which led to the pause.
+Profiles then showed two larger causes:
+
+- **The interpreter lock.** Eight query threads released and took it again around each `stat`. The loop released it for each
+  socket call, and then waited behind them. Handing a call to a thread and back cost 70 to 160 µs of CPU on these machines,
+  against 2.5 µs for the `stat`. Pinning a summit relay to one core cut its context switches by 90% and its CPU by a quarter.
+- **Repeated requests.** Every incomplete image makes its ledger repeat a share query, a request for files and a request for
+  results. A slow relay has more incomplete images, so it gets more repeats. Answering them took 40% of the lock's time.
+
+## Changes on the custody side
+
+| Change | Reason |
+| --- | --- |
+| A relay starts no bulk transfer while it receives or processes an image under 3 s old | Priorities apply to each link, but all links share the loop. The bound keeps a slow pipeline from stopping the archive. |
+| A relay with unfinished runs reports files and results every 0.1 s | Each file cost six messages with three ledgers. Sending was 21% of the loop's profile. |
+| A request is repeated after 3 ms per listed file instead of 1 ms | See above. |
+| A worker's CPU time comes from its CPU clock instead of `/proc` | Two reads of `/proc` per job were 8% of the loop's profile. |
+
+Throttling bulk by the loop's measured utilization was rejected without a trial, because it would also limit a relay that
+has only bulk to send. Giving each worker its own dispatch thread would make processing independent of the loop, and was not
+built. TLS handshakes remain: after an outage a relay opens about 200 streams at once, which is 13 to 17% of its profile.
