@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 import io
 import json
 import shutil
@@ -27,6 +28,7 @@ from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.tokens import issue_token
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
 from polaris_relay.testbed.gateway_harness import GatewayHarness
+from tests.polling import wait_until
 
 pytestmark = [pytest.mark.slow, pytest.mark.asyncio(loop_scope="module")]
 
@@ -154,6 +156,24 @@ async def test_long_filter_names_the_limit(harness, http, cone_count):
     assert status == 400 and "at most 4096 characters" in body["error"]
     with pytest.raises(InvalidInputError, match="use a watch list"):
         AsyncSubscriber(*harness.access, filter=expression)
+
+
+async def test_only_an_open_stream_exempts_its_watchlist_from_eviction(harness, http):
+    _, reply = await send_request(http, "/v1/watchlists", b'["exempt", 150, -30, 1]')
+    (path,) = harness.config_path.parent.glob(f"**/{reply['digest']}.watchlist")
+
+    def is_evictable():
+        with path.open() as stream, contextlib.suppress(BlockingIOError):
+            fcntl.flock(stream, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return True
+        return False
+
+    query = {"watchlist": reply["digest"], "start": "earliest", "format": "sse-multiline"}
+    async with http.get("/v1/batches/stream", params=query) as response:
+        while not (await response.content.readline()).startswith(b'data: {"alert_id"'):
+            assert not response.content.at_eof()
+        assert not is_evictable()
+    await wait_until(is_evictable)
 
 
 async def test_commands_report_the_matches(harness, tmp_path):

@@ -11,10 +11,11 @@ from typing import TYPE_CHECKING, BinaryIO
 import msgspec
 
 from polaris_relay.cli.output import format_cell, format_table
-from polaris_relay.model.alert_fields import ALERT_FIELDS, Alert
+from polaris_relay.model.alert_fields import ALERT_FIELDS, EXTRAS_SCHEMA_VERSION, SCHEMA_VERSION, Alert
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.durable import write_atomically
 from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.extra_fields import PREFIX
 from polaris_relay.model.identifiers import validate_identifier
 from polaris_relay.model.stream import DetectorProblem
 
@@ -44,24 +45,27 @@ def open_stdout() -> BinaryIO:
 
 
 def create_batch_writer(
-    batch_format: BatchFormat, output: BinaryIO, max_rows: int, has_matches: bool
+    batch_format: BatchFormat, output: BinaryIO, max_rows: int, has_matches: bool, has_extras: bool
 ) -> "Callable[[AlertBatch], object]":
     """Return a function that appends one batch to `output`. A table shows at most `max_rows` alerts."""
     if batch_format is BatchFormat.TABLE:
         return lambda batch: output.write(f"{format_batch_table(batch, max_rows)}\n".encode())
     if batch_format is BatchFormat.JSONL:
         return lambda batch: output.write(msgspec.json.encode(batch.to_dict()) + b"\n")
-    return _create_avro_writer(output, has_matches)
+    return _create_avro_writer(output, has_matches, has_extras)
 
 
-def _create_avro_writer(output: BinaryIO, has_matches: bool) -> "Callable[[AlertBatch], None]":
+def _create_avro_writer(
+    output: BinaryIO, has_matches: bool, has_extras: bool
+) -> "Callable[[AlertBatch], None]":
     from fastavro.write import Writer
 
-    from polaris_relay.model.alerts import ALERT_SCHEMA
+    from polaris_relay.model.alerts import define_alert_schema
 
     if output.isatty() or (output.seekable() and output.seek(0, os.SEEK_END)):
         raise InvalidInputError("--format avro needs a pipe, an empty file or --output DIRECTORY")
-    schema = ALERT_SCHEMA | {"fields": ALERT_SCHEMA["fields"] + _MATCH_FIELDS * has_matches}
+    schema = define_alert_schema(EXTRAS_SCHEMA_VERSION if has_extras else SCHEMA_VERSION)
+    schema["fields"] += _MATCH_FIELDS * has_matches
     writer = Writer(output, schema, codec="deflate")
 
     def write_batch(batch: "AlertBatch") -> None:
@@ -75,10 +79,15 @@ def _create_avro_writer(output: BinaryIO, has_matches: bool) -> "Callable[[Alert
     return write_batch
 
 
+def write_single_batch(batch: "AlertBatch", batch_format: BatchFormat, output: BinaryIO) -> None:
+    has_extras = batch.schema_version == EXTRAS_SCHEMA_VERSION
+    create_batch_writer(batch_format, output, sys.maxsize, batch.matches is not None, has_extras)(batch)
+
+
 def save_batch(batch: "AlertBatch", batch_format: BatchFormat, output_directory: Path) -> Path:
     """Durably write every alert to a file named for the image, so that a repetition changes nothing."""
     content = io.BytesIO()
-    create_batch_writer(batch_format, content, sys.maxsize, batch.matches is not None)(batch)
+    write_single_batch(batch, batch_format, content)
     validate_identifier(batch.image_id, "image ID")
     path = output_directory / f"{batch.image_id}{batch_format.suffix}"
     write_atomically(path, content.getvalue())
@@ -100,6 +109,13 @@ def _format_alerts(batch: "AlertBatch", alerts: list[Alert]) -> list[str]:
             columns[field.name] = [
                 None if value is None else format(value, field.table_format) for value in values
             ]
+    extras = [getattr(alert, "extras", {}) for alert in alerts]
+    for name in extras[0]:
+        values = [row[name] for row in extras]
+        columns[PREFIX + name] = [
+            None if value is None else format(value, ".6g" if isinstance(value, float) else "")
+            for value in values
+        ]
     if batch.matches is not None:
         columns["matches"] = [
             ", ".join(f'{match.name} ({match.separation_arcsec:.1f}")' for match in matches)

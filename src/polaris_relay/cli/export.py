@@ -53,6 +53,7 @@ def export_to_kafka(
     column_assignments: sky.ColumnsOption = None,
     region_path: sky.RegionOption = None,
     credible_level: sky.CredibleLevelOption = None,
+    extras: gateway.ExtrasOption = None,
     start: gateway.StartOption = "earliest",
     follow: Annotated[bool, typer.Option(help="Wait for new batches after the stored ones.")] = True,
 ) -> None:
@@ -66,10 +67,18 @@ def export_to_kafka(
         watchlist_path, radius_arcsec, column_assignments, region_path, credible_level
     )
     properties = {"bootstrap.servers": bootstrap_servers} | dict(map(_parse_property, assignments or []))
-    message_format = MessageFormat(schema_id, has_cutouts=has_cutouts, is_self_describing=is_self_describing)
+    message_format = MessageFormat(
+        schema_id, has_cutouts=has_cutouts, is_self_describing=is_self_describing, has_extras=bool(extras)
+    )
     KafkaExporter(topic, properties, message_format).export_batches(
         lambda cursor: Subscriber(
-            *access, filter=filter_expression, start=start, cursor=cursor, follow=follow, **selections
+            *access,
+            filter=filter_expression,
+            start=start,
+            cursor=cursor,
+            follow=follow,
+            extras=extras,
+            **selections,
         ),
         lambda batch: typer.echo(format_batch_table(batch, max_rows=0)),
     )

@@ -1,7 +1,6 @@
 """`polaris fetch`."""
 
 import re
-import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,7 +9,7 @@ import typer
 from polaris_relay.cli import gateway_options as gateway
 from polaris_relay.cli import image_selection
 from polaris_relay.cli import selection_options as sky
-from polaris_relay.cli.batch_formats import BatchFormat, create_batch_writer, open_stdout, save_batch
+from polaris_relay.cli.batch_formats import BatchFormat, open_stdout, save_batch, write_single_batch
 from polaris_relay.cli.operator_session import run_operator_query
 from polaris_relay.cli.options import JsonOption, OptionalConfigOption, create_app
 from polaris_relay.cli.output import format_bytes, print_json, show_progress
@@ -77,9 +76,7 @@ def _fetch_batch(
     batch = subscriber.fetch_batch(image_id)
     if output_directory is None:
         with open_stdout() as output:
-            create_batch_writer(BatchFormat(format_name), output, sys.maxsize, batch.matches is not None)(
-                batch
-            )
+            write_single_batch(batch, BatchFormat(format_name), output)
     else:
         typer.echo(save_batch(batch, BatchFormat(format_name), output_directory))
 
@@ -134,6 +131,7 @@ def fetch_data(
     column_assignments: sky.ColumnsOption = None,
     region_path: sky.RegionOption = None,
     credible_level: sky.CredibleLevelOption = None,
+    extras: gateway.ExtrasOption = None,
     night: NightOption = None,
     since: SinceOption = None,
     until: UntilOption = None,
@@ -158,6 +156,7 @@ def fetch_data(
         "filter": filter_expression,
         "watchlist": watchlist_path,
         "region": region_path,
+        "extras": extras,
     }.items():
         if value is not None and not is_batch:
             raise InvalidInputError(f"--{option} applies only with --batch")
@@ -182,7 +181,7 @@ def fetch_data(
         if is_reference or site is not None:
             raise InvalidInputError("--reference and --site apply only to files, not to batches or cutouts")
         access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
-        with Subscriber(*access, filter=filter_expression, **selections) as subscriber:
+        with Subscriber(*access, filter=filter_expression, extras=extras, **selections) as subscriber:
             for item in identifiers:
                 if is_batch:
                     _fetch_batch(

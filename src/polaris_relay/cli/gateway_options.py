@@ -27,6 +27,9 @@ CaCertificateOption = Annotated[
 FilterOption = Annotated[
     str | None, typer.Option("--filter", metavar="EXPR", help="SQL WHERE expression, such as 'snr > 10'.")
 ]
+ExtrasOption = Annotated[
+    str | None, typer.Option(metavar="NAME,...", help="The pipeline's extra fields to add, or '*' for all.")
+]
 StartOption = Annotated[
     str, typer.Option(metavar="earliest|latest|ISO", help="Where to start when there is no cursor.")
 ]

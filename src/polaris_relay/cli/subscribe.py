@@ -30,10 +30,10 @@ app = create_app()
 
 
 def _create_stdout_handler(
-    batch_format: BatchFormat, max_rows: int, has_matches: bool
+    batch_format: BatchFormat, max_rows: int, has_matches: bool, has_extras: bool
 ) -> Callable[[AlertBatch], None]:
     output = open_stdout()
-    write_batch = create_batch_writer(batch_format, output, max_rows, has_matches)
+    write_batch = create_batch_writer(batch_format, output, max_rows, has_matches, has_extras)
     is_regular_file = stat.S_ISREG(os.fstat(output.fileno()).st_mode)
 
     def handle_batch(batch: AlertBatch) -> None:
@@ -91,6 +91,7 @@ def stream_batches(
     column_assignments: sky.ColumnsOption = None,
     region_path: sky.RegionOption = None,
     credible_level: sky.CredibleLevelOption = None,
+    extras: gateway.ExtrasOption = None,
     start: gateway.StartOption = "latest",
     cursor: Annotated[str | None, typer.Option(help="Resume after the batch with this cursor.")] = None,
     cursor_file: Annotated[
@@ -122,11 +123,14 @@ def stream_batches(
         cursor=cursor,
         cursor_file=cursor_file,
         follow=follow,
+        extras=extras,
         **selections,
     )
     batch_format = BatchFormat.JSONL if as_json else batch_format
     if output_directory is None:
-        handle_batch = _create_stdout_handler(batch_format, max_rows, watchlist_path is not None)
+        handle_batch = _create_stdout_handler(
+            batch_format, max_rows, watchlist_path is not None, bool(extras)
+        )
     else:
         handle_batch = _create_directory_handler(batch_format, output_directory)
     logging.basicConfig(level=logging.INFO, format="%(message)s")

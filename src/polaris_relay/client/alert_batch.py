@@ -3,12 +3,13 @@
 import functools
 import itertools
 import time
-from typing import TYPE_CHECKING, Self
+from typing import TYPE_CHECKING, Any, Self
 
 import msgspec
 
 from polaris_relay.model.alert_fields import ALERT_FIELDS, DTYPES, SCHEMA_VERSION
-from polaris_relay.model.alerts import Alert, decode_alerts, split_records
+from polaris_relay.model.alerts import Alert, ExtendedAlert, decode_alerts, split_records
+from polaris_relay.model.extra_fields import PREFIX
 from polaris_relay.model.sky_selections import WatchlistMatch
 from polaris_relay.model.stream import BatchDelivery, BatchEnvelope
 from polaris_relay.model.times import parse_time
@@ -60,8 +61,13 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
         groups = itertools.groupby(self.matches or (), lambda match: match.alert_id)
         return {alert_id: list(matches) for alert_id, matches in groups}
 
+    def list_extra_columns(self) -> dict[str, list[Any]]:
+        """Return the value of each delivered extra field for each alert, by the name `extras.NAME`."""
+        rows = [alert.extras for alert in self.alerts if isinstance(alert, ExtendedAlert)]
+        return {PREFIX + name: [row[name] for row in rows] for name in (rows[0] if rows else ())}
+
     def split_records(self) -> list[tuple[str, bytes]]:
-        """Return the alert ID and the ALERT_SCHEMA record of each alert."""
+        """Return the alert ID and the ALERT_SCHEMA record of each alert, with `extras` if requested."""
         return split_records(self.records, self.alert_count, self.schema_version)
 
     def to_dict(self) -> dict[str, object]:
@@ -90,6 +96,10 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
             else:
                 table[field.name] = Column(data)
             table[field.name].unit = field.unit
+        for name, values in self.list_extra_columns().items():
+            fill_value = type(next((value for value in values if value is not None), 0.0))()
+            filled = [fill_value if value is None else value for value in values]
+            table[name] = MaskedColumn(filled, mask=[value is None for value in values])
         if self.matches is not None:
             nearest = [self.matches_by_alert[alert.alert_id][0] for alert in self.alerts]
             table["matchName"] = np.array([match.name for match in nearest], str)

@@ -9,20 +9,19 @@ import msgspec
 
 from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.subscriber import Subscriber
-from polaris_relay.model.alerts import ALERT_SCHEMA, PACKET_SCHEMA, Packet
+from polaris_relay.model.alert_fields import EXTRAS_SCHEMA_VERSION, SCHEMA_VERSION
+from polaris_relay.model.alerts import Packet, define_alert_schema, define_packet_schema
 from polaris_relay.model.avro import SYNC_MARKER, encode_long
 from polaris_relay.model.errors import InvalidInputError
 
 Records = Iterable[tuple[str, bytes]]
 """The ID and the Avro record of each alert."""
 
-_PARSED_PACKET_SCHEMA = fastavro.parse_schema(PACKET_SCHEMA)
 
-
-def _encode_packet(packet: Packet) -> tuple[str, bytes]:
+def _encode_packet(packet: Packet, parsed_schema: Any) -> tuple[str, bytes]:
     output = io.BytesIO()
     fields = msgspec.to_builtins(packet, builtin_types=[bytes])
-    fastavro.schemaless_writer(output, _PARSED_PACKET_SCHEMA, fields)
+    fastavro.schemaless_writer(output, parsed_schema, fields)
     return packet.alert_id, output.getvalue()
 
 
@@ -34,12 +33,19 @@ def _encode_container_header(schema: dict[str, Any]) -> bytes:
 
 class MessageFormat:
     def __init__(
-        self, schema_id: int | None = None, *, has_cutouts: bool = False, is_self_describing: bool = False
+        self,
+        schema_id: int | None = None,
+        *,
+        has_cutouts: bool = False,
+        is_self_describing: bool = False,
+        has_extras: bool = False,
     ) -> None:
         """`schema_id` selects the Schema Registry's framing, and `is_self_describing` an Avro container."""
         if schema_id is not None and is_self_describing:
             raise InvalidInputError("a self-describing message contains its schema, so it has no schema ID")
-        schema = PACKET_SCHEMA if has_cutouts else ALERT_SCHEMA
+        define_schema = define_packet_schema if has_cutouts else define_alert_schema
+        schema = define_schema(EXTRAS_SCHEMA_VERSION if has_extras else SCHEMA_VERSION)
+        self._parsed_schema = fastavro.parse_schema(schema)
         self._has_cutouts = has_cutouts
         self._is_self_describing = is_self_describing
         self._prefix = b"" if schema_id is None else b"\x00" + schema_id.to_bytes(4, "big")
@@ -51,7 +57,7 @@ class MessageFormat:
     def read_batches(self, subscriber: Subscriber) -> Iterator[tuple[AlertBatch, Records]]:
         if self._has_cutouts:
             for batch, packets in subscriber.stream_packet_batches():
-                yield batch, map(_encode_packet, packets)
+                yield batch, (_encode_packet(packet, self._parsed_schema) for packet in packets)
         else:
             for batch in subscriber:
                 yield batch, batch.split_records()

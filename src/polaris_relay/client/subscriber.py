@@ -28,6 +28,7 @@ from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.credentials import SUBSCRIBER_TOKEN_FILE, get_ca_path, get_credential_path
 from polaris_relay.model.durable import write_atomically
 from polaris_relay.model.errors import InvalidInputError, ProtocolError
+from polaris_relay.model.extra_fields import parse_field_names
 from polaris_relay.model.identifiers import validate_identifier
 from polaris_relay.model.image_selection import ImageSelection
 from polaris_relay.model.sky_selections import SelectionKind, SkySelection
@@ -57,6 +58,8 @@ class StreamOptions(TypedDict, total=False):
     """Passes only alerts near its positions: a table, its file, or the result of `read_watchlist`."""
     region: "SkySelection | MOC | str | Path | None"
     """Passes only alerts inside it: a MOC, a MOC or sky map file, or the result of `read_region`."""
+    extras: str | Sequence[str] | None
+    """The pipeline's extra fields to deliver as `alert.extras`: their names, or "*" for all."""
     start: str | datetime
     """One of "latest" (the default), "earliest" or a readout time. A cursor overrides it."""
     cursor: str | None
@@ -118,6 +121,10 @@ class AsyncSubscriber(AsyncClient):
                     f"invalid filter of {len(expression)} characters: {stream.FILTER_LENGTH_MESSAGE}"
                 )
             self._query["filter"] = expression
+        if extras := options.get("extras"):
+            self._query["extras"] = ",".join(
+                parse_field_names(extras if isinstance(extras, str) else ",".join(extras))
+            )
         start = options.get("start", "latest")
         is_keyword = start in ("earliest", "latest")
         self._start = (

@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from polaris_relay.gateway.extras import ExtraColumns
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.model.alert_fields import ALERT_FIELDS, FieldType
 from polaris_relay.model.alert_values import TextValues, collect_values
@@ -58,6 +59,7 @@ class TextColumn:
 
 class AlertColumns:
     def __init__(self, batch: Batch) -> None:
+        self._batch = batch
         self.alert_count = batch.alert_count
         self.values = collect_values(batch)
         self.numbers: dict[str, NDArray[np.float64]] = {}
@@ -72,6 +74,10 @@ class AlertColumns:
                 self.operands[field.name] = TRUE * values
             else:
                 self.operands[field.name] = self.numbers[field.name] = values.astype(np.float64)
+
+    @cached_property
+    def extras(self) -> ExtraColumns:
+        return ExtraColumns(self._batch)
 
     @cached_property
     def alert_ids(self) -> list[str]:

@@ -1,5 +1,6 @@
 """Encodes a batch once for each format, and assembles the bytes of each stream from that."""
 
+import operator
 import zlib
 from collections.abc import Hashable, Iterator
 from functools import cache, cached_property, lru_cache
@@ -12,21 +13,24 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from polaris_relay.gateway.columns import AlertColumns
+from polaris_relay.gateway.extras import encode_avro_maps, encode_json_objects
 from polaris_relay.gateway.scheduler import Steps
-from polaris_relay.gateway.sky_selections.selector import MatchReport
+from polaris_relay.gateway.sky_selections.selector import SelectedAlerts
 from polaris_relay.gateway.state import ServedBatch
 from polaris_relay.model import stream_codec
-from polaris_relay.model.alert_fields import LEGACY_SCHEMA_VERSION
+from polaris_relay.model.alert_fields import EXTRAS_SCHEMA_VERSION, LEGACY_SCHEMA_VERSION, SCHEMA_VERSION
 from polaris_relay.model.alert_values import create_alerts, encode_records
 from polaris_relay.model.avro import Codec, encode_block, frame_block
-from polaris_relay.model.batch import Batch, TimeSource
+from polaris_relay.model.batch import Batch, DetectorStatus, TimeSource
 from polaris_relay.model.records import decode_record
 from polaris_relay.model.stream import BatchEnvelope, Checkpoint, DetectorProblem, Heartbeat, StreamFailure
 from polaris_relay.model.times import format_time
 
 ControlEvent = Checkpoint | Heartbeat | StreamFailure
 _DEFLATE_STEP_BYTES = 128 * 1024
-_MAX_UNSLICED_MATCH_BYTES = 256 * 1024
+_MAX_UNSLICED_BYTES = 256 * 1024
+"""A longer record with matches or extra fields, which can multiply its size, is compressed in steps."""
+_ALL_DETECTORS = "*"
 _ALERT_MEMORY_BYTES = 1000
 """The memory of one alert's columns, Avro record and JSON object."""
 _OBJECT_STARTS = (b'{"alertId":', b'{"detector":', b'{"alert_id":')
@@ -42,6 +46,7 @@ class EncodedBatch:
         self.served = served
         self.batch = decode_record(served.data, Batch)
         self.size_bytes = _ALERT_MEMORY_BYTES * (self.batch.alert_count + len(self.batch.results) + 10)
+        self.size_bytes += 2 * sum(len(part.data) for result in self.batch.results for part in result.columns)
         self._avro_records: dict[int, NDArray[np.object_]] = {}
 
     @cached_property
@@ -88,30 +93,54 @@ class EncodedBatch:
             time_source=next((source for source in reversed(TimeSource) if source in time_sources), None),
         )
 
+    def list_records(self, selected: SelectedAlerts, schema_version: int) -> Steps[list[bytes]]:
+        """Return the Avro record of each selected alert."""
+        records: list[bytes] = self.get_avro_records(min(schema_version, SCHEMA_VERSION))[
+            selected.indexes
+        ].tolist()
+        if schema_version < EXTRAS_SCHEMA_VERSION:
+            return records
+        maps = yield from encode_avro_maps(selected.extras or [], selected.indexes)
+        yield
+        return list(map(operator.add, records, maps))
+
     def select_records(
-        self, indexes: NDArray[np.intp], is_late: bool, schema_version: int
-    ) -> tuple[BatchEnvelope, bytes]:
-        """Return the envelope and the concatenated Avro records of the alerts at `indexes`."""
-        records = b"".join(self.get_avro_records(schema_version)[indexes].tolist())
+        self, selected: SelectedAlerts, is_late: bool, schema_version: int
+    ) -> Steps[tuple[BatchEnvelope, bytes]]:
+        """Return the envelope and the concatenated Avro records of the selected alerts."""
+        records = b"".join((yield from self.list_records(selected, schema_version)))
         digest = blake3(records).hexdigest()
         envelope = msgspec.structs.replace(
-            self._envelope_template, late=is_late, alert_count=len(indexes), alerts_digest=digest
+            self._envelope_template, late=is_late, alert_count=len(selected.indexes), alerts_digest=digest
         )
+        if selected.warnings:
+            problems = [
+                DetectorProblem(_ALL_DETECTORS, DetectorStatus.OK, text) for text in selected.warnings
+            ]
+            envelope = msgspec.structs.replace(
+                envelope, detector_problems=problems + envelope.detector_problems
+            )
         return envelope, records
 
-    def encode_json(
-        self, indexes: NDArray[np.intp], is_late: bool, schema_version: int, report: MatchReport | None
-    ) -> Steps[bytes]:
+    def encode_json(self, selected: SelectedAlerts, is_late: bool, schema_version: int) -> Steps[bytes]:
         """Return one line: the envelope's fields and `alerts`. A legacy batch keeps its `alerts_digest`."""
-        envelope, _ = self.select_records(
-            indexes, is_late, LEGACY_SCHEMA_VERSION if self._is_legacy else schema_version
+        envelope, _ = yield from self.select_records(
+            selected, is_late, LEGACY_SCHEMA_VERSION if self._is_legacy else schema_version
         )
         yield
-        alerts = msgspec.Raw(b"[%b]" % b",".join(self._json_objects[indexes].tolist()))
+        objects = self._json_objects[selected.indexes].tolist()
+        if selected.extras is not None:
+            extras = yield from encode_json_objects(selected.extras, selected.indexes)
+            yield
+            objects = [
+                b'%b,"extras":%b}' % (data[:-1], extra) for data, extra in zip(objects, extras, strict=True)
+            ]
+            yield
+        alerts = msgspec.Raw(b"[%b]" % b",".join(objects))
         yield
         fields = msgspec.structs.asdict(envelope) | {"alerts": alerts}
-        if report is not None:
-            parts = yield from report.encode_chunks(lambda matches: msgspec.json.encode(matches)[1:-1])
+        if selected.matches is not None:
+            parts = yield from selected.matches.encode_chunks(lambda chunk: msgspec.json.encode(chunk)[1:-1])
             fields["matches"] = msgspec.Raw(b"[%b]" % b",".join(parts))
             yield
         return msgspec.json.encode(fields)
@@ -137,10 +166,8 @@ class StreamFormat(Hashable, Protocol):
     is_checkpoint_first: bool
     """Whether a Checkpoint precedes its batch. An SSE `id:` takes effect only when its event is complete."""
 
-    def encode_batch(
-        self, batch: EncodedBatch, indexes: NDArray[np.intp], is_late: bool, report: MatchReport | None
-    ) -> Steps[bytes]:
-        """Return the bytes of a batch with the alerts at `indexes`, without its Checkpoint."""
+    def encode_batch(self, batch: EncodedBatch, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:
+        """Return the bytes of a batch with the selected alerts, without its Checkpoint."""
 
     def encode_event(self, event: ControlEvent) -> bytes: ...
 
@@ -154,16 +181,15 @@ class AvroFormat:
         self.headers = {"Content-Type": "application/avro"}
         self.preamble = stream_codec.encode_header(codec, schema_version)
 
-    def encode_batch(
-        self, batch: EncodedBatch, indexes: NDArray[np.intp], is_late: bool, report: MatchReport | None
-    ) -> Steps[bytes]:
-        envelope, records = batch.select_records(indexes, is_late, self.schema_version)
+    def encode_batch(self, batch: EncodedBatch, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:
+        envelope, records = yield from batch.select_records(selected, is_late, self.schema_version)
         if self.schema_version == LEGACY_SCHEMA_VERSION:
             envelope = _name_extensions_in_reasons(envelope)
         yield
+        report = selected.matches
         blocks = None if report is None else (yield from report.encode_chunks(stream_codec.encode_matches))
         record = stream_codec.encode_batch_record(envelope, records, self.schema_version, blocks)
-        if sum(map(len, blocks or ())) <= _MAX_UNSLICED_MATCH_BYTES:
+        if (blocks is None and selected.extras is None) or len(record) <= _MAX_UNSLICED_BYTES:
             return encode_block(record, self.codec)
         return frame_block((yield from self._compress_in_steps(record)))
 
@@ -195,10 +221,8 @@ class _EventStreamFormat:
         self.headers = {"Content-Type": "text/event-stream; charset=utf-8"}
         self.preamble = b""
 
-    def encode_batch(
-        self, batch: EncodedBatch, indexes: NDArray[np.intp], is_late: bool, report: MatchReport | None
-    ) -> Steps[bytes]:
-        data = yield from batch.encode_json(indexes, is_late, self.schema_version, report)
+    def encode_batch(self, batch: EncodedBatch, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:
+        data = yield from batch.encode_json(selected, is_late, self.schema_version)
         for start in _OBJECT_STARTS if self._is_multiline else ():
             yield
             data = data.replace(start, b"\ndata: " + start)
@@ -225,10 +249,8 @@ class _GzipEventStreamFormat(_EventStreamFormat):
         self.headers["Content-Encoding"] = "gzip"
         self.preamble = _GZIP_HEADER
 
-    def encode_batch(
-        self, batch: EncodedBatch, indexes: NDArray[np.intp], is_late: bool, report: MatchReport | None
-    ) -> Steps[bytes]:
-        data = yield from super().encode_batch(batch, indexes, is_late, report)
+    def encode_batch(self, batch: EncodedBatch, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:
+        data = yield from super().encode_batch(batch, selected, is_late)
         parts = []
         for part in _deflate_segment(data):
             parts.append(part)

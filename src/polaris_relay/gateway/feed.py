@@ -192,8 +192,8 @@ class Feed:
         return await account.run_computation(encoding)
 
     def _encode_payload(self, key: PayloadKey, selector: AlertSelector, batch: EncodedBatch) -> Steps[bytes]:
-        indexes, report = yield from selector.select_alerts(batch.columns)
+        selected = yield from selector.select_alerts(batch.columns)
         payload = self._payloads[key] = yield from key.stream_format.encode_batch(
-            batch, indexes, key.is_late, report
+            batch, selected, key.is_late
         )
         return payload

@@ -6,6 +6,7 @@ from typing import NamedTuple, NoReturn
 
 from polaris_relay.model.alert_fields import ALERT_FIELDS
 from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.extra_fields import PREFIX
 from polaris_relay.model.stream import FILTER_LENGTH_MESSAGE, MAX_FILTER_LENGTH
 
 MAX_FILTER_TOKENS = 1024
@@ -33,7 +34,7 @@ _TOKEN_PATTERN = re.compile(
     r"""(?P<space> \s+ | --[^\n]* | /\*.*?\*/ )
     | (?P<number> (?> (?:[0-9]+\.?[0-9]* | \.[0-9]+) (?:[eE][-+]?[0-9]+)? ) (?![\w.]) )
     | (?P<text> '(?:[^']|'')*+' )
-    | (?P<name> [^\W\d]\w* | "[^"]*" )
+    | (?P<name> (?i:extras\.)? [^\W\d]\w* | "[^"]*" )
     | (?P<unterminated> ['"] | /\* )
     | (?P<operator> [<>=!]= | <> | [-+*/<>=(),] )
     | (?P<unexpected> [\w.]+ | . )""",
@@ -161,11 +162,12 @@ class _Parser:
     def _parse_name(self, token: Token) -> None:
         name = token.value.lower()
         if not self._accept_operator("("):
-            if name not in FIELDS:
+            if name not in FIELDS and not name.startswith(PREFIX):
                 reject_filter(
                     token.offset,
                     f"unknown field {token.value[:80]!r}: expected one of "
-                    f"{', '.join(field.name for field in ALERT_FIELDS)}, or 'text' in single quotes",
+                    f"{', '.join(field.name for field in ALERT_FIELDS)}, {PREFIX}NAME, "
+                    "or 'text' in single quotes",
                 )
             self._output.append(token._replace(value=name))
             return

@@ -18,9 +18,11 @@ from numpy.typing import NDArray
 
 from polaris_relay.gateway import filter_operations as operations
 from polaris_relay.gateway.columns import FALSE, TRUE, UNKNOWN, AlertColumns, compute_unit_vectors
+from polaris_relay.gateway.extra_operands import ExtraOperand, Usage
 from polaris_relay.gateway.filter_syntax import FIELDS, Token, TokenKind, parse_filter, reject_filter
 from polaris_relay.gateway.scheduler import Steps, run_steps
 from polaris_relay.model.alert_fields import FieldType
+from polaris_relay.model.extra_fields import PREFIX
 
 
 class _Type(enum.StrEnum):
@@ -31,6 +33,8 @@ class _Type(enum.StrEnum):
     TEXT = "text in single quotes"
     TEXT_FIELD = "a text field"
     NULL = "NULL"
+    EXTRA = "an extra field"
+    """It takes the type that its context requires."""
 
 
 class _Instruction(NamedTuple):
@@ -50,6 +54,8 @@ class _Operand(NamedTuple):
     offset: int
     constant_index: int | None = None
     """If no field is involved, the index of the one instruction that returns the value."""
+    extra_index: int | None = None
+    """For an extra field, the index of the instruction that reads it."""
 
 
 _NUMBER, _CONDITION = _Type.NUMBER, _Type.CONDITION
@@ -85,6 +91,7 @@ _KEYWORD_CONSTANTS = {
     "FALSE": (_CONDITION, FALSE),
     "NULL": (_Type.NULL, np.float64("nan")),
 }
+_EXTRA_USAGES = {_NUMBER: Usage.NUMBER, _CONDITION: Usage.CONDITION, _Type.TEXT_FIELD: Usage.TEXT}
 _CONE_RANGES = {"right ascension": (-360, 360), "declination": (-90, 90), "radius": (0, 180)}
 
 
@@ -95,6 +102,9 @@ class AlertFilter:
         self.text = text
         with np.errstate(all="ignore"):
             self.instructions = _Compiler().compile_tokens(parse_filter(text if text.strip() else "TRUE"))
+        self.extra_operands: list[ExtraOperand] = [
+            step.arguments[0] for step in self.instructions if step.function is ExtraOperand.get_values
+        ]
 
     def evaluate_in_steps(self, columns: AlertColumns) -> Steps[NDArray[np.intp]]:
         """Return the indexes of the alerts that pass."""
@@ -146,6 +156,10 @@ class _Compiler:
                 return self._emit_constant(_NUMBER, np.float64(token.value))
             case TokenKind.TEXT, _:
                 return self._emit_constant(_Type.TEXT, token.value)
+            case TokenKind.NAME, name if name.startswith(PREFIX):
+                arguments = (ExtraOperand(name.removeprefix(PREFIX)),)
+                self._instructions.append(_Instruction(ExtraOperand.get_values, 0, arguments, True))
+                return _Operand(_Type.EXTRA, 0, extra_index=len(self._instructions) - 1)
             case TokenKind.NAME, _:
                 field = FIELDS[token.value]
                 self._instructions.append(_Instruction(operations.get_field, 0, (field.name,), True))
@@ -177,8 +191,25 @@ class _Compiler:
             self._instructions[operand.constant_index] = _Instruction(
                 operations.return_constant, 0, (UNKNOWN,)
             )
+        elif operand.type is _Type.EXTRA and operand.extra_index is not None and expected in _EXTRA_USAGES:
+            instruction = self._instructions[operand.extra_index]
+            arguments = (instruction.arguments[0]._replace(usage=_EXTRA_USAGES[expected]),)
+            self._instructions[operand.extra_index] = instruction._replace(arguments=arguments)
         elif operand.type not in (expected, _Type.NULL):
             _reject_operand(operand, expected)
+
+    def _infer_type(self, name: str, operand: _Operand, other: _Operand) -> _Operand:
+        """Return `operand`. An extra field gets the type that suits a comparison with `other`."""
+        is_equality = name in ("=", "<>") and other.type is _NUMBER
+        if operand.extra_index is not None and other.constant_index is not None and is_equality:
+            value = self._instructions[other.constant_index].arguments[0]
+            if 2**53 <= abs(value) <= 2**63:
+                reject_filter(other.offset, "this integer would be rounded: write it in single quotes")
+        if operand.type is not _Type.EXTRA or other.type is _Type.NULL:
+            return operand
+        inferred = {_Type.TEXT: _Type.TEXT_FIELD, _CONDITION: _CONDITION}.get(other.type, _NUMBER)
+        self._require_type(operand, inferred)
+        return operand._replace(type=inferred)
 
     def _emit_constant(self, value_type: _Type, value: Any) -> _Operand:
         self._instructions.append(_Instruction(operations.return_constant, 0, (value,)))
@@ -199,6 +230,8 @@ class _Compiler:
         return _Operand(result_type, 0)
 
     def _check_comparison(self, name: str, left: _Operand, right: _Operand) -> None:
+        if _Type.EXTRA in (left.type, right.type):  # The other operand is NULL.
+            return
         if name == "LIKE" and left.type is not _Type.TEXT_FIELD:
             _reject_operand(left, _Type.TEXT_FIELD)
         if left.type is _Type.TEXT_FIELD:
@@ -212,6 +245,7 @@ class _Compiler:
             self._require_type(right, expected)
 
     def _compile_comparison(self, name: str, left: _Operand, right: _Operand) -> _Operand:
+        left, right = self._infer_type(name, left, right), self._infer_type(name, right, left)
         self._check_comparison(name, left, right)
         operands, types = [left, right], (left.type, right.type)
         if _Type.NULL in types:
@@ -234,6 +268,8 @@ class _Compiler:
             self._compile_list_item(*self._open_lists[-1], operand)
 
     def _compile_list_item(self, left: _Operand, constants: operations.ConstantSet, item: _Operand) -> None:
+        left, item = self._infer_type("=", left, item), self._infer_type("=", item, left)
+        self._open_lists[-1] = left, constants
         self._check_comparison("=", left, item)
         if item.constant_index is None:
             self._instructions.append(_Instruction(operations.match_list_item, 2))

@@ -83,6 +83,9 @@ _BATCH_PARAMETERS = (
         _describe_parameter("query", kind, f"A digest from POST {kind.upload_path}.")
         for kind in SelectionKind
     ),
+    _describe_parameter(
+        "query", "extras", "Comma-separated extra fields to add to each alert, or * for all."
+    ),
     _describe_parameter("query", "codec", "Avro block codec.", enum=list(Codec), default=Codec.DEFLATE),
 )
 _STREAM_PARAMETERS = (
@@ -159,6 +162,7 @@ _PATHS = {
         "An Avro schema.",
         _describe_json({}),
         _describe_parameter("path", "name", "Record type.", enum=list(SCHEMAS)),
+        _describe_parameter("query", "extras", "With any value, the schema of a request for extra fields."),
         _VERSION_PARAMETER,
         security=[],
     ),

@@ -55,7 +55,7 @@ async def fetch_alert_cutouts(feed: Feed, alert_id: str, account: Account) -> li
 
 
 def _group_alerts(
-    batch: EncodedBatch, indexes: NDArray[np.intp], schema_version: int
+    batch: EncodedBatch, indexes: NDArray[np.intp], records: list[bytes]
 ) -> Iterator[tuple[str, tuple[AlertPosition, ...], list[bytes]]]:
     """Yield the detector, positions and Avro records of each request for the alerts at `indexes`."""
     offset = 0
@@ -64,7 +64,7 @@ def _group_alerts(
         for first in range(start, stop, _ALERTS_PER_REQUEST):
             group = indexes[first : min(first + _ALERTS_PER_REQUEST, stop)]
             positions = _list_positions(result, (group - offset).tolist())
-            yield result.detector, positions, batch.get_avro_records(schema_version)[group].tolist()
+            yield result.detector, positions, records[first : first + len(group)]
         offset += result.alert_count
 
 
@@ -93,20 +93,20 @@ async def _generate_cutouts(
 
 
 async def generate_packets(
-    feed: Feed, batch: EncodedBatch, indexes: NDArray[np.intp], schema_version: int
+    feed: Feed, batch: EncodedBatch, indexes: NDArray[np.intp], records: list[bytes]
 ) -> AsyncGenerator[PacketFields, None]:
-    """Yield each alert at `indexes` with its cutouts, in batch order."""
+    """Yield the `records` of the alerts at `indexes` with their cutouts, in batch order."""
     tasks = await feed.backend.call_method(GatewayBackend.get_tasks, batch.served.sequence)
-    groups = list(_group_alerts(batch, indexes, schema_version))
+    groups = list(_group_alerts(batch, indexes, records))
     unrequested_groups, prefetches = iter(groups), TaskSet()
     try:
-        for index, (detector, positions, records) in enumerate(groups):
+        for index, (detector, positions, group_records) in enumerate(groups):
             for next_detector, next_positions, _ in itertools.islice(
                 unrequested_groups, 1 if index else _REQUESTS_IN_FLIGHT
             ):
                 prefetches.start_task(_prefetch_cutouts(feed, tasks[next_detector], next_positions))
             async with contextlib.aclosing(_generate_cutouts(feed, tasks[detector], positions)) as cutouts:
-                for record in records:
+                for record in group_records:
                     yield record, await anext(cutouts)
     finally:
         await prefetches.close()

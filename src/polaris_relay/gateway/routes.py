@@ -27,7 +27,7 @@ from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.subscription import Subscription
 from polaris_relay.model import stream
-from polaris_relay.model.alert_fields import LEGACY_SCHEMA_VERSION, SCHEMA_VERSION
+from polaris_relay.model.alert_fields import EXTRAS_SCHEMA_VERSION, LEGACY_SCHEMA_VERSION, SCHEMA_VERSION
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.cursor import Cursor
 from polaris_relay.model.errors import (
@@ -36,6 +36,7 @@ from polaris_relay.model.errors import (
     PolarisError,
     RetryableError,
 )
+from polaris_relay.model.extra_fields import parse_field_names
 from polaris_relay.model.gateway_messages import CUTOUT_KINDS
 from polaris_relay.model.http_errors import get_error_status
 from polaris_relay.model.image_selection import parse_selection
@@ -126,7 +127,8 @@ async def _create_selector(admission: _Admission) -> AlertSelector:
         await feed.selections.open_selection(claims, kind, query[kind]) if kind in query else None
         for kind in (SelectionKind.WATCHLIST, SelectionKind.REGION)
     ]
-    return AlertSelector(alert_filter, watchlist, region)
+    extra_names = parse_field_names(query["extras"]) if "extras" in query else ()
+    return AlertSelector(alert_filter, watchlist, region, extra_names)
 
 
 async def _find_start_position(request: web.Request, admission: _Admission) -> Position:
@@ -153,6 +155,8 @@ async def _find_start_position(request: web.Request, admission: _Admission) -> P
 def _choose_avro_format(request: web.Request, query: dict[str, str]) -> AvroFormat:
     """The client of release 0.3.0 asks for Zstandard, names no version, and ignores the stream's schema."""
     codec = Codec(query["codec"])
+    if "extras" in query:
+        return get_avro_format(codec, EXTRAS_SCHEMA_VERSION)
     default = LEGACY_SCHEMA_VERSION if codec is Codec.ZSTANDARD else SCHEMA_VERSION
     return get_avro_format(codec, _get_schema_version(request, default))
 
@@ -209,7 +213,7 @@ async def _handle_batch(request: web.Request) -> web.Response:
     selector, account = await _create_selector(admission), admission.get_account(is_bulk=True)
     if query["format"] == "record" and any(selector.key):
         raise InvalidInputError(
-            "format=record is the whole committed batch and takes no filter, watchlist or region"
+            "format=record is the whole committed batch and takes no filter, selection or extras"
         )
     async with account.acquire_turn():
         sequence = await feed.backend.call_method(
@@ -219,14 +223,12 @@ async def _handle_batch(request: web.Request) -> web.Response:
         if query["format"] == "record":
             return web.Response(body=batch.served.data)
         columns = await account.run_call(lambda: batch.columns)
-        indexes, report = await account.run_steps(selector.select_alerts(columns))
+        selected = await account.run_steps(selector.select_alerts(columns))
         if query["format"] == "json":
-            steps = batch.encode_json(indexes, feed.is_late(batch), _get_schema_version(request), report)
+            steps = batch.encode_json(selected, feed.is_late(batch), _get_schema_version(request))
             return web.json_response(body=await account.run_steps(steps))
         avro_format = _choose_avro_format(request, query)
-        payload = await account.run_steps(
-            avro_format.encode_batch(batch, indexes, feed.is_late(batch), report)
-        )
+        payload = await account.run_steps(avro_format.encode_batch(batch, selected, feed.is_late(batch)))
     checkpoint = stream.Checkpoint("", 0, time.monotonic() - request_time + feed.get_remaining_s(batch))
     body = avro_format.preamble + payload + avro_format.encode_event(checkpoint)
     return web.Response(body=body, headers=avro_format.headers)
@@ -268,7 +270,8 @@ async def _handle_status(request: web.Request) -> web.Response:
 @_routes.get(stream.SCHEMA_PATH)
 async def _handle_schema(request: web.Request) -> web.Response:
     define_schema = SCHEMAS[_check_choice("schema name", request.match_info["name"], SCHEMAS)]
-    return create_json_response(define_schema(_get_schema_version(request)))
+    schema_version = EXTRAS_SCHEMA_VERSION if "extras" in request.query else _get_schema_version(request)
+    return create_json_response(define_schema(schema_version))
 
 
 @_routes.get(stream.OPENAPI_PATH)

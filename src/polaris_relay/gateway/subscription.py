@@ -212,8 +212,9 @@ class Subscription:
     async def _write_packets(self, sequence: SequenceNumber, codec: Codec, account: Account) -> _Delivery:
         """Return the delivery of the batch, with the late flag as of the last packet."""
         batch, self._payload = await self._feed.get_batch(sequence), b""
-        indexes, _ = await account.run_steps(self._selector.select_alerts(batch.columns))
-        packets = generate_packets(self._feed, batch, indexes, self._format.schema_version)
+        selected = await account.run_steps(self._selector.select_alerts(batch.columns))
+        records = await account.run_steps(batch.list_records(selected, self._format.schema_version))
+        packets = generate_packets(self._feed, batch, selected.indexes, records)
         async with contextlib.aclosing(packets):
             async for record, cutouts in packets:
                 self._feed.check_claims(self._claims)

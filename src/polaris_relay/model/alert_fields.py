@@ -5,11 +5,15 @@ from typing import Annotated, Any, NamedTuple, get_args
 
 import msgspec
 
+from polaris_relay.model import extra_fields
+
 LEGACY_SCHEMA_VERSION = 1
 """The records of release 0.3.0, whose client decodes them without reading the schema of the stream."""
 SCHEMA_VERSION = 2
 """A version only appends nullable fields, so the reader of an earlier one can decode a prefix of a record."""
-SCHEMA_VERSIONS = range(LEGACY_SCHEMA_VERSION, SCHEMA_VERSION + 1)
+EXTRAS_SCHEMA_VERSION = 3
+"""Appends the map `extras`. Only a request for extra fields gets it."""
+SCHEMA_VERSIONS = range(LEGACY_SCHEMA_VERSION, EXTRAS_SCHEMA_VERSION + 1)
 
 
 class FieldType(enum.StrEnum):
@@ -91,4 +95,4 @@ def define_avro_fields(schema_version: int) -> list[dict[str, Any]]:
         {"name": field.name, "type": field.type.value, "doc": field.doc}
         | ({"type": ["null", field.type.value], "default": None} if field.is_nullable else {})
         for field in list_fields(schema_version)
-    ]
+    ] + [extra_fields.AVRO_FIELD] * (schema_version >= EXTRAS_SCHEMA_VERSION)

@@ -11,6 +11,7 @@ import msgspec
 
 from polaris_relay.model.alert_fields import (
     ALERT_FIELDS,
+    EXTRAS_SCHEMA_VERSION,
     SCHEMA_VERSION,
     SCHEMA_VERSIONS,
     define_avro_fields,
@@ -19,6 +20,7 @@ from polaris_relay.model.alert_fields import (
 from polaris_relay.model.alert_fields import Alert as Alert
 from polaris_relay.model.avro import encode_long, encode_optional_bytes
 from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.extra_fields import ExtraValues
 
 SCHEMA_NAMESPACE = "polaris.v1"
 """Only a change that Avro's schema resolution cannot bridge gets a new namespace."""
@@ -58,6 +60,16 @@ class Packet(Alert, frozen=True, rename="camel", gc=False):
     cutout_difference: bytes | None = None
 
 
+class ExtendedAlert(Alert, frozen=True, rename="camel", gc=False):
+    """An alert of a subscriber that asks for extra fields."""
+
+    extras: ExtraValues = msgspec.field(default_factory=dict)
+
+
+class ExtendedPacket(Packet, frozen=True, rename="camel", gc=False):
+    extras: ExtraValues = msgspec.field(default_factory=dict)
+
+
 def format_alert_id(image_id: str, detector: str, index: int) -> str:
     return f"{image_id}:{detector}:{index}"
 
@@ -74,13 +86,15 @@ def parse_alert_id(alert_id: str) -> tuple[str, str, int]:
 def decode_alerts(records: bytes, alert_count: int, schema_version: int = SCHEMA_VERSION) -> list[Alert]:
     """Decode `alert_count` concatenated Avro records. Fields that `schema_version` lacks are None."""
     array = io.BytesIO(encode_long(alert_count) + records + encode_long(0))
-    return msgspec.convert(
-        fastavro.schemaless_reader(array, _ARRAY_SCHEMAS[schema_version], None), list[Alert]
+    alerts: list[Alert] = msgspec.convert(
+        fastavro.schemaless_reader(array, _ARRAY_SCHEMAS[schema_version], None),
+        list[ExtendedAlert] if schema_version == EXTRAS_SCHEMA_VERSION else list[Alert],
     )
+    return alerts
 
 
 def split_records(records: bytes, alert_count: int, schema_version: int) -> list[tuple[str, bytes]]:
-    """Return the alert ID and the ALERT_SCHEMA record of each of the concatenated `records`."""
+    """Return the alert ID and the record of each of `records`, raised to at least SCHEMA_VERSION."""
     source, pairs = io.BytesIO(records), []
     nulls = encode_optional_bytes(None) * (len(ALERT_FIELDS) - len(list_fields(schema_version)))
     for _ in range(alert_count):

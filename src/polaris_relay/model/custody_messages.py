@@ -1,7 +1,8 @@
 """Messages of custody transfer (relay to relay) and reconciliation (relays and ledgers)."""
 
 import enum
-from typing import Annotated
+from collections.abc import Iterable
+from typing import Annotated, Self
 
 import msgspec
 
@@ -222,10 +223,26 @@ class ProcessRequest(Message, frozen=True):
     age_s: float
 
 
+_MAX_RESULTS_BYTES = 32 * 1024**2
+
+
 class ProcessResults(Message, frozen=True):
     """Relay to its ledger. Results can arrive before the manifest does."""
 
     results: list[tuple[DetectorTask, DetectorResult]]
+
+    @classmethod
+    def create_messages(cls, results: Iterable[tuple[DetectorTask, DetectorResult]]) -> list[Self]:
+        """Split `results`, whose extra fields could exceed the size of one message."""
+        messages: list[Self] = []
+        size_bytes = 0
+        for task, result in results:
+            size_bytes += result.size_bytes
+            if not messages or size_bytes > _MAX_RESULTS_BYTES:
+                messages.append(cls([]))
+                size_bytes = result.size_bytes
+            messages[-1].results.append((task, result))
+        return messages
 
 
 class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):

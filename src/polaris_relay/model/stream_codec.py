@@ -11,8 +11,19 @@ import msgspec
 import zstandard
 from blake3 import blake3
 
-from polaris_relay.model.alert_fields import LEGACY_SCHEMA_VERSION, SCHEMA_VERSION, SCHEMA_VERSIONS
-from polaris_relay.model.alerts import SCHEMA_NAMESPACE, Packet, define_alert_schema, define_packet_schema
+from polaris_relay.model.alert_fields import (
+    EXTRAS_SCHEMA_VERSION,
+    LEGACY_SCHEMA_VERSION,
+    SCHEMA_VERSION,
+    SCHEMA_VERSIONS,
+)
+from polaris_relay.model.alerts import (
+    SCHEMA_NAMESPACE,
+    ExtendedPacket,
+    Packet,
+    define_alert_schema,
+    define_packet_schema,
+)
 from polaris_relay.model.avro import (
     MAX_BLOCK_BYTES,
     SYNC_MARKER,
@@ -197,7 +208,8 @@ def _decode_record(data: bytes, schema_version: int) -> StreamRecord:
     source.seek(offset)
     fields = fastavro.schemaless_reader(source, _parse_branch_schema(branch, schema_version), None)
     if branch != _BATCH_BRANCH:
-        event: StreamRecord = msgspec.convert(fields, _EVENT_TYPES[branch])
+        has_extras = _EVENT_TYPES[branch] is Packet and schema_version == EXTRAS_SCHEMA_VERSION
+        event: StreamRecord = msgspec.convert(fields, ExtendedPacket if has_extras else _EVENT_TYPES[branch])
         return event
     envelope = msgspec.convert(fields, BatchEnvelope)
     alert_count, offset = decode_long(data, source.tell())

@@ -14,6 +14,7 @@ from polaris_relay.model.errors import ConfigError, InvalidInputError, Retryable
 from polaris_relay.model.keywords import find_band
 from polaris_relay.pipeline.builtin import register_reference
 from polaris_relay.pipeline.extensions import find_copied_wcs
+from polaris_relay.pipeline.extra_columns import Declaration, convert_extras, list_row_fields, pack_extras
 from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
 from polaris_relay.pipeline.fits.calibration import calibrate_sources
 from polaris_relay.pipeline.fits.exposure_time import ExposureTime, read_exposure_time
@@ -25,9 +26,7 @@ _MAX_EXTENSION_ATTEMPTS = 3
 _MAX_REASON_LENGTH = 600
 _MAX_TIME_DIFFERENCE_DAYS = 1 / 86_400
 _COLUMN_NAMES = ("magnitude", "magnitudeErr", "reliability")
-_ROW_FIELDS = np.dtype(
-    [*DETECTION_FIELDS, *((name, "<f4") for name in _COLUMN_NAMES), ("extension_index", "<i4")]
-)
+_ROW_FIELDS = [*DETECTION_FIELDS, *((name, "<f4") for name in _COLUMN_NAMES), ("extension_index", "<i4")]
 
 Rows = NDArray[np.void]
 Columns = dict[str, NDArray[np.float64]]
@@ -36,12 +35,20 @@ Columns = dict[str, NDArray[np.float64]]
 logger = logging.getLogger(__name__)
 
 
-def _validate_detections(detections: Detections) -> Columns:
-    """Return the columns of `detections`, most significant row first."""
+def _get_declaration(pipeline: Pipeline) -> Declaration:
+    return getattr(pipeline, "extra_fields", {})
+
+
+def _create_rows(pipeline: Pipeline, row_count: int) -> Rows:
+    return np.zeros(row_count, [*_ROW_FIELDS, *list_row_fields(_get_declaration(pipeline))])
+
+
+def _validate_detections(detections: Detections, declaration: Declaration) -> Columns:
+    """Return the columns of `detections` and its extra fields, most significant row first."""
     columns = {
         name: np.asarray(values, np.float64)
         for name, values in vars(detections).items()
-        if values is not None and name != "warning"
+        if values is not None and name not in ("warning", "extras")
     }
     if any(column.shape != (columns["x"].size,) for column in columns.values()):
         shapes = [column.shape for column in columns.values()]
@@ -54,6 +61,7 @@ def _validate_detections(detections: Detections) -> Columns:
         raise InvalidInputError("the pipeline returned a reliability outside 0 to 1, or flux_scale <= 0")
     if ("reference_x" in columns) != ("reference_y" in columns):
         raise InvalidInputError("the pipeline returned only one of reference_x and reference_y")
+    columns |= convert_extras(declaration, detections.extras, len(x))
     order = np.lexsort((flux_error, flux, x, y, -snr))
     return {name: column[order] for name, column in columns.items()}
 
@@ -90,14 +98,15 @@ def _process_extension(
 ) -> tuple[Rows, tuple[str, ...]]:
     science, reference = files.read_images(index)
     detections = _call_pipeline(pipeline, science, reference, parameters)
-    columns = _validate_detections(detections)
-    rows = np.zeros(len(columns["x"]), _ROW_FIELDS)
+    columns = _validate_detections(detections, _get_declaration(pipeline))
+    rows = _create_rows(pipeline, len(columns["x"]))
     for field, name in (
         ("x", "x"),
         ("y", "y"),
         ("psfFlux", "flux"),
         ("psfFluxErr", "flux_error"),
         ("snr", "snr"),
+        *((name, name) for name, _ in list_row_fields(_get_declaration(pipeline))),
     ):
         rows[field] = columns[name]
     rows["reliability"], rows["extension_index"] = columns.get("reliability", np.nan), index
@@ -126,7 +135,7 @@ def _process_extensions(
     report_extension: Callable[[int], None] | None,
 ) -> tuple[Rows, int, list[Problem]]:
     """Return the most significant rows, the count of all rows, and the problems. Raises if all fail."""
-    rows, total_count = np.zeros(0, _ROW_FIELDS), 0
+    rows, total_count = _create_rows(pipeline, 0), 0
     problems: list[Problem] = []
     for index, name in enumerate(files.extension_names):
         if index in failed_extensions:
@@ -234,6 +243,8 @@ def run_pipeline(
     time, time_problems = _read_file_time(files)
     problems += time_problems + band_problems + _list_skipped_hdus(files)
     problems += _list_copied_wcs(files, rows) if files.is_mosaic else []
+    extra_columns, extra_problems = pack_extras(_get_declaration(pipeline), rows)
+    columns = [pack_column(name, rows[name]) for name in _COLUMN_NAMES if not np.isnan(rows[name]).all()]
     return DetectorResult(
         detector=files.task.detector,
         status=DetectorStatus.TRUNCATED if is_truncated else DetectorStatus.OK,
@@ -243,9 +254,7 @@ def run_pipeline(
         detections=rows[[name for name, _ in DETECTION_FIELDS]].astype(DETECTION_FIELDS).tobytes(),
         extension_counts=counts,
         extension_names=names,
-        columns=tuple(
-            pack_column(name, rows[name]) for name in _COLUMN_NAMES if not np.isnan(rows[name]).all()
-        ),
-        problems=tuple(problems),
+        columns=(*columns, *extra_columns),
+        problems=(*problems, *extra_problems),
         time_source=time.source,
     )

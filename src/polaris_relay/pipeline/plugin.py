@@ -1,13 +1,14 @@
 """The interface that a pipeline plug-in implements. See docs/pipelines.md."""
 
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from polaris_relay.model.fits_header import Header
+from polaris_relay.pipeline.extra_columns import parse_declaration
 
 __all__ = [
     "Detections",
@@ -17,6 +18,7 @@ __all__ = [
     "Pipeline",
     "Pixels",
     "accept_any_reference_shape",
+    "declare_extra_fields",
 ]
 
 Pixels = NDArray[np.float32]
@@ -67,10 +69,26 @@ class Detections:
     """
     warning: str | None = None
     """Why the detections may be incomplete. Subscribers see it among the batch's problems."""
+    extras: Mapping[str, ArrayLike] = field(default_factory=dict)
+    """The columns of `declare_extra_fields`. None, a masked or non-finite value and empty text are null."""
 
 
 Pipeline = Callable[[Image, Image, Parameters], Detections]
 """Called with (science, reference, parameters) for each pair of extensions. Their shapes are equal."""
+
+
+def declare_extra_fields(**types_by_name: str) -> Callable[[Pipeline], Pipeline]:
+    """Return a decorator for a pipeline with `Detections.extras`.
+
+    Each type is "boolean", "long", "float", "double" or "string".
+    """
+    declaration = parse_declaration(types_by_name)
+
+    def add_declaration(pipeline: Pipeline) -> Pipeline:
+        vars(pipeline)["extra_fields"] = declaration
+        return pipeline
+
+    return add_declaration
 
 
 def accept_any_reference_shape(pipeline: Pipeline) -> Pipeline:

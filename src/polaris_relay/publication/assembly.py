@@ -7,11 +7,14 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from polaris_relay.model.batch import Batch, DetectorResult, DetectorStatus
+from polaris_relay.model.batch import Batch, DetectorResult, DetectorStatus, Problem
+from polaris_relay.model.extra_fields import PREFIX
 from polaris_relay.model.manifest import DetectorTask, Manifest
 
 MAX_ALERTS_PER_BATCH = 1_000_000
 """36 MB of detections, which fits in one message. A crowded field has 40,000 alerts."""
+MAX_BATCH_BYTES = 48_000_000
+"""The size of MAX_ALERTS_PER_BATCH alerts without extra fields, which those fields may not exceed either."""
 MAX_EARLY_IMAGES = 256
 MAX_EARLY_BYTES = 128 * 1024**2
 _RESULT_OVERHEAD_BYTES = 1024
@@ -46,6 +49,23 @@ def _limit_alerts(results: list[DetectorResult]) -> list[DetectorResult]:
     return limited
 
 
+def _limit_extra_fields(results: list[DetectorResult]) -> list[DetectorResult]:
+    """Remove the extra fields of the largest results until all fit in MAX_BATCH_BYTES. No alert is lost."""
+    limited, size_bytes = [], sum(result.size_bytes for result in results)
+    for result in sorted(results, key=lambda result: (-result.size_bytes, result.detector)):
+        if size_bytes > MAX_BATCH_BYTES and any(column.name.startswith(PREFIX) for column in result.columns):
+            reason = f"the extra fields are omitted: batch_bytes={size_bytes} limit={MAX_BATCH_BYTES}"
+            size_bytes -= result.size_bytes
+            result = replace(
+                result,
+                columns=tuple(column for column in result.columns if not column.name.startswith(PREFIX)),
+                problems=(*result.problems, Problem(DetectorStatus.OK, reason)),
+            )
+            size_bytes += result.size_bytes
+        limited.append(result)
+    return limited
+
+
 def _select_extensions(result: DetectorResult, names: tuple[str, ...]) -> DetectorResult:
     """Return `result` without the alerts and problems of the extensions that are not in `names`."""
     if result.alert_count and not result.extension_names:
@@ -76,6 +96,7 @@ def assemble_batch(manifest: Manifest, results_by_task: Mapping[DetectorTask, De
     results = _limit_alerts(
         [_select_extensions(r, retried[r.detector]) if r.detector in retried else r for r in results]
     )
+    results = _limit_extra_fields(results)
     for name in manifest.missing_files:
         results.append(DetectorResult(name, DetectorStatus.MISSING, f"{name} did not arrive before sealing"))
     for entry in manifest.batch_entries:
@@ -108,7 +129,7 @@ class ImageResults:
         if task not in self.by_task:
             self.by_task[task] = result
             self.missing_tasks.pop(task, None)
-            self.size_bytes += len(result.detections) + _RESULT_OVERHEAD_BYTES
+            self.size_bytes += result.size_bytes + _RESULT_OVERHEAD_BYTES
 
     def differs_from(self, batch: Batch) -> bool:
         """Return whether any result collected so far differs from that detector's result in `batch`."""

@@ -92,9 +92,9 @@ class TaskScheduler:
 
     def send_results(self) -> None:
         for ledger, results in self._unsent.items():
-            if results:
-                self._outbox.send(ledger, ProcessResults(list(results.items())))
-                results.clear()
+            for message in ProcessResults.create_messages(results.items()):
+                self._outbox.send(ledger, message)
+            results.clear()
 
     def _rank_image(self, key: ObjectKey, readout_monotonic: float, now: float) -> SchedulingKey:
         return self._urgencies.rank_object(key, SchedulingKey(Urgency.FRESH, readout_monotonic), now)

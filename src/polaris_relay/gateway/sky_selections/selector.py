@@ -8,11 +8,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.gateway.columns import AlertColumns
+from polaris_relay.gateway.extra_operands import ExtraOperand
+from polaris_relay.gateway.extras import ExtraColumn
 from polaris_relay.gateway.filters import AlertFilter
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.matching import Matches, match_region, match_watchlist
 from polaris_relay.gateway.sky_selections.sky_index import SkyIndex
 from polaris_relay.gateway.sky_selections.store import OpenSelection
+from polaris_relay.model.extra_fields import ALL_FIELDS
 from polaris_relay.model.sky_selections import WatchlistMatch
 
 _MATCHES_PER_STEP = 1024
@@ -39,20 +42,44 @@ class MatchReport(NamedTuple):
         return parts
 
 
+class SelectedAlerts(NamedTuple):
+    indexes: NDArray[np.intp]
+    matches: MatchReport | None
+    """None without a watch list."""
+    extras: list[ExtraColumn] | None
+    """None unless the request asks for extra fields."""
+    warnings: list[str]
+    """The extra fields that the request names and the batch cannot supply."""
+
+
 class AlertSelector:
     def __init__(
         self,
         alert_filter: AlertFilter,
         watchlist: OpenSelection | None = None,
         region: OpenSelection | None = None,
+        extra_names: tuple[str, ...] = (),
     ) -> None:
         self._filter = alert_filter
         self._watchlist = watchlist
         self._region = region
-        self.key = (alert_filter.text, *(part.digest if part else "" for part in (watchlist, region)))
+        self._extra_names = extra_names
+        requested = [ExtraOperand(name) for name in extra_names if name != ALL_FIELDS]
+        self._extra_operands = list(dict.fromkeys(alert_filter.extra_operands + requested))
+        self.key = (
+            alert_filter.text,
+            *(part.digest if part else "" for part in (watchlist, region)),
+            *extra_names,
+        )
         """Selectors with equal keys give equal results."""
 
-    def select_alerts(self, columns: AlertColumns) -> Steps[tuple[NDArray[np.intp], MatchReport | None]]:
+    def select_alerts(self, columns: AlertColumns) -> Steps[SelectedAlerts]:
+        indexes, matches = yield from self._match_alerts(columns)
+        extras = (yield from columns.extras.select_columns(self._extra_names)) if self._extra_names else None
+        problems = (operand.describe_problem(columns) for operand in self._extra_operands)
+        return SelectedAlerts(indexes, matches, extras, list(dict.fromkeys(filter(None, problems))))
+
+    def _match_alerts(self, columns: AlertColumns) -> Steps[tuple[NDArray[np.intp], MatchReport | None]]:
         """Return the indexes of the alerts that pass, and their matches if there is a watch list."""
         indexes = yield from self._filter.evaluate_in_steps(columns)
         if self._watchlist is None and self._region is None:
