@@ -19,18 +19,21 @@ STANDIN_INTERVAL = 100
 _REPLACEMENT_COUNT = 3
 _THREAD_COUNT = 4
 _DISTURBANCE_INTERVAL = 7
+_LARGE_FILES_INTERVAL = 19
 _DELAYS_S = (4.0, 36.0, 36.0)
 """The audit's shortened deadline and the 30 s seal timeout of release 0.3.0 lie between the two values."""
 _OUTAGE_DETECTION_S = 4.0
 _NEW_FIELD_IMAGE_COUNT = 4
 
-_TINY_FIELD, _STANDIN_FIELD, _MANY_FILES_FIELD, _NEW_FIELD = range(4)
+_TINY_FIELD, _STANDIN_FIELD, _MANY_FILES_FIELD, _NEW_FIELD, _LARGE_FILES_FIELD = range(5)
 _FIELD_PROFILES = (
     PROFILES["tiny"],
     PROFILES["standin"],
     # A client uploads a few files at a time, so a signal finds this frame half uploaded.
     SkyProfile(36, 200, 360, star_count=15, frame_bytes=3_120_000, pixel_noise=5000.0),
     PROFILES["tiny"],
+    # Files of 5 MB cross a link in several chunks, and relays write them with direct I/O.
+    SkyProfile(2, 1600, 100, star_count=300, frame_bytes=10_240_000, pixel_noise=8500.0),
 )
 
 
@@ -110,6 +113,8 @@ def plan_images(seed: int, image_count: int, cadence_s: float, standin_interval:
             plans.append(ImagePlan(key, _STANDIN_FIELD, IngestMethod.SEVERAL_HOSTS))
         elif index % _DISTURBANCE_INTERVAL == 0:
             plans.append(ImagePlan(key, _MANY_FILES_FIELD, *next(cases), rng.choice(_DELAYS_S)))
+        elif index % _LARGE_FILES_INTERVAL == 0:
+            plans.append(ImagePlan(key, _LARGE_FILES_FIELD, IngestMethod.PYTHON))
         else:
             plans.append(ImagePlan(key, _TINY_FIELD, method))
     return plans
