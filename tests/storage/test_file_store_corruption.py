@@ -113,6 +113,20 @@ async def test_truncated_file_is_not_reported_as_held(open_store):
     assert not store.claims.stored
 
 
+@pytest.mark.parametrize(("first_range", "second_range"), [((0, 2), (2, 4)), ((2, 4), (0, 2))])
+async def test_truncated_partial_file_is_not_completed_from_hashed_buffers(
+    open_store, tmp_path, first_range, second_range
+):
+    store, sample = await open_store(), SampleFile()
+    await store.write_chunk(*sample.create_chunk(*first_range))
+    (path,) = (tmp_path / "partial").iterdir()
+    path.write_bytes(b"")
+    custody = await store.write_chunk(*sample.create_chunk(*second_range))
+    assert list(custody.blocks) == list(range(*second_range))
+    assert (await store.write_chunk(*sample.create_chunk(*first_range))).is_complete
+    assert await read_content(store, sample) == sample.content
+
+
 async def test_file_deleted_while_running_is_detected_without_a_query(open_store):
     store = await open_store()
     samples, manifest = await store_image(store)

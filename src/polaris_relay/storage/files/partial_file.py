@@ -58,7 +58,8 @@ class PartialFile:
         self._blocks_in_flight = EMPTY_RANGES
         self._write_mutex = threading.Lock()
         """A second writer sleeps here. In the kernel it would spin on the inode's lock."""
-        self._has_failed_write = False
+        self._needs_verification = False
+        """Set when the device may lack bytes that were hashed: after a failed write or a truncation."""
         self._hasher = blake3()
         self._hashed_bytes = 0
         self._is_hashing = False
@@ -87,7 +88,7 @@ class PartialFile:
                 written_sizes = self._write_and_sync(descriptor, missing, writes)
             self.blocks |= missing
         except OSError:
-            self._has_failed_write = True
+            self._needs_verification = True
             raise
         finally:
             self._blocks_in_flight -= missing
@@ -114,10 +115,10 @@ class PartialFile:
         while self.has_all_blocks and not self.is_closed:
             if self._is_hashing:
                 self.lock.wait()
-            elif self._has_failed_write:
+            elif self._needs_verification:
                 # A failed sync can leave pages that are clean in the cache and absent from the device.
                 self.verify_blocks()
-                self._has_failed_write = False
+                self._needs_verification = False
             elif self._hashed_bytes < self.file.size:
                 self._hash_prefix()
             else:
@@ -158,6 +159,8 @@ class PartialFile:
         needs_record = self._is_durable and len(blocks) < self.file.block_count
         sizes = []
         with self._write_mutex:
+            if self._is_durable and self.blocks and os.fstat(descriptor).st_size <= self._table_offset:
+                self._needs_verification = True
             for chunk, data in writes:
                 sizes.append(self._write_blocks(descriptor, blocks & chunk.blocks, chunk, data, needs_record))
                 blocks -= chunk.blocks
