@@ -118,3 +118,6 @@ its cause is not established. Preallocation was not tried, since there was nothi
 The re-execution with `PYTHONMALLOC=malloc`, interning, `GLIBC_TUNABLES`, `mallopt`, the trimming thread, `MADV_REMOVE` and worker
 recycling served a growth limit of 16 MiB, which is withdrawn. What remains has a measurement: the cycle collector's schedule
 ([memory-growth.md](memory-growth.md)), and a worker's retention of its heap between jobs, which it releases after 120 s of idleness.
+
+Without them, the resident memory of a relay over 700 images of 24 files of 320 kB was 92 to 94 MiB after 50 images, 98 to 102 after
+500, and 99 to 102 after 700. That is a plateau over minutes. Two whole nights were not run.

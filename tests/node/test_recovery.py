@@ -21,6 +21,7 @@ from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.records import decode_record
 from polaris_relay.runtime.tasks import TaskSet
+from polaris_relay.storage.files.chunk_cache import BLOCK_TIMEOUT_S
 from polaris_relay.testbed.network.conditions import LinkChange
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 
@@ -224,6 +225,7 @@ async def test_corruption_of_the_only_copy_fails_one_detector_and_is_never_repor
 
     await wait_until(is_summit_isolated)
     await observatory.ingest_image("image")
+    await asyncio.sleep(BLOCK_TIMEOUT_S)  # Until then the summit would forward its intact copy in memory.
     corrupt_file(observatory.list_copies("summit", "image")[0])
     await observatory.set_links(["summit-base"], "up")
     results = (await observatory.wait_for_batch("main", "image")).decode_batch().results

@@ -12,6 +12,7 @@ from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.model.api import CopyState
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.storage.files.chunk_cache import BLOCK_TIMEOUT_S
 from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
@@ -126,6 +127,7 @@ async def test_full_archive_is_not_sent_a_refused_file_again(site):
 async def test_status_names_a_file_that_no_site_has(site):
     await site.cluster.kill_nodes("base-relay-0")
     await site.ingest_image("damaged", file_count=3)
+    await asyncio.sleep(BLOCK_TIMEOUT_S)  # Until then the summit would forward its intact copy in memory.
     (site.get_directory("summit", "damaged") / "1.dat").write_bytes(b"other bytes")
     await site.cluster.start_nodes("base-relay-0")
     for name in ("summit", "main"):

@@ -64,12 +64,12 @@ class ChunkCache:
 
     def take_parts(self, key: Hashable, start_block: int, stop_block: int) -> list[ChunkData]:
         """Return the consecutive cached parts from `start_block` on. They may end before `stop_block`."""
-        parts, next_block = [], start_block
+        parts, next_block, now = [], start_block, time.monotonic()
         with self._mutex:
             entries = sorted(self._entries.get(key, ()), key=lambda entry: entry.unread_block)
             for entry in entries:
                 end_block = min(entry.stop_block, stop_block)
-                if entry.unread_block <= next_block < end_block:
+                if entry.unread_block <= next_block < end_block and entry.expiry_time > now:
                     parts.append(entry.get_blocks(next_block, end_block))
                     next_block = end_block
                 if max(entry.unread_block, start_block) < end_block <= next_block:
