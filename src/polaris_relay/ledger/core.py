@@ -125,6 +125,8 @@ class LedgerCore:
                 self._handle_publication_message(envelope, now)
 
     def handle_view(self, view: NetworkView, now: float) -> None:
+        if view.has_new_route(self.state.view):
+            self.state.inventories.expire_heartbeats()
         self.state.view = view
         self.state.holdings.handle_view(view, now)
         self.publisher.handle_view(view, now)

@@ -30,6 +30,7 @@ class _Peer:
 
     site: str
     inventory: Inventory = field(default_factory=Inventory)
+    incarnation: bytes | None = None
     received: tuple[bytes, int] | None = None
     acknowledged: tuple[bytes, int] | None = None
     expiry_time: float = -math.inf
@@ -93,6 +94,9 @@ class InventoryExchange:
         known_version = peer.received[1] if peer.received and peer.received[0] == update.incarnation else -1
         if update.version < known_version:
             return
+        if update.incarnation != peer.incarnation:
+            # A new process needs this inventory, and learns from the reply which one this ledger has.
+            peer.incarnation, peer.next_heartbeat_time = update.incarnation, now
         peer.acknowledged = update.acknowledged
         if (inventory := update.inventory) is not None and update.base_version <= max(known_version, 0):
             if update.base_version:
@@ -108,6 +112,11 @@ class InventoryExchange:
 
     def handle_acknowledgement(self, ledger: str, message: InventoryAcknowledgement) -> None:
         self._peers[ledger].acknowledged = message.acknowledged
+
+    def expire_heartbeats(self) -> None:
+        """Make every heartbeat due, because the last ones may have had no route."""
+        for peer in self._peers.values():
+            peer.next_heartbeat_time = -math.inf
 
     def publish_inventory(self, inventory: Inventory, recipients: list[str], now: float) -> None:
         """Send `inventory` to `recipients` if it has changed, else a heartbeat when one is due."""

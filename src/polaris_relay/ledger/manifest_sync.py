@@ -28,6 +28,8 @@ class ManifestSync:
         self._timeout_count = 0
         self._complete_time = -math.inf
         """When no node last offered an unknown manifest."""
+        self._complete_sites: list[str] = []
+        """The sites that were reachable then. What another site offers is a backlog, which nobody pushes."""
 
     def push_manifest(self, manifest: Manifest, now: float) -> None:
         """Send a manifest that this ledger has sealed to its siblings, and to one ledger of each site."""
@@ -69,11 +71,11 @@ class ManifestSync:
         self._timeout_count = self._timeout_count + 1 if outstanding else 0
         self._requested = EMPTY_SEQUENCES
         if not (offers := self._list_offers()):
-            self._complete_time = now
+            self._complete_time, self._complete_sites = now, self._state.inventories.reachable_sites
             return
         source, offered = offers[self._timeout_count % len(offers)]
-        is_remote = self._state.config.nodes[source].site != self._state.site
-        if is_remote and now < self._complete_time + PUSH_GRACE_S:
+        may_be_pushed = self._state.config.nodes[source].site in self._complete_sites
+        if may_be_pushed and now < self._complete_time + PUSH_GRACE_S:
             return
         # References come first, because ingest and processing wait for them. Then the newest images.
         references = offered & (self._state.distributed | find_unmerged_references(self._state))

@@ -73,6 +73,10 @@ class NetworkView(msgspec.Struct, frozen=True):
     def responsive_peers(self) -> frozenset[str]:
         return self.live_peers - self.stalled_peers
 
+    def has_new_route(self, previous: "NetworkView") -> bool:
+        """Return whether a peer or a link is live that is not in `previous`."""
+        return bool(self.live_peers - previous.live_peers or self.live_links.keys() - previous.live_links)
+
     def exclude_stalled_links(self) -> "NetworkView":
         links = {name: link for name, link in self.live_links.items() if not link.is_stalled}
         return NetworkView(self.live_peers, links, self.stalled_peers)

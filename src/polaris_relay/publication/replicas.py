@@ -43,6 +43,7 @@ class ReplicaMonitor:
         self._reports: dict[str, _Report] = {}
         self._live_ledgers: dict[str, list[str]] = {site: [] for site in config.sites}
         self._live_ledgers[self.site] = [node_name]
+        self._view = self.peers.view
         self._heartbeat: VoterHeartbeat | None = None
         self._heartbeat_time = self._tick_time = self._election_time = -math.inf
 
@@ -99,7 +100,8 @@ class ReplicaMonitor:
             if site != self.site:
                 self._live_ledgers[site] = self._list_remote_ledgers(site, now)
         heartbeat = self._create_heartbeat(live_siblings)
-        if heartbeat != self._heartbeat or now >= self._heartbeat_time:
+        has_new_route, self._view = self.peers.view.has_new_route(self._view), self.peers.view
+        if heartbeat != self._heartbeat or now >= self._heartbeat_time or has_new_route:
             self._heartbeat, self._heartbeat_time = heartbeat, now + timeout_s / HEARTBEATS_PER_TIMEOUT
             for site in self._ledgers if self.is_active else [self.site]:
                 for ledger in self._ledgers[site]:

@@ -200,6 +200,7 @@ class IngestCore:
     def _open_submission(self, submission: Submission, now: float) -> None:
         key = submission.object_key
         open_object = self._open_objects.add_submission(submission, now)
+        open_object.declaration_time = now
         open_object.record_progress(now)
         self._open_objects.send_query(open_object, now)
         timeline = self._state.timeline

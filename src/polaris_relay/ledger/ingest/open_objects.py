@@ -41,6 +41,8 @@ class OpenObject:
     """The current report of each answering relay."""
     query_time: float = -math.inf
     """When the relays were last queried."""
+    declaration_time: float = -math.inf
+    """When a client last opened a submission at this process."""
     has_unsaved_changes: bool = False
     check_time: float = -math.inf
     """When the sealer next decides whether to seal."""

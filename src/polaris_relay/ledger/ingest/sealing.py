@@ -69,7 +69,7 @@ class Sealer:
                 self._open_objects.close_object(open_object)
             return None
         open_object.due_time = now if open_object.due_time is None else open_object.due_time
-        if now < (turn_time := self._compute_turn_time(submission, open_object.due_time)):
+        if now < (turn_time := self._compute_turn_time(open_object, submission, open_object.due_time)):
             open_object.check_time = min(open_object.check_time, turn_time)
             return None
         if self._open_objects.refresh_contents(open_object.key):
@@ -97,13 +97,14 @@ class Sealer:
             or (is_deadline_near and 2 * file_count > declared_count and not submission.was_declared_late)
         )
 
-    def _compute_turn_time(self, submission: Submission, due_time: float) -> float:
-        """After a start or a pause, this replica first waits to hear whether another has sealed."""
+    def _compute_turn_time(self, open_object: OpenObject, submission: Submission, due_time: float) -> float:
+        """After a start or a pause, this replica waits to hear whether another has sealed an older object."""
         node_name, peers = self._state.node_name, self._state.view.responsive_peers
         ledgers = [name for name in self._ledgers if name == node_name or name in peers]
         ledgers.sort(key=lambda name: name != submission.declaring_ledger)
         has_just_resumed = len(self._ledgers) > 1 and self._resume_time > due_time - STALL_TIMEOUT_S
-        turn_count = ledgers.index(node_name) + has_just_resumed
+        is_declared_since = open_object.declaration_time > self._resume_time
+        turn_count = ledgers.index(node_name) + (has_just_resumed and not is_declared_since)
         if turn_count and self._state.find_unknown_manifests():
             turn_count += _CATCH_UP_TURN_COUNT
         return due_time + TAKEOVER_DELAY_S * turn_count
