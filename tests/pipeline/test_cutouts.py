@@ -6,7 +6,8 @@ import pytest
 from astropy.io import fits
 from astropy.wcs import WCS
 
-from polaris_relay.pipeline.cutout_format import CutoutPosition, encode_cutout, render_png
+from polaris_relay.pipeline.cutout_format import encode_cutout, render_png
+from polaris_relay.pipeline.cutout_types import CutoutPosition
 from polaris_relay.pipeline.jobs import FailureKind
 from tests.pipeline.frames import TANGENT_WCS, process_files, render_gaussians, write_pair
 

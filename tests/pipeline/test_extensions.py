@@ -13,7 +13,7 @@ from polaris_relay.ledger.ingest.pairing import assign_files
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, FileEntry
-from polaris_relay.pipeline.cutout_format import CutoutPosition
+from polaris_relay.pipeline.cutout_types import CutoutPosition
 from polaris_relay.pipeline.detection import run_pipeline
 from polaris_relay.pipeline.inputs import open_file_pair
 from polaris_relay.pipeline.jobs import Job

@@ -17,7 +17,7 @@ from astropy.io import fits
 
 from polaris_relay.model.batch import DETECTION_FIELDS, DetectorStatus
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
-from polaris_relay.pipeline.cutout_format import CutoutPosition
+from polaris_relay.pipeline.cutout_types import CutoutPosition
 from polaris_relay.pipeline.pool import (
     MAX_ATTEMPTS,
     MAX_CRASHED_EXTENSIONS,

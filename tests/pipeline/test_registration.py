@@ -11,7 +11,7 @@ import pytest
 from astropy.io import fits
 from astropy.wcs import WCS
 
-from polaris_relay.pipeline.cutout_format import CutoutPosition
+from polaris_relay.pipeline.cutout_types import CutoutPosition
 from polaris_relay.pipeline.inputs import open_file_pair
 from polaris_relay.pipeline.jobs import FailureKind
 from polaris_subtraction.registration import register_reference, search

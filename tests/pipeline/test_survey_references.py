@@ -8,7 +8,7 @@ from astropy.io import fits
 from scipy import ndimage, signal
 
 from polaris_relay.model.alert_values import get_column
-from polaris_relay.pipeline.cutout_format import CutoutPosition
+from polaris_relay.pipeline.cutout_types import CutoutPosition
 from polaris_relay.pipeline.detection import run_pipeline
 from polaris_relay.pipeline.inputs import open_file_pair
 from polaris_relay.pipeline.plugin import Detections

@@ -7,7 +7,7 @@ from polaris_relay.model.custody_messages import Urgency
 from polaris_relay.model.errors import InvalidInputError, PolarisError
 from polaris_relay.model.gateway_messages import CutoutFiles, CutoutReply, CutoutRequest
 from polaris_relay.model.network import Envelope, Message, Priority
-from polaris_relay.pipeline.cutout_format import CutoutPosition
+from polaris_relay.pipeline.cutout_types import CutoutPosition
 from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.file_store import FileStore

@@ -4,7 +4,6 @@ import struct
 import zlib
 from collections.abc import Mapping
 
-import msgspec
 import numpy as np
 
 from polaris_relay.model.fits_header import CardValue, format_hdu, parse_header
@@ -12,23 +11,6 @@ from polaris_relay.pipeline.plugin import Pixels
 
 CUTOUT_SIDE_PIXELS = 75
 """Three FITS files of this size total 77,760 bytes, about the size of a Rubin alert packet."""
-MAX_CUTOUTS_PER_CALL = 512
-"""Keeps a reply at 40 MB."""
-
-
-class CutoutPosition(msgspec.Struct, frozen=True, array_like=True):
-    extension_index: int
-    """Index among the file's numbered HDUs, as in `DetectorResult.extension_counts`."""
-    x: float
-    y: float
-
-
-class Cutouts(msgspec.Struct, frozen=True, array_like=True):
-    """Three float32 FITS files, centered on the pixel nearest to the alert. NaN outside the detector."""
-
-    science: bytes
-    reference: bytes
-    difference: bytes
 
 
 def encode_cutout(pixels: Pixels, cards: Mapping[str, CardValue]) -> bytes:

@@ -8,7 +8,8 @@ from numpy.typing import NDArray
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.fits_header import CardValue
 from polaris_relay.pipeline.builtin import StampCutter
-from polaris_relay.pipeline.cutout_format import CUTOUT_SIDE_PIXELS, CutoutPosition, Cutouts, encode_cutout
+from polaris_relay.pipeline.cutout_format import CUTOUT_SIDE_PIXELS, encode_cutout
+from polaris_relay.pipeline.cutout_types import CutoutPosition, Cutouts
 from polaris_relay.pipeline.fits.calibration import (
     MAX_WCS_DISAGREEMENT_ARCSECONDS,
     compute_separations_arcseconds,

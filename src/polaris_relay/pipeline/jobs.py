@@ -15,7 +15,7 @@ from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.manifest import DetectorTask
-from polaris_relay.pipeline.cutout_format import CutoutPosition, Cutouts
+from polaris_relay.pipeline.cutout_types import CutoutPosition, Cutouts
 
 FRAME_LENGTH = struct.Struct("<I")
 FORK_SERVER_READY = b"\0"

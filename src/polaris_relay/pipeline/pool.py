@@ -1,4 +1,4 @@
-"""The pool of pipeline workers of one relay. This module imports neither astropy nor numba.
+"""The pool of pipeline workers of one relay. This module does not import numpy.
 
 Invariants:
 - A worker is idle or runs exactly one job. No worker is idle while a job is queued.
@@ -13,6 +13,7 @@ import itertools
 import logging
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -20,12 +21,14 @@ from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.manifest import DetectorTask
-from polaris_relay.pipeline.cutout_format import MAX_CUTOUTS_PER_CALL, CutoutPosition, Cutouts
+from polaris_relay.pipeline.cutout_types import MAX_CUTOUTS_PER_CALL, CutoutPosition, Cutouts
 from polaris_relay.pipeline.jobs import CorruptInputError, FailureKind, Job, Reply
-from polaris_relay.pipeline.plugin import Parameters
 from polaris_relay.pipeline.processes import ForkServer, WorkerProcess
 from polaris_relay.pipeline.registry import BUILTIN_PIPELINE_ID, list_pipeline_ids
 from polaris_relay.runtime.tasks import TaskSet
+
+if TYPE_CHECKING:
+    from polaris_relay.pipeline.plugin import Parameters
 
 __all__ = ["CorruptInputError", "WorkerPool"]
 
@@ -53,7 +56,7 @@ class WorkerPool:
     def __init__(
         self,
         worker_count: int,
-        parameters_by_pipeline_id: Mapping[str, Parameters],
+        parameters_by_pipeline_id: Mapping[str, "Parameters"],
         keywords: KeywordMap = COMMON_KEYWORDS,
     ) -> None:
         self._keywords = keywords
