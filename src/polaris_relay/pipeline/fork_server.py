@@ -80,6 +80,7 @@ def main() -> None:
     # astropy warns about each non-standard card of each file.
     warnings.simplefilter("ignore")
     control = socket.socket(fileno=sys.stdin.fileno())
+    gc.disable()  # Collections would take a sixth of the start, and free almost nothing.
     try:
         serve_jobs = _load_worker_code()
     except Exception as error:
@@ -87,6 +88,7 @@ def main() -> None:
         sys.exit(1)
     # Collections in a worker would otherwise copy every page that holds an imported object.
     gc.freeze()
+    gc.enable()
     with contextlib.suppress(ConnectionError):
         control.sendall(FORK_SERVER_READY)
         _serve_fork_requests(control, serve_jobs)
