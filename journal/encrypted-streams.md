@@ -125,3 +125,6 @@ interpreter lock, in a flat profile of 1,000 calls a chunk on the loop. That bou
 | 8 to 16 uploads for each relay instead of 4 | No effect beyond the noise. |
 
 A third of the client's CPU is reading each file twice from the page cache, for the hash and for the upload.
+
+The whole 6 GB were saved after 19.7 and 29.7 s at load averages of 65 and 86, with `base` at 2.7 and 2.9 core-s/GB and `main` at 2.0 and 2.7.
+Each relay got less than one core then. The time on an idle machine was not measured for this entry.
