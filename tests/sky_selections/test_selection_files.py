@@ -46,6 +46,7 @@ def test_table_formats_keep_units(tmp_path, suffix):
             "comment.csv",
             "# targets\nname, ra, dec, radius_deg\nM 31, 10.5, 41.25, 0.05\n007, 359.5, -0.5, 0.5\n",
         ),
+        ("commented.csv", "# a, b\n#name,ra,dec,radius_deg\nM 31,10.5,41.25,0.05\n007,359.5,-0.5,0.5"),
         ("colons.csv", "id,ra,dec,radius_deg\nM 31,00:42:00,+41:15:00,0.05\n007,23 58 00.0,-00 30 00,0.5\n"),
         (
             "letters.txt",
@@ -98,6 +99,12 @@ def test_ambiguous_or_invalid_watchlist_names_the_cause(tmp_path, text, message)
     (path := tmp_path / "list.csv").write_text(text)
     with pytest.raises(InvalidInputError, match=message):
         read_watchlist(path)
+
+
+def test_watchlist_is_no_region(tmp_path):
+    (path := tmp_path / "list.csv").write_text("name,ra,dec\na,1,2")
+    with pytest.raises(InvalidInputError, match="expected a FITS file, or a MOC"):
+        read_region(path)
 
 
 @pytest.mark.parametrize("read_file", [read_watchlist, read_region])

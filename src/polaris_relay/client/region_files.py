@@ -46,7 +46,10 @@ def _read_file(path: Path) -> Any:
         content = stream.read()
     if not content.startswith(b"SIMPLE"):
         text = content.decode("utf-8-sig").strip()
-        return MOC.from_string(text, "json" if text.startswith("{") else "ascii")
+        try:
+            return MOC.from_string(text, "json" if text.startswith("{") else "ascii")
+        except OSError as error:
+            raise InvalidInputError(f"expected a FITS file, or a MOC as JSON or text: {error}") from error
     hdu = next((hdu for hdu in fits.open(io.BytesIO(content)) if isinstance(hdu, fits.BinTableHDU)), None)
     if hdu is None:
         raise InvalidInputError("expected a MOC or a HEALPix sky map, but the FITS file has no table")

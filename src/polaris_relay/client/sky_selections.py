@@ -13,6 +13,8 @@ if TYPE_CHECKING:
     from astropy.table import Table
     from mocpy import MOC
 
+_EXTRA_MODULES = ("astropy", "cdshealpix", "mocpy", "numpy")
+
 
 def read_watchlist(
     source: "str | Path | Table",
@@ -58,7 +60,8 @@ def _convert_errors(description: str, source: Any) -> Iterator[Any]:
     try:
         yield source
     except ImportError as error:
-        raise PolarisError(f"cannot read {description}: {error}; install the extra `sky`") from error
+        advice = "; install the extra `sky`" if (error.name or "").partition(".")[0] in _EXTRA_MODULES else ""
+        raise PolarisError(f"cannot read {description}: {error}{advice}") from error
     except (OSError, EOFError, LookupError, TypeError, ValueError) as error:
         reason = getattr(error, "strerror", None) or str(error).strip().partition("\n")[0]
         raise InvalidInputError(f"invalid {description}: {reason}") from error

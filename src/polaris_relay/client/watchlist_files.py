@@ -89,8 +89,8 @@ def _read_table(path: Path, columns: Mapping[str, str]) -> Table:
     options: dict[str, Any] = {"format": formats[0].removeprefix("ascii.")} if formats else {}
     if text.startswith(_ECSV_SIGNATURE):
         return ascii_tables.read(text, format="ecsv")
-    if options.get("format") == "csv":  # astropy's CSV reader knows no comments.
-        text = re.sub(r"\A(#.*\n)+", "", text)
+    if options.get("format") == "csv":
+        text = _remove_leading_comments(text)
     if not text.isascii():
         options["fast_reader"] = False
     table = ascii_tables.read(text, **options)
@@ -100,6 +100,14 @@ def _read_table(path: Path, columns: Mapping[str, str]) -> Table:
         options |= {"fast_reader": False, "converters": {name_column: str}}
         table[name_column] = ascii_tables.read(text, **options)[name_column]
     return table
+
+
+def _remove_leading_comments(text: str) -> str:
+    """astropy's CSV reader knows no comments. The last one is the header if a row with numbers follows it."""
+    if (match := re.match(r"(?:#(.*\n))+(.*)", text)) is None:
+        return text
+    has_numbers = re.search(r"(^|,)\s*[-+]?\d", match[2])
+    return text[match.start(1 if has_numbers and "," in match[1] else 2) :]
 
 
 def _normalize_name(name: str) -> str:
