@@ -50,8 +50,9 @@ async def fill_source_stores(directory: Path, plane_count: int, paths: dict[File
             async with write_slots:
                 await store.write_file(file, iterate_parts(file))
                 stored_path = await store.get_path(file)
-                stored_path.unlink()  # A link saves the space of one frame for each set of stores.
-                stored_path.hardlink_to(paths[file])
+                link_path = directory / f"{file.object_key.object_id}-{file.name}"
+                link_path.hardlink_to(paths[file])  # This saves the space of one frame for each design.
+                link_path.replace(stored_path)
 
         async with await FileStore.open(directory / str(index)) as store:
             await asyncio.gather(
