@@ -94,12 +94,8 @@ async def measure_relays(paths: list[Path], directory: Path) -> Figures:
             role: (read_cpu_time(pid) - start_cpu_times[role]) / sum_gigabytes(paths)
             for role, pid in pids.items()
         }
-    await asyncio.gather(
-        *(
-            asyncio.to_thread(check_stored_files, cluster, site, image_id, paths)
-            for site in SITE_BY_ROLE.values()
-        )
-    )
+    for site in SITE_BY_ROLE.values():
+        check_stored_files(cluster, site, image_id, paths)
     return figures | {"wall_s": wall_s}
 
 
@@ -152,7 +148,9 @@ def compare_movers(
     for _ in range(repeat_count):
         for name, measure_mover in movers.items():
             run_directory = Path(tempfile.mkdtemp(dir=directory))
-            for figure, value in measure_mover(run_directory).items():
+            run_figures = measure_mover(run_directory)
+            print(name, run_figures, file=sys.stderr)
+            for figure, value in run_figures.items():
                 values[name][figure].append(value)
             shutil.rmtree(run_directory)
     for name, figures in values.items():

@@ -14,7 +14,6 @@ import tempfile
 import threading
 import time
 from collections.abc import AsyncIterator
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -129,10 +128,9 @@ def measure_design(
             process.join()
     copies = list(directory.rglob("measured/*.fits*"))
     sources = {path.name: path for path in frame.values()}
-    with ThreadPoolExecutor(8) as executor:
-        matches = executor.map(lambda copy: filecmp.cmp(copy, sources[copy.name], shallow=False), copies)
-        if (match_count := sum(matches)) != 2 * len(frame):
-            raise AssertionError(f"wrong number of intact copies: expected={2 * len(frame)} {match_count=}")
+    match_count = sum(filecmp.cmp(copy, sources[copy.name], shallow=False) for copy in copies)
+    if match_count != 2 * len(frame):
+        raise AssertionError(f"wrong number of intact copies: expected={2 * len(frame)} {match_count=}")
     return figures | {"wall_s": wall_s, "idle_gb": idle_bytes / 1e9, "peak_gb": max(memory_samples) / 1e9}
 
 
