@@ -37,3 +37,24 @@ digests at all four sites.
 
 On these disks any fsync also saves all earlier creates and renames, and no 4 KiB block is ever half written. A missing
 directory sync or a torn block would not have been caught here.
+
+## With three ledgers a site, under load
+
+Commit c15569b on 51 machines: seven relays a site, three of them with a ledger, twelve gateways and 5,000 subscribers. The
+data directories and `credentials/membership/` were on the disks that drop unsynced writes. 170 images of 60 MB arrived 1.15 s
+apart. One run, with one cut of each kind:
+
+| Power cut | Off for | First batch after the processes started | Slowest image, to its last subscriber |
+| --- | --- | --- | --- |
+| The first host of `base`, with a ledger and a relay | 10 s | Publishing never stopped | 4.8 s, a crowded image just after the restart |
+| All of `summit` | 5 s | 5.8 s (target 4 s) | 17.8 s |
+| All of `base`, with its gateways | 10 s | 7.0 s (target 4 s) | 21.5 s |
+| All of `main`, with its gateways | 8 s | `base` published meanwhile | 3.1 s |
+
+Every subscriber received every batch once, and all 680 copies verified. The disks were not hashed before the restarts, so
+unlike the runs above this one would not notice a lost file that another site replaced.
+
+After the summit's cut, the one camera process uploaded the waiting images out of order, and needed 15 s to catch up. After that of
+`base`, the first image's files were complete 3.5 s after the start, and processed 3 s later. `base` then still waited up to 3 s for
+`main`, which was receiving the same backlog. With five relays a site and earlier commits, the first batch took
+[11 to 16 s](bulk-pause.md).
