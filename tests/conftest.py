@@ -63,3 +63,6 @@ def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
         path = item.path.relative_to(TESTS_DIRECTORY).as_posix()
         if path.startswith(SLOW_PATHS) or SLOW_FIXTURES.intersection(item.fixturenames):
             item.add_marker(pytest.mark.slow)
+    # The slow files start first, so that the workers finish together.
+    slow_paths = {item.path for item in items if item.get_closest_marker("slow")}
+    items.sort(key=lambda item: item.path not in slow_paths)
