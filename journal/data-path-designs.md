@@ -1,0 +1,71 @@
+# Worker processes or threads for the data path
+
+Release 0.3.0 passed every byte through one event loop in 16 kB TLS records, and then to a store process. Two replacements were built.
+
+- **A.** Share-nothing worker processes. Each owns its TLS streams and its files, and the event loop only decides.
+- **B.** Threads in the relay's process, with one AES-GCM call for each chunk ([encrypted-streams.md](encrypted-streams.md)).
+
+B is in the product. A was added in commit `ac6b75f`, and its last version is `benchmarks/designs/` in commit `d517b1b`.
+**B needs less CPU, but A finished sooner in every run.** CPU figures are core-seconds per GB.
+
+## Method
+
+One coordinator drives either design through a source, a forwarder and a receiver on loopback. It keeps 256 MiB in flight, and releases a chunk
+on a custody signal, which follows verification and sync. Both designs use the product's certificates, frames and `FileStore`, and eight
+streams a hop. A has eight workers a node, and a decoder that aligns payloads for direct I/O. Neither has retries, priorities, rate control or a
+ledger. The designs alternate, each run starts with an unmeasured frame, and every copy is compared with its source.
+
+```sh
+PYTHONPATH=benchmarks python benchmarks/designs/compare.py tls:8 gcm:0 --directory /dev/shm
+```
+
+All runs are on a RAM disk of a virtual machine with 32 cores. Memory is the forwarder's anonymous memory, with its workers'.
+
+| Frame and machine | Design | Forwarding | Receiving | Wall time, s | Peak memory, GB |
+| --- | --- | --- | --- | --- | --- |
+| 6 GB of 32 MB files, `ac6b75f`, load average 34 | A | 4.35, 3.80, 4.26 | 2.90, 2.59, 2.84 | 4.3, 7.9, 3.8 | 0.42 to 0.50 |
+| | B | 2.23, 3.25, 3.25 | 1.50, 2.01, 2.08 | 17.9, 10.2, 8.8 | 0.91 to 0.98 |
+| 1.3 GB of 32 MB files, `d517b1b`, load average 38 | A | 4.11, 4.06, 4.41 | 3.03, 2.82, 2.88 | 1.80, 0.97, 0.70 | 0.38 to 0.42 |
+| | B | 3.47, 3.32, 3.39 | 2.26, 2.11, 2.14 | 2.17, 1.71, 1.17 | 0.83 to 0.85 |
+| 60 MB of 320 kB files, `cbb9d24`, idle machine | A | 14.3, 10.4, 10.7 | 10.1, 8.0, 8.1 | 0.47, 0.13, 0.14 | 0.24 |
+| | B | 12.0, 9.6, 10.9 | 8.1, 6.3, 7.5 | 0.91, 0.49, 0.58 | 0.04 |
+| | Workers with AES-GCM | 12.5, 12.4, 13.7 | 8.3, 7.3, 8.0 | 0.25, 0.16, 0.20 | 0.24 |
+
+An idle node takes 0.19 GB with A and 0.02 GB with B. The 6 GB runs precede two changes to the store's threads.
+
+## Why B stays
+
+- For large files it needs a fifth to a quarter less CPU at both kinds of hop. The targets for a hop are CPU targets, and on a processing site those
+  cores are the pipeline's.
+- The product's B has everything that this A lacks. A worker would need its own share of the streams' priorities and pacing, of the disk's space
+  accounting and index, and of failure handling. Its files must also reach the same worker at every node, or cross between processes.
+- B hands pixels to the next hop and to the pipeline from one process's memory.
+
+## What B costs
+
+One interpreter lock limits a relay's rate. For small files, B's forwarder used about one core throughout (0.6 core-seconds in 0.5 to 0.6 s), and was four
+times slower than A. Workers with AES-GCM were almost as fast as A, so the processes make the difference, not the cipher. A link of 1 Gb/s needs
+0.5 s for that frame anyway, but a faster one would show the limit. For large files B took 1.2 to 1.8 times as long as A with the later store. Those runs were on a
+loaded machine, where A's 64 writing threads also get a larger share of the cores than B's 8, so the cause is not established.
+Several relays on one host are share-nothing processes already, and are the first thing to try where one relay's rate is the limit.
+
+## The product's hop
+
+`benchmarks/hop.py` at `cbb9d24`: 1.5 GB of 32 MB files, ext4, loopback, an idle machine with 32 cores, two alternating rounds. A third round, the first on that
+machine, exceeded its time limit of 100 s and printed nothing. The probe is a plain Python loop that only decrypts, hashes, writes, syncs, encrypts and sends.
+
+| Mover | Ingesting | Forwarding | Receiving | Wall time, s |
+| --- | --- | --- | --- | --- |
+| This release | 2.93, 2.66 | 3.23, 2.85 | 2.30, 1.95 | 3.0, 2.7 (three hops) |
+| 0.3.0 | 5.69, 5.27 | 5.39, 5.02 | 3.63, 3.40 | 5.1, 4.8 (three hops) |
+| MinIO, 16 parallel PUTs over TLS | | | 3.96, 3.96 | 0.9, 1.0 (one hop) |
+| Probe | | 2.11, 2.38 | 1.36, 1.52 | |
+
+Forwarding costs 1.53 and 1.20 times the probe's, against a target of 1.75. Receiving costs 0.58 and 0.49 of MinIO's, against a target of 0.5.
+Release 0.3.0 had been measured at 10 to 22 for forwarding, in clusters of four sites with emulated links. Here it costs 5.2, so the gain under equal
+conditions is a factor of 1.7, not 5.
+
+## Mistakes
+
+The comparison of the copies first ran in eight threads, whose 8 kB reads spent minutes passing the interpreter lock. That is the likely reason for the timeouts of
+the 6 GB runs on the idle machine, so the designs have no idle-machine figures for large files, and none on a disk.
