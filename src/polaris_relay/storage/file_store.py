@@ -170,6 +170,8 @@ class FileStore:
                     last_part = part
             if last_call is not None:
                 await asyncio.shield(last_call)
+            elif file.size < MIN_DIRECT_BYTES and await self._write_small_upload(file, last_part):
+                return
             last_call = self._pools.submit_call(pool, upload.finish_file, last_part)
             await asyncio.shield(last_call)
         except BaseException:
@@ -242,6 +244,17 @@ class FileStore:
         files = list(files)
         self._cache.remove_keys(files)
         await self._pools.submit_call(PoolName.QUERY, shares.delete_files, self._store, files, evicted)
+
+    async def _write_small_upload(self, file: FileKey, content: Buffer) -> bool:
+        """Store `file` in a batch. Returns False if it is invalid or known, or if the batch failed."""
+        return await self._pools.submit_item(
+            PoolName.URGENT_WRITE,
+            self._small_files.write_uploads,
+            (file, content),
+            payload_bytes=file.size,
+            max_running_count=_SMALL_FILE_THREADS,
+            order=0.0,
+        )
 
     async def _abort_upload(self, upload: Upload, last_call: "asyncio.Future[None]") -> None:
         with contextlib.suppress(PolarisError):

@@ -8,7 +8,7 @@ import contextlib
 import logging
 import sqlite3
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from polaris_relay.model.errors import RetryableError
@@ -22,6 +22,8 @@ LogEntry = tuple[bytes, FileKey]
 
 MAX_ENTRY_COUNT = 200_000
 """A night's files. A client uploads a file again if its entry is dropped before it is sealed."""
+_ROWS_PER_STATEMENT = 32
+"""Each statement releases the interpreter lock several times, whatever its number of rows."""
 _SCHEMA_VERSION = 1
 _SCHEMA = """
 CREATE TABLE uploads (
@@ -44,12 +46,17 @@ class UploadLog:
         if self._database is not None:
             self._database.close()
 
-    def add_entries(self, entries: Iterable[LogEntry]) -> None:
+    def add_entries(self, entries: Sequence[LogEntry]) -> None:
         """Return when `entries` are durable."""
         with self._open_database() as database:
-            for submission_id, file in entries:
-                row = (str(file.object_key), submission_id, file.name, file.size, file.digest)
-                database.write("INSERT OR IGNORE INTO uploads VALUES (?, ?, ?, ?, ?)", row)
+            for start in range(0, len(entries), _ROWS_PER_STATEMENT):
+                rows = [
+                    (str(file.object_key), submission_id, file.name, file.size, file.digest)
+                    for submission_id, file in entries[start : start + _ROWS_PER_STATEMENT]
+                ]
+                placeholders = ", ".join(["(?, ?, ?, ?, ?)"] * len(rows))
+                values = [value for row in rows for value in row]
+                database.write(f"INSERT OR IGNORE INTO uploads VALUES {placeholders}", values)
             statement = "DELETE FROM uploads WHERE rowid <= (SELECT max(rowid) FROM uploads) - ?"
             database.write(statement, (MAX_ENTRY_COUNT,))
             database.commit()

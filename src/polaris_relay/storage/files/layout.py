@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from polaris_relay.model.durable import create_directory
+from polaris_relay.model.durable import TEMPORARY_SUFFIX, create_directory
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.sequence import SequenceNumber
 
@@ -85,8 +85,10 @@ class StoreLayout:
         """Return the primary path of `file`, or the one used while other bytes occupy the primary path."""
         return _create_file_path(self.root, file, is_alternate)
 
-    def get_partial_path(self, file: FileKey) -> Path:
-        return self.partial_directory / format_partial_name(file)
+    def get_partial_path(self, file: FileKey, *, is_temporary: bool = False) -> Path:
+        """The next start deletes a file at the path with `is_temporary`, and recovers one at the other."""
+        suffix = TEMPORARY_SUFFIX if is_temporary else ""
+        return self.partial_directory / f"{format_partial_name(file)}{suffix}"
 
     def get_manifest_path(self, sequence: SequenceNumber) -> Path:
         group = sequence.counter // _MANIFESTS_PER_DIRECTORY

@@ -1,7 +1,9 @@
 """One attempt to ingest a file. Its temporary name is unique, so its clean-up cannot affect a retry."""
 
 import contextlib
+import functools
 import secrets
+from pathlib import Path
 
 from polaris_relay.model import durable
 from polaris_relay.model.block_digests import Buffer
@@ -20,12 +22,16 @@ class Upload:
     def __init__(self, store: ChunkStore, file: FileKey) -> None:
         self._store = store
         self._file = file
-        self._path = store.layout.partial_directory / f"{secrets.token_hex(16)}{durable.TEMPORARY_SUFFIX}"
         self._hasher = FileHasher()
         self._descriptor: int | None = None
         """Stays None if the store already holds the file: the body is then only checked."""
         self._resources = contextlib.ExitStack()
         self._resources.callback(store.forwarding_cache.remove_keys, [self])
+
+    @functools.cached_property
+    def _path(self) -> Path:
+        """Created on first use, in a thread: `token_hex` would make the event loop release the GIL."""
+        return self._store.layout.partial_directory / f"{secrets.token_hex(16)}{durable.TEMPORARY_SUFFIX}"
 
     def finish_file(self, last_part: Buffer) -> None:
         """Append `last_part`, check the digest and make the file durable under its final name."""
