@@ -43,3 +43,17 @@ def test_query_for_a_bulk_file_is_refused_if_the_file_does_not_fit(free_bytes, a
     lookup.callback([FileCustody(file, EMPTY_RANGES)], 0.0)
     (answer,) = outbox.take_messages()
     assert answer.message == CustodySignal([FileCustody(file, EMPTY_RANGES, refusal=expected)], 1)
+
+
+def test_deferred_signals_share_one_message():
+    outbox, chunks = Outbox(), [SampleFile(name).create_chunk()[0] for name in ("a.fits", "b.fits")]
+    config = plan_cluster(ClusterOptions()).config
+    core = RelayCore(config, "archive-relay-0", SimpleNamespace(), [], outbox, random.Random(0))
+    custodies = [FileCustody(chunk.file, chunk.blocks) for chunk in chunks]
+    for chunk, custody in zip(chunks, custodies, strict=True):
+        core.handle_chunk_stored("main-relay-0", chunk, custody, 0.0, 0.0)
+        core.take_instructions(0.0, defers_file_messages=True)
+    assert not outbox.take_messages()
+    core.take_instructions(0.0)
+    signal, report = (item.message for item in outbox.take_messages())
+    assert (signal, report.files) == (CustodySignal(custodies), [chunk.file for chunk in chunks])

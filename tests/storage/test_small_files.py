@@ -5,6 +5,7 @@ import pytest
 
 from polaris_relay.model import durable
 from polaris_relay.model.custody_messages import Refusal
+from polaris_relay.model.errors import CorruptDataError, RetryableError
 from tests.storage.samples import SampleFile, read_content
 from tests.storage.test_file_store_write_failures import fail_system_calls
 
@@ -44,3 +45,37 @@ async def test_no_file_of_a_batch_is_held_after_a_failed_sync(open_store, system
         assert {custody.refusal for custody in await write_samples(store)} == {Refusal.STORAGE_FAILURE}
     assert {await read_content(store, sample) for sample in SAMPLES} == {None}
     assert all(custody.is_complete for custody in await write_samples(store))
+
+
+async def upload_contents(store, uploads):
+    """Upload each pair of a file and its content in one part, and return the type of each outcome."""
+
+    async def yield_part(content):
+        yield content
+
+    calls = (store.write_file(file, yield_part(content)) for file, content in uploads)
+    return [type(outcome) for outcome in await asyncio.gather(*calls, return_exceptions=True)]
+
+
+async def test_small_uploads_share_directory_syncs_and_are_checked_singly(open_store, monkeypatch, tmp_path):
+    store, sync_directory = await open_store(), Mock(wraps=durable.sync_directory)
+    monkeypatch.setattr(durable, "sync_directory", sync_directory)
+    samples = [*SAMPLES, SAMPLES[-1], SampleFile("99.bin", 500, seed=1)]
+    invalid = [(SAMPLES[-1].key, bytes(SAMPLES[-1].key.size)), (SampleFile(size=500).key, bytes(500))]
+    outcomes = await upload_contents(store, [(sample.key, sample.content) for sample in samples] + invalid)
+    assert outcomes == [type(None)] * len(samples) + [CorruptDataError] * len(invalid)
+    assert 0 < sync_directory.call_count < len(SAMPLES) / 2
+    assert not list((tmp_path / "partial").iterdir())
+    store = await open_store()
+    assert [await read_content(store, sample) for sample in samples] == [sample.content for sample in samples]
+    assert await read_content(store, SampleFile(size=500)) is None
+
+
+@pytest.mark.parametrize("system_call", ["fdatasync", "fsync"])
+async def test_no_small_upload_is_held_after_a_failed_sync(open_store, system_call):
+    store, uploads = await open_store(), [(sample.key, sample.content) for sample in SAMPLES]
+    await write_samples(store, [SampleFile()])
+    with fail_system_calls(system_call):
+        assert set(await upload_contents(store, uploads)) == {RetryableError}
+    assert {await read_content(store, sample) for sample in SAMPLES} == {None}
+    assert set(await upload_contents(store, uploads)) == {type(None)}

@@ -43,6 +43,8 @@ logger = logging.getLogger(__name__)
 
 TICK_INTERVAL_S = 0.1
 TELEMETRY_INTERVAL_S = 0.5
+_FILE_MESSAGE_INTERVAL_S = 0.02
+"""Minimum time between messages that list files. Chunks, pipeline runs and last results are not delayed."""
 
 
 class RelayDriver:
@@ -70,6 +72,7 @@ class RelayDriver:
         is_source = config.sites[config.nodes[node_name].site].role is SiteRole.SOURCE
         self.uploads = UploadService(config, node_name, store, self.mesh.send) if is_source else None
         self._has_output = asyncio.Event()
+        self._defers_file_messages = False
         self._unfinished_lookups: dict[Hashable, set[FileKey]] = defaultdict(set)
 
     def start(self) -> None:
@@ -152,12 +155,24 @@ class RelayDriver:
         """Runs once per event loop iteration at most, which coalesces the signals of a group commit."""
         while await self._has_output.wait():
             self._has_output.clear()
-            for instruction in self._core.take_instructions(time.monotonic()):
+            for instruction in self._core.take_instructions(
+                time.monotonic(), defers_file_messages=self._defers_file_messages
+            ):
                 self._tasks.create_task(self._run_instruction(instruction))
             for outgoing in self._outbox.take_messages():
                 self.mesh.send(outgoing.destination, outgoing.message, outgoing.priority)
+                self._defer_file_messages()
             for peer in self._core.list_pending_peers():
                 self.mesh.notify_chunks(peer)
+
+    def _defer_file_messages(self) -> None:
+        if not self._defers_file_messages:
+            self._defers_file_messages = True
+            asyncio.get_running_loop().call_later(_FILE_MESSAGE_INTERVAL_S, self._resume_file_messages)
+
+    def _resume_file_messages(self) -> None:
+        self._defers_file_messages = False
+        self._has_output.set()
 
     async def _run_instruction(self, instruction: Instruction) -> None:
         try:

@@ -195,17 +195,26 @@ class RelayCore:
         queue = self._sender.queues.get(peer)
         return None if queue is None else queue.take_chunk(max_bytes, priority, now)
 
-    def take_instructions(self, now: float) -> list[Instruction]:
-        """Move the coalesced messages to the outbox, and return the instructions to execute."""
+    def take_instructions(self, now: float, *, defers_file_messages: bool = False) -> list[Instruction]:
+        """Move the coalesced messages to the outbox, and return the instructions to execute.
+
+        With `defers_file_messages`, custody signals, queries and stored files accumulate for a later call.
+        """
+        if not defers_file_messages:
+            self._send_file_messages(now)
+        elif not self._tasks.has_unfinished_tasks:
+            self._tasks.send_results()
+        instructions = self._instructions.copy()
+        self._instructions.clear()
+        return instructions
+
+    def _send_file_messages(self, now: float) -> None:
         for peer, files in self._unsent_signals.items():
             self._outbox.send(peer, CustodySignal(files))
         self._unsent_signals.clear()
         if now >= self._next_report_time or not self._tasks.has_unfinished_tasks:
             self._send_progress_reports(now)
         self._sender.send_queries(now)
-        instructions = self._instructions.copy()
-        self._instructions.clear()
-        return instructions
 
     def _send_progress_reports(self, now: float) -> None:
         self._next_report_time = now + _BUSY_REPORT_INTERVAL_S
