@@ -44,11 +44,11 @@ Commit c15569b on 51 machines: seven relays a site, three of them with a ledger,
 data directories and `credentials/membership/` were on the disks that drop unsynced writes. 170 images of 60 MB arrived 1.15 s
 apart. One run, with one cut of each kind:
 
-| Power cut | Off for | First batch after the processes started | Slowest image, to its last subscriber |
+| Power cut | Off for | First commit at `base` after the processes started | Slowest image, to its last subscriber |
 | --- | --- | --- | --- |
 | The first host of `base`, with a ledger and a relay | 10 s | Publishing never stopped | 4.8 s, a crowded image just after the restart |
-| All of `summit` | 5 s | 5.8 s (target 4 s) | 17.8 s |
-| All of `base`, with its gateways | 10 s | 7.0 s (target 4 s) | 21.5 s |
+| All of `summit` | 5 s | 6.4 s (target 4 s) | 17.8 s |
+| All of `base`, with its gateways | 10 s | 6.9 s (target 4 s) | 21.5 s |
 | All of `main`, with its gateways | 8 s | `base` published meanwhile | 3.1 s |
 
 Every subscriber received every batch once, and all 680 copies verified. The disks were not hashed before the restarts, so
