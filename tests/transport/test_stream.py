@@ -89,7 +89,8 @@ def encrypt_frames(*frames):
 @pytest.mark.parametrize("stream_type", [TlsStream, EncryptedStream])
 @pytest.mark.parametrize("run_loop", [asyncio.run, uvloop.run])
 def test_large_and_small_frames_arrive_in_order_in_both_directions(config, stream_type, run_loop):
-    sizes = [MAX_PAYLOAD_BYTES, 10, 600_000, 0, 100_000, *[200_000] * 20, *[5000] * 500, MAX_PAYLOAD_BYTES]
+    sizes = [MAX_PAYLOAD_BYTES, 10, 600_000, 0, 100_000, *[200_000] * 20, *[600_000] * 20]
+    sizes += [*[5000] * 500, MAX_PAYLOAD_BYTES]
     expected = [Frame(Padding(), os.urandom(size), index) for index, size in enumerate(sizes)]
 
     async def exchange_frames():

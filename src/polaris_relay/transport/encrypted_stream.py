@@ -23,7 +23,8 @@ from polaris_relay.transport import immediate_calls, read_selector
 from polaris_relay.transport.frames import Frame, consume_bytes, encode_frame
 from polaris_relay.transport.stream import READ_BUDGET_BYTES, SocketStream, StreamCallbacks
 
-MIN_THREADED_BYTES = 128 * 1024
+MIN_THREADED_BYTES = 512 * 1024
+"""For a smaller frame, passing it to a thread and back costs more than encrypting and copying it."""
 _MAX_JOINED_BYTES = 16 * 1024
 """Frames that need no acknowledgement share one call in each iteration of the event loop, up to this size."""
 _PROGRESS_INTERVAL_S = 0.05
