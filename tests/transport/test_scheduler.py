@@ -6,6 +6,7 @@ from polaris_relay.model.custody_messages import Chunk, Urgency
 from polaris_relay.model.network import Priority
 from polaris_relay.transport.congestion import TcpStatistics
 from polaris_relay.transport.frames import ChunkHeader, Frame, Padding
+from polaris_relay.transport.transfer import Transfer
 from tests.transport.harness import BACKUP, PRIMARY, create_chunk, create_message
 from tests.transport.virtual_node import RTT_S, VirtualNode
 
@@ -217,3 +218,19 @@ def test_chunks_are_not_duplicated_when_many_streams_are_late(
     assert len(take_chunks(node)) == late_stream_count
     node.now = 4 * RTT_S
     assert len(take_chunks(node)) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("stream_count", "priority", "expected_round_count"),
+    [(2, Priority.FRESH, 4), (20, Priority.FRESH, 1), (20, Priority.ALERT, 4)],
+)
+def test_tail_padding_is_less_frequent_only_while_many_streams_carry_chunks(
+    stream_count: int, priority: Priority, expected_round_count: int
+) -> None:
+    node = VirtualNode("base-relay-0", data_stream_count=stream_count)
+    channel = node.get_channel(PEER, PRIMARY)
+    channel.add_transfer(Transfer(Padding(), priority, 1))
+    channel.data_streams.update(dict.fromkeys(channel.data_streams, 1))
+    for now in (0.0, 0.025, 0.05, 0.075):
+        channel.pad_tails(now)
+    assert node.frames[channel] == [Frame(Padding())] * stream_count * expected_round_count

@@ -28,6 +28,8 @@ from polaris_relay.transport.stream_demand import StreamDemand, count_minimum_st
 from polaris_relay.transport.transfer import Stream, Transfer
 
 _TAIL_PADDING_INTERVAL_S = 0.02
+_MAX_CHUNK_PADDING_FRAMES_PER_S = 250
+"""The interval grows while many streams carry chunks, and is at its minimum for an image's last ones."""
 _CHUNK_TRANSMISSION_S = 0.15
 """On a link that is not slow, a stream has transmitted a chunk this long after the write."""
 _SLOW_LINK_STREAMS_PER_S = 4
@@ -255,10 +257,12 @@ class Channel:
             return
         is_bulk_tail = not any(self._unwritten_bytes) and self.has_capacity(Priority.BULK)
         if is_bulk_tail or any(self.pending_bytes[: Priority.BULK]):
-            self._next_padding_time = now + _TAIL_PADDING_INTERVAL_S
-            for stream, unacknowledged_bytes in self.data_streams.items():
-                if unacknowledged_bytes and stream.is_writable:
-                    stream.write_frame(Frame(Padding()))
+            streams = [stream for stream, size in self.data_streams.items() if size and stream.is_writable]
+            for stream in streams:
+                stream.write_frame(Frame(Padding()))
+            has_messages = any(self.pending_bytes[: Priority.FRESH])
+            interval_s = 0.0 if has_messages else len(streams) / _MAX_CHUNK_PADDING_FRAMES_PER_S
+            self._next_padding_time = now + max(interval_s, _TAIL_PADDING_INTERVAL_S)
 
     def create_probe(self, now: float) -> Transfer | None:
         """Return padding, until the session has had enough bytes or time to open its TCP windows."""
