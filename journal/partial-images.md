@@ -42,3 +42,9 @@ the ten-minute timeout.
 | The camera stalls for 33 s | 159 alerts | One batch of 9,934 alerts at 35 s |
 | Both summit relays pause for 40 s | | One batch of 9,934 alerts at 44 s |
 | 21 of 189 files come after the deadline | No alerts for them | 8,829 alerts at 50.7 s, then 1,105 in a supplementary image. Saved only then. |
+
+## Two siblings that count the same turn
+
+After a change to the heartbeats' timing, the test of a paused sealer got two manifests. One sibling still counted the paused replica as
+responsive and the other did not, so each found exactly one replica before itself, and both sealed after 0.5 s. Two manifests are safe but
+cost a second sequence number. Each waiting replica now adds 0.125 s for each index in the fixed ranking, which no two share.

@@ -25,6 +25,7 @@ DEADLINE_RESERVE_SHARE = 1 / 6
 """The share of `deadline_s` that is left for the batch of an image that is sealed without some files."""
 TAKEOVER_DELAY_S = 0.5
 """Time that a replica leaves to each replica before it in the order of sealing."""
+_RANK_OFFSET_S = TAKEOVER_DELAY_S / 4
 _CATCH_UP_TURN_COUNT = 4
 """Further delays for a replica that is still fetching manifests, one of which may be of the same object."""
 _CHECK_INTERVAL_S = 0.25
@@ -100,14 +101,16 @@ class Sealer:
     def _compute_turn_time(self, open_object: OpenObject, submission: Submission, due_time: float) -> float:
         """After a start or a pause, this replica waits to hear whether another has sealed an older object."""
         node_name, peers = self._state.node_name, self._state.view.responsive_peers
-        ledgers = [name for name in self._ledgers if name == node_name or name in peers]
-        ledgers.sort(key=lambda name: name != submission.declaring_ledger)
+        ranking = sorted(self._ledgers, key=lambda name: name != submission.declaring_ledger)
+        ledgers = [name for name in ranking if name == node_name or name in peers]
         has_just_resumed = len(self._ledgers) > 1 and self._resume_time > due_time - STALL_TIMEOUT_S
         is_declared_since = open_object.declaration_time > self._resume_time
         turn_count = ledgers.index(node_name) + (has_just_resumed and not is_declared_since)
         if turn_count and self._state.find_unknown_manifests():
             turn_count += _CATCH_UP_TURN_COUNT
-        return due_time + TAKEOVER_DELAY_S * turn_count
+        # Replicas that disagree on which others respond can count the same turn. Their ranks never agree.
+        offset_s = _RANK_OFFSET_S * ranking.index(node_name) if turn_count else 0.0
+        return due_time + TAKEOVER_DELAY_S * turn_count + offset_s
 
     def _is_upload_blocked(self, submission: Submission) -> bool:
         """Whether no relay answers, or none has space for another file until a stored image is evicted."""
