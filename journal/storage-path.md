@@ -107,6 +107,46 @@ Frames of 60 MB (`benchmarks/data_path.py`) reached main in 0.91 and 1.03 s with
 process, and in 1.45 to 1.9 s with the store in the relay, before the fix of the collapse. The store's threads were 16% of that CPU
 time and the event loop 57%.
 
+## Frames of 60 MB
+
+After the fix of the collapse, 189 files of 315 kB reached `main` in a median of 2.46 s against 1.83 s for 0.3.0 (8 frames each, ext4,
+load 130). `py-spy --gil` put two thirds to three quarters of a relay's samples on the event loop, and a tenth to a sixth on the writer
+threads. The largest single item was `send` of small frames. A relay at `base` sent 12 empty frames for each chunk, and about 3 for messages.
+
+Runs differed by more than any change, so each candidate got a switch that one running cluster read before every frame. All 32
+combinations of five switches ran twice, and a linear regression on the logarithms gave each effect by itself. RAM disk, stand-in profile
+(1 Gb/s, 150 ms, 1% loss, MTU 1500), two relays a site, calibration frames, load 35 to 100. The standard error is 3 to 7 points for
+times and 2 to 3 for CPU.
+
+| Change | Last file at `base` | At `main` | CPU of `summit`, `base`, `main` | Kept |
+| --- | --- | --- | --- | --- |
+| Signals, queries and stored files at most every 20 ms | -10% | -9% | -4%, -9%, -13% | Yes |
+| Frames under 512 KiB on the event loop, from 128 KiB | -7% | -4% | -5%, -6%, -7% | Yes |
+| At most 250 empty frames a second, two series | -12%, -5% | -8%, -7% | 0 to -1%, -2 to -3%, -5% | Yes |
+| Small uploads through the batch writer | -1% | +1% | -8%, -1%, -2% | Yes |
+| 16 uploads for each relay instead of 8 | -3% | -1% | -6%, -1%, 0% | No: twice the TLS handshakes |
+| Upload reports every 20 ms | +6% | +4% | +1%, +4%, +2% | No |
+| One batch writer thread instead of three | -2% | -1% | -1%, 0%, 0% | No |
+| Eight of them (32 frames, ext4) | +5% | +3% | 0% | No |
+| No health probe task in an upload's first 0.25 s | +7% | +2% | Client 0% | No |
+| No pacing limit for fresh chunks | +3% | +2% | -1%, -1%, +1% | No |
+
+The wrong guess was the store: halving an upload's system calls saved CPU at the summit and no measurable time. The limit on empty frames showed
+nothing in a first series of 32 frames on ext4 (+2% at `main`), and its effect on the slowest images was not measured. The upload log's
+single `INSERT` for a batch had no switch.
+
+The two releases in alternating runs of `benchmarks/data_path.py`, seconds as minimum, median and maximum:
+
+| Disk, frames, load | Release | Last file at `base` | First at `main` | Last at `main` | Median CPU of the three sites |
+| --- | --- | --- | --- | --- | --- |
+| RAM, 24, 83 to 114 | 0.3.0 | 0.61, 0.90, 1.49 | 0.15, 0.26, 0.47 | 0.99, 1.31, 2.18 | 0.85, 0.94, 0.98 |
+| | 0a32ec4 | 0.59, 0.66, 0.99 | 0.31, 0.36, 0.51 | 1.18, 1.35, 1.80 | 0.69, 1.02, 0.97 |
+| ext4, 12, 63 to 93 | 0.3.0 | 0.65, 0.78, 1.34 | 0.21, 0.29, 0.37 | 1.02, 1.23, 1.77 | 0.90, 1.02, 1.09 |
+| | 0a32ec4 | 0.66, 0.76, 0.88 | 0.35, 0.41, 0.56 | 1.28, 1.39, 1.58 | 0.86, 1.18, 1.17 |
+
+Up to `base`, the regression is gone. The long link is still about one round trip slower than in 0.3.0, already for the first file. That
+points at the streams' congestion windows and not at a cost for each file, but the cause is not established. Pipeline runs were not measured.
+
 ## A nearly full disk
 
 On a 4 GB ext4 image with 790 MB free in 256 KiB holes, 512 MB cost the store process 1.2 to 5.4 core-seconds (1.9 to 4.1 when
