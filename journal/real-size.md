@@ -8,7 +8,52 @@ of two or more. Each summit machine ran the part of the camera that feeds its re
 ingest did not cross the network. The machines have one address each, so the "backup" is the one ocean link capped at
 1 Gb/s. A killed relay got SIGKILL. Every delivery was compared with the committed batch.
 
-## The current result
+## Release 0.4 on 16 machines
+
+Four machines a site (8 cores; 4 at the archive), three ledgers a site, a gateway on each machine of `base` and `main`, and 5,000
+subscribers on four more. The target was 6 s, or the time of a minimal probe on the same machines plus 1.5 s. Images were 35 s apart.
+A [stand-in night](whole-night.md) or its rehearsal ran on other machines meanwhile. Every delivery was checked, and completeness and
+purity were at least 99.7%. The copies were not read again with `polaris verify`. `base` published every image.
+
+| Commit | Settings | Seconds to the last subscriber | Saved | Last file at `main` |
+| --- | --- | --- | --- | --- |
+| 8d8896b | `base` publishes, healthy links | 10.9, 10.9, 10.3, 10.2, 9.7, then 9.3 and 9.3 | 7.7 to 9.8 | 17 to 20; 33 behind a backlog |
+| | The ocean cut 1.5 s after readout, for 20 s | 8.0 | 7.2 | 46 |
+| | 1 Gb/s | 10.5, 11.1, 8.7 | 7.4 to 9.3 | 59 to 85 |
+| dfd21cb (0.3.0) | Default, one ledger a site | 12.9, 11.4, 13.0, 12.0 | 9.9 to 11.1 | 19 to 23 |
+| 8d8896b | Default | 8.9, 9.0, 9.7, 9.4 | 7.6 to 8.0 | 15 to 28 |
+| c15569b | Default | 14.1, 13.5, 13.0, after an image that the camera submitted 14 s late | 8.3 to 10.3 | 17 to 18 |
+| 7b2d199, other machines | Default | 19.0, 17.2, 20.8, 21.0 | 8.6 to 10.6 | 18 to 66 |
+| 7b2d199, other machines | `base` publishes | 13.8, 13.2, 15.2, 15.6 | 11.7 to 14.1 | 16 to 24 |
+
+The first three rows are one run of 11 consecutive images, which nearly filled the disks. The next two followed it on the same
+machines. "`base` publishes" means `failover_threshold_s = 1` and `failover_threshold_s_per_gb = 0`.
+
+**The machines' network is the limit.** The probe moved 1.5 GB over one hop, from each summit machine to one base machine. The slowest
+of the four pairs took 11.3, 14.0 and 13.5 s, and the fastest 7.6, 9.6 and 6.2 s. On the machines of 7b2d199, the slowest took 18.8,
+18.9 and 27.3 s. A relay sends to several peers, so it beats the slowest pair. The 6 s are missed, and the probe's bound is met.
+Publishing from `main` within 11 s is missed, and cannot be had here.
+
+With default settings the latency depends on why `base` fails over. In the run of 8d8896b it proposed as soon as it had its result,
+presumably because the route's measured rate was too low for the threshold. At c15569b it waited for the timeout, and at 7b2d199 for
+[twice its own time](failover-threshold.md).
+
+| Per relay, 8d8896b (dfd21cb) | `summit` | `base` | `main` | `archive` |
+| --- | --- | --- | --- | --- |
+| Core-seconds per GB, without pipeline workers | 5.6 to 7.6 (12 to 17) | 16 to 21 | 18 to 20 | 11 to 13 (11 to 14) |
+| The same with workers | | 24 to 32 (25 to 30) | 22 to 23 (23 to 29) | |
+| Peak RSS of the relay's process, MiB | 852 (277) | 1,124 (601) | 864 (397) | 450 (212) |
+| Peak PSS with its children, MiB | 819 (276) | 3,717 (2,144) | 3,391 (1,739) | 355 (226) |
+| Bytes received twice | 0 | 0.5% (0.5%) | 0.1% (2.1%) | 0.1% (1.0%) |
+
+The CPU times cover the whole cadence, so they include scrubbing and idle time: an idle relay takes 7 to 17% of a core, which is 1.6 to
+4 s per GB. The probe's receiver took 1.9 to 3.4, and the machines' tunnels another 4 to 13. **The gain that one machine shows for a
+forwarding hop does not appear here.** Only the summit's cost halved. The profiles show stream threads in `recv` and `send`, and store
+threads handing results to the event loop. We suspect the wake-ups, which are [expensive on these machines](bulk-pause.md), because the
+data arrive slowly and in small pieces. That was not tested. The relay's own process stays within 1 GiB plus 64 MiB a core. With its
+eight workers it does not.
+
+## Release 0.3 on 60 machines
 
 Commit cf4ff34 with `failover_threshold_s = 10`, on 60 machines: 16 relays of 6 cores at each of summit, base and main,
 6 at the archive and 6 gateways. Four more ran the 5,000 subscribers. No machine was screened or replaced.
