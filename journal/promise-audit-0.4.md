@@ -43,7 +43,7 @@ namespaces with an MTU of 1500, and ext4 images on a RAM disk. They are shorter 
 | 7a26efb | 113 | 1 | 200 | 89 | Passes. One image waited 69 s with a path up. |
 | 687b203 | 105 | 3, four hosts die and are replaced after 30 s | 200 | 73 | Fails: fault 6 only. The longest wait with a path up was 33 s. |
 
-The audit has therefore not passed on three seeds of one commit. In no run on 0.4 did a subscriber see two versions of a
+These first runs did not pass on three seeds of one commit; [later ones](#the-second-audit) did with one ledger a site. In none did a subscriber see two versions of a
 batch or a detector's alerts twice, and every false "saved" came from fault 1.
 
 ### Faults found
@@ -96,3 +96,69 @@ protocol has to wait. By the promise they are late.
 In about 1 of 1,000 further schedules the new image was late as well: `base` had lost every disk and the summit had
 restarted, so no reachable site knew which reference was newest. A missing reference may delay a batch, and a replaced one
 would be a wrong answer, so the check now excuses exactly this state and counts it as `outage_without_reference`.
+
+## The second audit
+
+A second tester, who wrote neither the product nor the audit, repeated it after the relays' data path was rewritten.
+
+### The data path
+
+The audit had no file above 320 kB. Direct I/O starts at 512 KiB and the memory copies for workers at 4 MiB, so it reached
+neither. About one image in 20 now has two files of 5 MB. The audit's pipeline is a plug-in, so since the fix of fault 8 its
+workers read no memory copy. Only run 901 did that.
+
+| | Fault, found by reading the code and reproduced by a test | State |
+| --- | --- | --- |
+| 8 | With a memory copy the worker hashed nothing, but a plug-in was given the stored file as `Image.path`. Bit rot in that file reached the plug-in. | Fixed. Only the built-in pipeline uses the copy. |
+| 9 | The file digest comes from the chunks' buffers. A partial file that was truncated between two chunks was signalled as complete, with zeros in place of the lost blocks. | Fixed in eb45ef0. Such a file is read from the device first. |
+
+A random test of one store on ext4 found nothing else in 53 seeds. Six tasks wrote overlapping chunks from pooled buffers, read,
+uploaded and verified, with 585 injected I/O errors and a reopening in each seed. It compared 16,031 complete custody signals,
+1,628 reads and 72 memory copies with the original bytes.
+
+### Results
+
+Each seed ran once, up to three at a time, on 32 cores that other tests shared. The network and the disks were as above. Except
+for 901, a run had 200 images and 150 s for the final repair. "Longest wait" counts only time with a path up.
+
+| Product | Seed | Ledgers a site | Faults | Load | Longest wait | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 192a61c | 901 | 1 | 47 | 80 | 17 s | Passes. A third of its 110 images had 5 MB files. 103 partial files got a bit flip, and 21 of the faults hit a relay in the middle of a file. |
+| 80d4a7f | 902 | 3, dead hosts replaced | 92 | 106 | 79 s | Passes. About 11 images waited for `main` after `base` and the summit had restarted in the outage. |
+| eb45ef0 | 903 | 1 | 89 | 99 | 54 s | Passes |
+| e6eac9c | 904 | 3, dead hosts never replaced | 89 | 80 | No end | Fails P2, P3, P4, Alerts and Recovery: 24 images have no batch |
+| d7d6ff0 | 911 | 1 | 89 | 74 | 58.5 s | Passes |
+| d7d6ff0 | 912 | 1 | 89 | 76 | 39 s | Passes |
+| d7d6ff0 | 913 | 1 | 89 | 75 | 36 s | Passes |
+| d7d6ff0 | 921 | 3, dead hosts replaced | 90 | 112 | 122 s | Fails P4 with 100 late images, and Recovery |
+| d7d6ff0 | 922 | 3, dead hosts replaced | 90 | 113 | 73 s | Fails P4 with 23 late images, and Recovery |
+| d7d6ff0 | 923 | 3, dead hosts replaced | 93 | 112 | 73 s | Fails P4 with 3 late images, and Recovery |
+| d7d6ff0 | 931 | 3, dead hosts never replaced | | | | No result. It was stopped after 21 s, for lack of time. |
+
+The audit passes on three seeds of one commit with one ledger a site, and fails on three with three ledgers. No run had a false
+"saved" or "held", a lost file, a wrong alert, two versions of a batch or a crash. The later commits 0a32ec4 (empty frames) and
+9ba6c79 (sealing by siblings) were not audited.
+
+### Causes
+
+These come from the logs and the fault schedules. No case was reduced.
+
+- **904 is fault 4.** One host was dead at each of the summit, `base` and `main`. The whole cluster then restarted, and later the
+  summit again. A ledger recovers only with both siblings, so the images in flight stayed without a batch. They were identical at
+  all four sites.
+- **921 looks like fault 4 too.** A host of `base` died at 77 s, and every site restarted afterwards. For the image that we traced, `main` had its
+  results 30 s before that host was replaced at 291 s, and proposed 3 s after it. 86 late batches arrived within 10 s of the replacement.
+- **922 was a slow backlog.** The summit was down for 65 s. From 196 s on, the backlog was published oldest first at about two images
+  a second, with one gap of 9 s before a 60 MB frame, shortly after a host of `main` had died. We cannot separate the load from the product here.
+- **923 waited for `main`.** The whole cluster restarted 7 s before the outage, and `base` was then rolled back. Three batches came 3 s after the
+  ocean returned. [Restarts while main is unreachable](outage-restarts.md) explains why the protocol has to wait. By the promise they are late.
+- **Recovery failed in 921 to 923 by its timeout.** The audit starts a disk loss only when the images of the previous one are at two
+  sites again, and counts `--host-replacement-s` from that moment too. A replacement therefore came 30 to 215 s after the death. The last fault ended
+  15 to 45 s before the timeout. The comparison of all copies and `verify`, which followed, found nothing missing.
+
+### Changed tests
+
+We read the changes to existing tests from 27b901c to d7d6ff0, and the audit's own tests. The dashboard's checks of the backlog's
+size, its drain time and "full in" are restored. The deleted tests covered deleted mechanisms: the store process, shared payloads,
+allocator settings, interning and worker recycling. Two expectations of the transport follow changed rules: a stream restarts at the
+third underused sample, and a slow link opens its pool later. Two tests of a corrupt only copy now wait for the forwarding cache to expire, and keep their assertions.
