@@ -223,3 +223,19 @@ def test_site_copies_its_references_again_when_it_gives_up_a_relay():
     cluster.wait_until(
         lambda: count_copies(cluster, "base", reference) == [2, 2], "second copies", timeout_s=10.0
     )
+
+
+def test_file_survives_when_its_relay_dies_at_one_site_after_another():
+    cluster = create_cluster(relay_count=3)
+    _, files = store_image(cluster)
+
+    def list_holders():
+        return [relay for relay in survivors if relay.disk.holds_file(files[0])]
+
+    survivors = list(cluster.relays.values())
+    for site in ("base", "main", "summit", "archive"):
+        dead = next(relay for relay in list_holders() if relay.site == site)
+        dead.crash_process()
+        survivors.remove(dead)
+        cluster.scheduler.advance_clock(20.0)
+        assert len(list_holders()) >= 3

@@ -233,7 +233,8 @@ class Acquirer:
         held_elsewhere = reduce(
             and_, (peer.receipts | peer.unavailable | peer.evicted for peer in peers), needed
         )
-        needed -= self._find_postponed(held_elsewhere)
+        # Two sites that both wait for a relay may lack the same files, so neither can rely on the other.
+        needed -= self._find_postponed(held_elsewhere - join_sequences(peer.unavailable for peer in peers))
         obtainable = (self._inventories.get_inventory(site).receipts for site in self._sources.routable_sites)
         needed -= self._deferred - join_sequences(obtainable)
         members = {
