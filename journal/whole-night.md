@@ -1,9 +1,63 @@
 # A whole night on separate machines
 
-Default settings, driven by `benchmarks/whole_night.py` and judged by `whole_night_report.py`. Six complete nights used
-the same images and fault schedule. The plot is the last one.
+Default settings, driven by `benchmarks/whole_night.py` and judged by `whole_night_report.py`. The plot is the night of release
+0.4. The sections from [Method](#method) on describe the six nights of release 0.3, which had the same images.
 
 ![Alert latency and backlog through the night](../docs/night.png)
+
+## Release 0.4: three ledgers a site, and hosts that die for good
+
+One run at 8d8896b. **It missed the latency target, and it lost data.**
+
+There were 51 virtual machines, with MTU 9000, ext4, and 150 ms and 1% loss on the ocean: seven relays a site, three of them with a
+ledger, six gateways at each of `base` and `main`, ten subscriber hosts and the camera. The [rehearsals](bulk-pause.md) had shown that
+five relays leave little reserve at this cadence. [Real-size runs](real-size.md) used 20 other machines meanwhile. No machine was
+screened or replaced.
+
+The faults were six flaps of 1 to 10 s, a 70 s ocean outage, and 357 s at 300 Mb/s (three hours unscaled). Five machines were
+destroyed, 57.5 s apart and each during the crowded images: the first ledger-and-relay host of `base`, `main`, `summit` (in the outage)
+and `archive`, and then a gateway of `base`. Release 0.3's nights restarted nodes and whole sites instead, so the figures do not compare
+directly.
+
+| Requirement | Result |
+| --- | --- |
+| 1,000 batches at 5,000 subscribers, once and identical | Met: 10,281,437 alerts. `main` published 360 batches and `base` 640. |
+| Every detector's alerts once | Met. Completeness was at least 99.2%, and purity 100%. |
+| Ingest never fails, and no node crashes | Met. Saving took 0.7 s at the median and at most 6.1 s. |
+| p99 within 5 s | **Missed:** p50 2.08 s, p99 10.56 s, maximum 15.87 s. 127 images took over 5 s. |
+| 4,000 verified copies | **Missed:** 830, 830, 816 and 815, nine minutes after the last readout |
+| A relay within 1 GiB plus 64 MiB a core | Met: at most 753 MiB with its workers |
+| p50 of the first and last hundred images within 10% | Missed: 1.60 and 1.82 s, with four relays and a gateway fewer |
+
+### The lost files
+
+Four files of each of the first 170 images, which had all been saved, had their four copies on the four destroyed disks. `base`, `main`
+and `archive` place a detector alike, and a seventh of that share is on the summit's first relay. `polaris status` named the files.
+
+The copies fell from four to none over 173 s, and no site repaired its own. A site waits `relay_replacement_timeout_s` for a dead relay
+if no other site needs the files, and a site that was waiting for a dead relay of its own counted as not needing them. The remedy is to
+refill at once when an object is unavailable at a second site. In the simulator that keeps at least three copies through the same four
+deaths. This night did not have it. Hosts that die together, or faster than the refill, still take every copy of some files.
+
+The lost images also held up the others. They are the oldest, so they presumably kept the acquisition window occupied. Ninety seconds
+after the last readout, `main` and `archive` had receipts for only 438 images, although nearly all files of 830 were on their disks. The
+plot's backlog counts receipts, so it overstates what was missing. At the end they still lacked files of 14 and 15 images that `base`
+held.
+
+### Where the time went
+
+Publication was not the cause. The *first* subscriber had a batch after 1.12 s at the median, 3.34 s at p99 and over 5 s only once
+(5.9 s, at the death of the host of `base`). On each subscriber host, the median subscriber's p99 was 4.3 s. The tail is the last
+few percent of the subscribers:
+
+| Images | Last subscriber | Observation |
+| --- | --- | --- |
+| The seven slowest, 371 to 377 | 11.7 to 15.9 s | They follow the silent death of a gateway during three crowded batches. A few subscribers needed 14 s to resume. |
+| Crowded images and their successors | 5 to 11 s, twice even before a host had died | Three crowded batches are about 2.9 GB in 3.5 s. One gateway of `main` lost 35% of its processor time to its host all night. |
+| One image in 14 while `main` was behind, and its successors | 4 to 10 s | `base` waits 3 s for `main` after each [hold-down](failover-threshold.md), and three batches then arrive together. |
+
+Deliveries are not recorded by gateway, so the share of the slow gateway is not known. During the ocean outage, when only the gateways
+of `base` served, most images took about 1 s.
 
 ## Method
 
@@ -21,7 +75,8 @@ of a node or a site (SIGKILL, each during the crowded images) and a paused ledge
 
 ## The last two nights
 
-[Benchmarks](../docs/benchmarks.md#a-whole-night) has their figures. **ee6495f passed all eleven checks.** 91f13d1 passed ten,
+Their p50, p99 and maximum were 1.88, 18.82 and 26.52 s at 91f13d1, and 1.58, 11.34 and 20.31 s at ee6495f.
+**ee6495f passed all eleven checks.** 91f13d1 passed ten,
 and failed "p99 latency flat". The limits, the images and the schedule were those of the earlier nights. One condition
 changed: Python could now write bytecode on the hosts, as an installation has, which shortened each restart.
 
