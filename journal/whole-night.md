@@ -37,7 +37,7 @@ and `archive` place a detector alike, and a seventh of that share is on the summ
 The copies fell from four to none over 173 s, and no site repaired its own. A site waits `relay_replacement_timeout_s` for a dead relay
 if no other site needs the files, and a site that was waiting for a dead relay of its own counted as not needing them. The remedy is to
 refill at once when an object is unavailable at a second site. In the simulator that keeps at least three copies through the same four
-deaths. This night did not have it. Hosts that die together, or faster than the refill, still take every copy of some files.
+deaths. It is b2f5e9e, and no night has been run with it. Hosts that die together, or faster than the refill, still take every copy of some files.
 
 The lost images also held up the others. They are the oldest, so they presumably kept the acquisition window occupied. Ninety seconds
 after the last readout, `main` and `archive` had receipts for only 438 images, although nearly all files of 830 were on their disks. The
