@@ -36,12 +36,17 @@ class UploadStreamServer:
     def __init__(self, store_file: StoreFile) -> None:
         self._store_file = store_file
         self._tasks = TaskSet()
+        self._is_closed = False
 
     async def close(self) -> None:
+        """End every stream. A request that is still being read starts none afterwards."""
+        self._is_closed = True
         await self._tasks.close()
 
     async def offer_stream(self, request: web.Request) -> web.Response:
         """Once the client has read this reply, no TLS record from the relay is in flight."""
+        if self._is_closed:
+            raise RetryableError("the relay is stopping")
         if len(self._tasks) >= MAX_STREAM_COUNT:
             raise RetryableError(f"too many upload streams: limit={MAX_STREAM_COUNT}")
         return web.Response(status=204)
