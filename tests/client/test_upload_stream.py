@@ -93,7 +93,7 @@ async def test_refusal_of_a_large_file_reaches_the_client_with_its_type(relay, u
 
 async def test_pooled_stream_that_the_relay_closed_is_replaced(relay, pool, upload):
     await pool.open_upload_stream(RELAY)
-    await relay.server.close()
+    await relay.server.end_streams()
     await upload("file", b"content")
     assert relay.parts == {"file": [b"content"]} and relay.stream_count == 2
 

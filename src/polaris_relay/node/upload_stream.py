@@ -41,6 +41,9 @@ class UploadStreamServer:
     async def close(self) -> None:
         """End every stream. A request that is still being read starts none afterwards."""
         self._is_closed = True
+        await self.end_streams()
+
+    async def end_streams(self) -> None:
         await self._tasks.close()
 
     async def offer_stream(self, request: web.Request) -> web.Response:
