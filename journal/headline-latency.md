@@ -70,3 +70,43 @@ just before main would have committed.
 cut, 2,500 subscribers need 1.0 to 1.7 s to move. Merging the gateway's RPC writes and collecting garbage less often took
 that from 1.06 to 1.10 s down to 0.91 to 1.06 s (three pairs), and was not kept. Twice the heartbeat rate would gain 0.3 s, but
 every peer of the previous release would look stalled.
+
+## Release 0.4 against 0.3.0
+
+`benchmarks/headline.py` ran on an otherwise idle 32-core virtual machine, alternating dfd21cb (0.3.0) and e6eac9c, without a warm-up. Each
+commit used its own testbed. The rows are in the order of the runs, and give seconds to the last subscriber for images 0 to 16. `b` marks an
+image that `base` published, and `main` published the others. Every check of `link-faults` passed.
+
+| Commit | Images | p99 | Goodput, Mb/s | Core-seconds lost to the host |
+| --- | --- | --- | --- | --- |
+| dfd21cb | 2.54 1.74 1.63 1.80 2.03b 2.81b 1.78b 1.88b 1.74 2.98b 1.25b 1.75 1.72 1.44b 1.84 2.26b 2.02b | 2.98 | Not recorded | 4 |
+| e6eac9c | 1.95 1.82 1.92 1.87 1.83b 2.47b 1.99b 2.11b 2.13 2.26b 1.47b 1.78b 2.56b 2.00b 2.21 3.36b 2.31b | 3.36 | 979 | 77 |
+| dfd21cb | 1.95 2.00 1.87 2.08 2.53b 1.53 1.68b 1.69b 1.68 2.72b 1.30b 1.66 1.54 1.28b 1.65 2.19b 1.74b | 2.72 | Not recorded | 116 |
+| e6eac9c | 2.09 1.99 1.97 1.80 1.95b 2.52b 1.87b 2.03b 1.88 2.20b 1.17b 1.45b 1.84 1.39b 1.98 1.92b 1.93b | 2.52 | 966 | 5 |
+| dfd21cb | 1.74 1.71 1.73 1.68 2.08b 2.76b 1.74b 2.00b 1.71 2.70b 1.47b 1.94 1.83 1.50b 1.79 2.19b 2.01b | 2.76 | Not recorded | 35 |
+| e6eac9c | 2.06 1.88 2.12 2.02 1.94b 2.53b 2.23b 1.94b 2.66 2.60b 1.54b 1.79b 2.51b 2.06b 2.41 2.21b 2.23b | 2.66 | 1,002 | 61 |
+
+**The target of 2.3 s is missed.** The median p99 is 2.66 s against 2.76 s, which is within the spread. Cuts in the middle of an image cost less
+(image 9: 2.20 to 2.60 s against 2.70 to 2.98 s), but the median image takes 2.00 s against 1.79 s. The [later changes for small
+files](storage-path.md#frames-of-60-mb) address such a regression, and are not in e6eac9c. A goodput above the ceiling of 955 Mb/s is an
+error of so short a measurement, and shows only that the link is full.
+
+The wrapper that shortened the output read a field that 0.3.0 lacks, and failed after it had printed the latencies. That release's goodput,
+stage times and `catch-up` checks were lost. The wrapper had been tried to the end only on the newer commit.
+
+| Stages at e6eac9c, s | Last file at `summit` | At `base` | At `main` | First subscriber | Last subscriber |
+| --- | --- | --- | --- | --- | --- |
+| Image 2, healthy, three runs | 0.84 to 1.07 | 0.98 to 1.25 | 1.39 to 1.57 | 1.59 to 1.79 | 1.92 to 2.12 |
+| Image 5, primary cut, second run | 0.85 | 0.99 | 1.27 | 1.67 | 2.52 |
+| Image 9, ocean cut, third run | 0.92 | 0.98 | After the outage | 1.10 | 2.60 |
+| Image 15, detour, first run | 2.08 | 2.29 | 4.42 | 2.42 | 3.36 |
+
+Under a cut, 0.85 to 1.5 s pass between the first subscriber and the last, and the camera's upload takes 0.7 s or more of every image. The slowest
+image of all was already late at the summit, in a run that lost 77 core-seconds to its host. We did not establish that this was the cause.
+
+Two other runs were not part of the series. 705a11f gave a p99 of 2.68 s on an idle machine. A slightly earlier commit gave 21.9 s and 852 Mb/s on
+a shared machine with a load average of 80, where every check passed too.
+
+With three hosts a site, one run at 705a11f repeated the three slowest [host faults](replicated-commit.md#measurements). A restarted host took 2.01 s at `base`
+and 3.12 s at `main`. A paused host of `base` took 5.33 s: the site had its last file after 3.2 s and its result after 3.3 s, and then waited for
+`main`, which committed after 5.1 s.
