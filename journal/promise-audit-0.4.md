@@ -162,3 +162,10 @@ We read the changes to existing tests from 27b901c to d7d6ff0, and the audit's o
 size, its drain time and "full in" are restored. The deleted tests covered deleted mechanisms: the store process, shared payloads,
 allocator settings, interning and worker recycling. Two expectations of the transport follow changed rules: a stream restarts at the
 third underused sample, and a slow link opens its pool later. Two tests of a corrupt only copy now wait for the forwarding cache to expire, and keep their assertions.
+
+## After the last fixes
+
+These runs were made by an author of the code, so they are not independent. At 9a37c08, which has the immediate refill, seed 951 with one ledger a
+site passed all ten checks (200 images, longest wait with a path up 46 s), and 3,000 new whole-system schedules had no violation. At 2667d4a,
+10,000 whole-system schedules (from seed 500,000) and 100,000 commit schedules (from seed 700,000) had none. The simulator counts images that
+were in flight before an outage and wait for `main`, and does not fail on them: there were 1,080 in those 10,000 schedules.
