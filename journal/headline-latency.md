@@ -107,6 +107,9 @@ image of all was already late at the summit, in a run that lost 77 core-seconds 
 Two other runs were not part of the series. 705a11f gave a p99 of 2.68 s on an idle machine. A slightly earlier commit gave 21.9 s and 852 Mb/s on
 a shared machine with a load average of 80, where every check passed too.
 
+The changes for small files did not remove the regression. One run of `link-faults` at 84e0642 on an idle machine, which lost 2 core-seconds to its host, passed
+every check with a p50 of 1.99 s and a p99 of 2.67 s: 2.39 1.95 2.09 1.82 1.86b 2.64b 1.96b 2.17b 1.97 2.30b 1.34b 1.74b 2.67b 1.58b 1.99 2.15b 2.12b.
+
 With three hosts a site, one run at 705a11f repeated the three slowest [host faults](replicated-commit.md#measurements). A restarted host took 2.01 s at `base`
 and 3.12 s at `main`. A paused host of `base` took 5.33 s: the site had its last file after 3.2 s and its result after 3.3 s, and then waited for
 `main`, which committed after 5.1 s.
