@@ -13,8 +13,8 @@ One host at `main` and one at `base` were dead during an ocean outage of 53 to 8
 | Commit | Contains | Slowest commit of a batch after the ocean healed | First batch after `base` restarted |
 | --- | --- | --- | --- |
 | 6c70b90 | The store in the relay's process, threaded streams | 10.5 s; 19 images took 4 s or more | 14 s |
-| db6edf8 with the pause | The new write path, the hold-down and the bulk pause | **Collapse:** saving took 20 s or more, and did not recover | 16 s |
-| f75ea8a, patched | Batched reports, a third of the repeats, 14 store threads instead of 36, a switch interval of 0.5 ms | 6.9 s | 13 s |
+| a8440af with the pause | The new write path, the hold-down and the bulk pause | **Collapse:** saving took 20 s or more, and did not recover | 16 s |
+| e9d52aa, patched | Batched reports, a third of the repeats, 14 store threads instead of 36, a switch interval of 0.5 ms | 6.9 s | 13 s |
 | ddc5653, patched | Batched reports, a third of the repeats, queries from the index, no release of the interpreter lock for control messages | 4.6 s | 11 s |
 
 The rows change several things at once, so they do not give the gain of each. The second run also had a summit host paused,
