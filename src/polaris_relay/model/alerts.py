@@ -42,7 +42,6 @@ def define_packet_schema(schema_version: int) -> dict[str, Any]:
 
 
 ALERT_SCHEMA = define_alert_schema(SCHEMA_VERSION)
-PACKET_SCHEMA = define_packet_schema(SCHEMA_VERSION)
 _PARSED_SCHEMAS = {
     version: fastavro.parse_schema(define_alert_schema(version)) for version in SCHEMA_VERSIONS
 }
