@@ -3,7 +3,6 @@
 import msgspec
 import pytest
 
-from polaris_relay.client.ingest import FAILURE_TIMEOUT_S
 from polaris_relay.model.custody_messages import ManifestDelivery
 from polaris_relay.model.network import Envelope
 from polaris_relay.model.publication_messages import Accept, Ballot, Prepare, Register, VoterHeartbeat
@@ -96,25 +95,6 @@ def test_release_to_the_archive_waits_for_a_single_base_ledger_that_is_starting(
     submit_images(cluster, 1)
     cluster.ledgers[BASE].start_process()
     wait_for_batches(cluster)
-
-
-def test_only_running_summit_ledger_takes_files_before_the_token_and_seals_only_after_it():
-    cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3)
-    cluster.cut_links(*OCEAN_LINKS)
-    for ledger in cluster.config.list_ledgers("summit")[1:]:
-        cluster.ledgers[ledger].crash_process()
-    cluster.advance_past_failover()
-    submission = cluster.submit_object()
-    disk = cluster.relays["summit-relay-0"].disk
-    cluster.wait_until(lambda: all(map(disk.holds_file, submission.files.values())), "the upload", 1.0)
-    core = cluster.ledgers[SUMMIT].machine
-    cluster.scheduler.advance_clock(5.0)
-    assert submission.token is None and not core.contents.get_contents(submission.key).is_sealed
-    cluster.camera.stalled_names.update(submission.files)  # The manifest must come from the early upload.
-    cluster.wait_until(
-        lambda: core.contents.get_contents(submission.key).is_sealed, "the manifest", FAILURE_TIMEOUT_S - 5.0
-    )
-    assert submission.token is not None and not core.contents.get_contents(submission.key).absent_names
 
 
 def test_stamp_survives_a_restart_so_that_an_image_commits_without_the_summit():

@@ -281,19 +281,9 @@ class AsyncIngestClient(AsyncClient):
             camera_id = declaration.camera_id or secrets.token_hex(16)
             declaration = msgspec.structs.replace(declaration, camera_id=camera_id, is_single_host=True)
 
-        is_uploaded_early = False
-
         async def attempt_submission() -> ObjectStatus:
-            nonlocal is_uploaded_early
-            try:
-                journaled = await self._attach_token(declaration, resubmit)
-            except RetryableError:
-                is_uploaded_early = is_uploaded_early or await self._upload_early(declaration, uploader)
-                raise
-            plan = await self._request_plan(journaled)
-            # The first plan after an early upload precedes the relays' reports, and asks for every file.
-            is_plan_outdated, is_uploaded_early = is_uploaded_early, False
-            await (uploader.check_plan if is_plan_outdated else uploader.upload_files)(plan.uploads)
+            plan = await self._request_plan(await self._attach_token(declaration, resubmit))
+            await uploader.upload_files(plan.uploads)
             status = await self._poll_milestone(object_key, milestone)
             sealed_files = [entry.file for manifest in status.manifests for entry in manifest.entries]
             await uploader.check_digests(sealed_files)
@@ -334,14 +324,6 @@ class AsyncIngestClient(AsyncClient):
         if not resubmit:
             token = await asyncio.to_thread(self.journal.record_token, image_id, clocks.summit.incarnation)
         return msgspec.structs.replace(declaration, token=token, clocks=clocks)
-
-    async def _upload_early(self, declaration: Declaration, uploader: FileUploader) -> bool:
-        """Upload the files while the summit withholds the token. Returns whether all are durable."""
-        request = Request.with_json("POST", "/v1/early-uploads", declaration)
-        with contextlib.suppress(RetryableError, NotFoundError):
-            await uploader.upload_files((await self._request_json(request, UploadPlan)).uploads)
-            return True
-        return False
 
     async def _compare_clocks(self) -> ClockComparison:
         """Ask a second time after a slow reply, because the error is up to the time that a request takes."""

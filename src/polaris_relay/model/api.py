@@ -52,7 +52,7 @@ class Declaration(msgspec.Struct, frozen=True):
     files: Annotated[list[DeclaredFile], msgspec.Meta(min_length=1, max_length=MAX_FILES_PER_OBJECT)]
     reference_id: str | None = None
     token: bytes | None = None
-    """The summit incarnation that the client journaled before it first submitted this image."""
+    """What the client journaled before it first submitted this image. See `model.partner`."""
     clocks: ClockComparison | None = None
     """Gives the age of the image, whatever the summit's wall clock shows and however late this arrives."""
     camera_id: Annotated[str, msgspec.Meta(max_length=200)] | None = None

@@ -7,6 +7,7 @@ import msgspec
 
 from polaris_relay.model.camera_clock import UnixTime
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.model.partner import Partner
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 
 MAX_FILES_PER_OBJECT = 20_000
@@ -106,6 +107,11 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     """The parent's files that a supplementary image processes. It has no `entries`, and stores no file."""
     retried_extensions: dict[str, tuple[str, ...]] = {}
     """By detector, the only extensions that a supplementary image publishes. The others have their alerts."""
+    partner: Partner | None = None
+    """The site that commits the image with the summit. It may be dropped, but never changed, for an image ID.
+
+    An image without a partner needs the votes of all three sites. See docs/commit.md.
+    """
 
     @property
     def object_id(self) -> str:

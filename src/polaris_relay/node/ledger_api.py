@@ -56,7 +56,6 @@ class LedgerApi:
         return [
             web.get("/v1/incarnation", require_role(self._get_incarnation, ingest)),
             web.post("/v1/declarations", require_role(self._declare_object, ingest)),
-            web.post("/v1/early-uploads", require_role(self._plan_early_upload, ingest)),
             web.post("/v1/objects/image/{id}/abandonment", require_role(self._abandon_files, ingest)),
             web.get(objects_path + "/{id}", require_role(self._get_object, ingest, CredentialRole.READER)),
             web.get(objects_path, require_role(self._list_objects, CredentialRole.GATEWAY)),
@@ -76,13 +75,6 @@ class LedgerApi:
         declaration = await read_json_body(request, Declaration)
         plan = await self._driver.call_core(
             lambda core, now: _require_ingest(core).declare_object(declaration, now), is_write=True
-        )
-        return create_json_response(plan)
-
-    async def _plan_early_upload(self, request: web.Request) -> web.Response:
-        declaration = await read_json_body(request, Declaration)
-        plan = await self._driver.call_core(
-            lambda core, now: _require_ingest(core).plan_early_upload(declaration, now)
         )
         return create_json_response(plan)
 

@@ -91,17 +91,6 @@ class IngestCore:
             self._open_submission(submission, now)
         return self._create_upload_plan(names, submission, contents, now)
 
-    def plan_early_upload(self, declaration: Declaration, now: float) -> UploadPlan:
-        """Return the plan that `declare_object` would, for a client that has no incarnation token yet.
-
-        No submission is opened, so no manifest can result, and a later token still precedes every vote.
-        The declaration that follows derives the same submission ID, under which the relays report the files.
-        """
-        names = self._list_validated_names(declaration)
-        contents = self._index.get_contents(declaration.object_key)
-        submission, _ = self._resolve_submission(declaration, contents, now)
-        return self._create_upload_plan(names, submission, contents, now)
-
     def abandon_files(self, key: ObjectKey, abandonment: Abandonment, now: float) -> None:
         """Let the image be sealed and saved without the named files. A file that is present stays."""
         contents = self._index.get_contents(key)

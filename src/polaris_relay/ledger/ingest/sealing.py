@@ -15,6 +15,7 @@ from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.partner import decode_partner
 from polaris_relay.model.sequence import EMPTY_SEQUENCES
 
 logger = logging.getLogger(__name__)
@@ -138,6 +139,7 @@ class Sealer:
             is_supplement=contents.is_sealed,
             reference_selection=submission.reference_selection,
             preceding_images=EMPTY_SEQUENCES if is_image else state.images.without_local_batch,
+            partner=decode_partner(submission.token),
         )
         if absent_names:
             extra = {"image_id": key.object_id}

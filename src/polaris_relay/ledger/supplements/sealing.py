@@ -221,6 +221,7 @@ class SupplementSealer:
             parent_image_id=parent.object_id,
             parent_entries=pair_entries(entries, reference, is_lone_image=is_lone_image),
             retried_extensions={detector: names for detector, names in extensions.items() if names},
+            partner=parent.partner,  # That of the committed manifest, which is the same at every ledger.
         )
         self._state.manifests.add_manifest(manifest)
         extra = {"image_id": parent.object_id}

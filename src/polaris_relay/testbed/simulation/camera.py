@@ -1,6 +1,5 @@
 """The simulated ingest client. It journals a token and retries until the object is saved."""
 
-import contextlib
 import dataclasses
 
 from msgspec.structs import replace
@@ -96,8 +95,6 @@ class SimulatedCamera:
             try:
                 submission.token = core.publisher.issue_incarnation_token(self._scheduler.now)
             except RetryableError:
-                if isinstance(core, LedgerCore):
-                    self._upload_early(core, submission)
                 return
             submission.is_first = False
         self._scheduler.trace_event("camera submits", submission.key, "to", ledger.name)
@@ -124,12 +121,6 @@ class SimulatedCamera:
                 is_single_host=submission.is_single_host,
             )
         return replace(submission.declaration, token=submission.token)
-
-    def _upload_early(self, core: LedgerCore, submission: Submission) -> None:
-        assert core.ingest is not None
-        with contextlib.suppress(RetryableError):
-            plan = core.ingest.plan_early_upload(self._prepare_declaration(submission), self._scheduler.now)
-            self._start_uploads(plan, submission)
 
     def _upload_files(self, ledger: LedgerProcess, core: LedgerCore, submission: Submission) -> None:
         assert core.ingest is not None
