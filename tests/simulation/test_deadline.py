@@ -5,7 +5,7 @@ import pytest
 from polaris_relay.model.publication_messages import Accept
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
 from polaris_relay.testbed.simulation.cluster import BASE, SUMMIT, Scope
-from polaris_relay.testbed.simulation.deadline import check_deadline, is_reference_unknown_at_base
+from polaris_relay.testbed.simulation.deadline import check_deadline, is_reference_missing_at_base
 from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
 
 
@@ -39,7 +39,7 @@ def test_image_is_late_if_a_gateway_lacks_its_batch(cluster):
 
 @pytest.mark.parametrize("is_summit_restarted", [False, True])
 @pytest.mark.parametrize("lost_nodes", [[BASE], [BASE, "base-relay-0"]])
-def test_only_an_unknown_reference_excuses_a_new_image(cluster, lost_nodes, is_summit_restarted):
+def test_only_a_missing_reference_excuses_a_new_image(cluster, lost_nodes, is_summit_restarted):
     cluster.cut_links("public-internet", *OCEAN_LINKS)
     for name in lost_nodes:
         cluster.processes[name].replace_disk(None)
@@ -48,7 +48,9 @@ def test_only_an_unknown_reference_excuses_a_new_image(cluster, lost_nodes, is_s
     for name in lost_nodes:
         cluster.processes[name].start_process()
     cluster.scheduler.advance_clock(10.0)
-    is_excused = is_reference_unknown_at_base(cluster)
-    assert is_excused == (is_summit_restarted and len(lost_nodes) == 2)
-    if not is_excused:
+    assert not is_reference_missing_at_base(cluster)
+    if not is_summit_restarted or len(lost_nodes) == 1:
         check_deadline(cluster, [cluster.submit_object()], ["base"])
+    for name in ("summit-relay-0", "base-relay-0"):
+        cluster.relays[name].replace_disk(None)
+    assert is_reference_missing_at_base(cluster)

@@ -11,6 +11,7 @@ from polaris_relay.cli.output import print_json, print_table, show_progress
 from polaris_relay.runtime.host import get_core_count
 from polaris_relay.testbed.simulation.campaign import CampaignReport, run_schedules, summarize_results
 from polaris_relay.testbed.simulation.cluster import Scope
+from polaris_relay.testbed.simulation.extra_faults import ExtraFault
 from polaris_relay.testbed.simulation.schedule import ScheduleResult, run_schedule
 from polaris_relay.testbed.simulation.seeded_bugs import SeededBug
 
@@ -29,6 +30,9 @@ def run_simulation(
     bug: Annotated[
         SeededBug | None, typer.Option(help="Inject a defect that the checks should detect.")
     ] = None,
+    extra_fault: Annotated[
+        ExtraFault | None, typer.Option(help="End every whole-system schedule with this fault.")
+    ] = None,
     process_count: Annotated[
         int | None, typer.Option("--processes", min=1, help="Worker processes. Defaults to the core count.")
     ] = None,
@@ -38,19 +42,23 @@ def run_simulation(
     as_json: JsonOption = False,
 ) -> None:
     """Run the production state machines under random faults, and check P1, P2, P3 and progress."""
+    if extra_fault and scope is not Scope.SYSTEM:
+        raise typer.BadParameter(f"--extra-fault needs --scope {Scope.SYSTEM}, got --scope {scope}")
     seeds = range(seed, seed + schedule_count)
     results: Iterable[ScheduleResult]
     if trace:
         logging.disable()
-        results = [run_schedule(seed, scope, bug, typer.echo)]
+        results = [run_schedule(seed, scope, bug, typer.echo, extra_fault)]
     else:
-        results = run_schedules(seeds, scope, bug, process_count or get_core_count())
+        results = run_schedules(seeds, scope, bug, process_count or get_core_count(), extra_fault)
     with show_progress("Simulating") as update_progress:
         report = summarize_results(results, lambda count: update_progress(count, schedule_count))
     if as_json:
         print_json(report)
     else:
-        _print_report(report, f"polaris simulate --scope {scope}{f' --bug {bug}' if bug else ''}")
+        options = {"--scope": scope, "--bug": bug, "--extra-fault": extra_fault}
+        arguments = (f"{name} {value}" for name, value in options.items() if value)
+        _print_report(report, f"polaris simulate {' '.join(arguments)}")
     if report.violations:
         raise typer.Exit(1)
 

@@ -8,7 +8,7 @@ from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.ingest.tickets import decode_ticket
 from polaris_relay.ledger.status import has_reached
 from polaris_relay.model.api import Declaration, DeclaredFile, Milestone, UploadPlan
-from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.errors import ConflictError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, FileEntry
 from polaris_relay.testbed.simulation.checker import SafetyChecker
@@ -37,6 +37,10 @@ class Submission:
     """What the running client process repeats. The next process has another readout time and camera ID."""
     stalled_names: set[str] = dataclasses.field(default_factory=set)
     """Files that the camera declares and does not upload for now."""
+    subset_names: set[str] | None = None
+    """The only files that the running client process declares and uploads. None stands for all."""
+    adds_files: bool = False
+    """Whether the first declaration lacked `subset_names`."""
 
 
 class SimulatedCamera:
@@ -51,6 +55,8 @@ class SimulatedCamera:
         self.submissions: list[Submission] = []
         self.stalled_names: set[str] = set()
         """Files that a stalled readout host uploads for no image."""
+        self.renames_files = False
+        """Whether an image's files have names of their own, and pair with the reference by their headers."""
         self._scheduler = scheduler
         self._ledgers = ledgers
         self._relays = relays
@@ -60,10 +66,13 @@ class SimulatedCamera:
         self, kind: ObjectKind = ObjectKind.IMAGE, file_sizes: dict[str, int] = _FILE_SIZES
     ) -> Submission:
         key = ObjectKey(kind, f"{kind}-{len(self.submissions)}")
-        files = {
-            name: FileKey(key, name, size, self._scheduler.rng.randbytes(32))
-            for name, size in file_sizes.items()
-        }
+        files = {}
+        for detector, size in file_sizes.items():
+            digest = self._scheduler.rng.randbytes(32)
+            name = f"{digest[:4].hex()}.fits" if self.renames_files and kind is ObjectKind.IMAGE else detector
+            files[name] = FileKey(key, name, size, digest)
+            if self.renames_files:
+                self._checker.header_detectors[files[name]] = detector.partition(".")[0]
         self.submissions.append(Submission(key, files))
         return self.submissions[-1]
 
@@ -82,6 +91,13 @@ class SimulatedCamera:
         submission.token, submission.is_first, submission.is_finished = None, False, False
         submission.declaration = None
         self.submit_until_finished(submission)
+
+    def submit_subset(self, submission: Submission, names: set[str], *, adds_files: bool = False) -> None:
+        """Replace the client process by one that has only the files `names`, and the same journal."""
+        was_finished, submission.is_finished = submission.is_finished, False
+        submission.subset_names, submission.adds_files, submission.declaration = names, adds_files, None
+        if was_finished:
+            self.submit_until_finished(submission)
 
     def submit_once(self, submission: Submission, ledger: LedgerProcess | None = None) -> None:
         """Send one request to `ledger`, by default to any replica that answers."""
@@ -116,9 +132,14 @@ class SimulatedCamera:
             submission.declaration = Declaration(
                 submission.key,
                 Exposure(WALL_CLOCK_ORIGIN + self._scheduler.now),
-                [DeclaredFile(name) for name in submission.files],
+                [
+                    DeclaredFile(name, detector=self._checker.header_detectors.get(file))
+                    for name, file in submission.files.items()
+                    if submission.subset_names is None or name in submission.subset_names
+                ],
                 camera_id=self._scheduler.rng.randbytes(8).hex(),
                 is_single_host=submission.is_single_host,
+                adds_files=submission.adds_files,
             )
         return replace(submission.declaration, token=submission.token)
 
@@ -130,6 +151,15 @@ class SimulatedCamera:
         except RetryableError:
             submission.is_finished = False
             return
+        except ConflictError:
+            if submission.subset_names is None or submission.adds_files:
+                raise
+            # The summit may refuse a subset, and must then accept the whole image.
+            submission.is_finished, submission.subset_names, submission.declaration = False, None, None
+            return
+        if submission.adds_files:  # The image was saved before, so the client waits for these files too.
+            sealed = {entry.file for item in ledger.disk.manifests.values() for entry in item.entries}
+            submission.is_finished &= sealed.issuperset(submission.files.values())
         self._start_uploads(plan, submission)
 
     def _start_uploads(self, plan: UploadPlan, submission: Submission) -> None:

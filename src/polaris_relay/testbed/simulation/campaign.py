@@ -11,6 +11,7 @@ import msgspec
 from blake3 import blake3
 
 from polaris_relay.testbed.simulation.cluster import Scope
+from polaris_relay.testbed.simulation.extra_faults import ExtraFault
 from polaris_relay.testbed.simulation.schedule import ScheduleResult, run_schedule
 from polaris_relay.testbed.simulation.seeded_bugs import SeededBug
 
@@ -31,11 +32,16 @@ def _initialize_worker() -> None:
 
 
 def run_schedules(
-    seeds: range, scope: Scope, bug: SeededBug | None, process_count: int
+    seeds: range,
+    scope: Scope,
+    bug: SeededBug | None,
+    process_count: int,
+    extra_fault: ExtraFault | None = None,
 ) -> Iterator[ScheduleResult]:
     """Yield the result of each seed, in order."""
     with multiprocessing.Pool(min(process_count, len(seeds)), _initialize_worker) as pool:
-        yield from pool.imap(partial(run_schedule, scope=scope, bug=bug), seeds, _SEEDS_PER_TASK)
+        run_seed = partial(run_schedule, scope=scope, bug=bug, extra_fault=extra_fault)
+        yield from pool.imap(run_seed, seeds, _SEEDS_PER_TASK)
 
 
 def summarize_results(

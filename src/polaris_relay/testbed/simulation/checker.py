@@ -18,7 +18,7 @@ from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.custody_messages import CustodySignal
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.manifest import DetectorTask, Manifest
 from polaris_relay.model.publication_messages import BatchHeader
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.sequence import SequenceNumber
@@ -48,7 +48,9 @@ class SafetyChecker:
         self.ledger_disks: dict[str, LedgerDisk] = {}
         self.published: dict[str, BatchHeader] = {}
         self.alert_images: dict[tuple[str, str], str] = {}
-        """By the camera's image ID and the detector, the image whose batch holds the alerts."""
+        """By the camera's image ID and the file name, the image whose batch holds the alerts."""
+        self.header_detectors: dict[FileKey, str] = {}
+        """The detector of each science or reference file whose header names one."""
         self.failing_files: set[FileKey] = set()
         """Files on which a script makes the pipeline fail."""
         self.saved_sequences: set[SequenceNumber] = set()
@@ -56,6 +58,8 @@ class SafetyChecker:
         """(relay, file) copies that a fault destroyed and that the relay has not stored again."""
         self._lost_files: set[FileKey] = set()
         """Files whose only copy a fault destroyed. Their batch may mark them as failed."""
+        self._failed_files: set[FileKey] = set()
+        """Files for which a published batch names a failure."""
         self.losses = LossBudget(config)
         self.replaced_ledgers: set[str] = set()
         """Ledgers that have ever had a disk loss."""
@@ -82,9 +86,9 @@ class SafetyChecker:
             self._lost_files.add(file)
 
     def is_awaiting_alerts(self, file: FileKey) -> bool:
-        """Whether no published batch has the alerts of a declared science file that could yield them."""
-        is_excused = file in self._lost_files or file in self.failing_files
-        return not is_excused and (file.object_key.object_id, file.name) not in self.alert_images
+        """Whether no published batch has the alerts of a science file, or names a true failure of it."""
+        has_alerts = (file.object_key.object_id, file.name) in self.alert_images
+        return not has_alerts and file not in self._failed_files
 
     def find_file_sites(self, file: FileKey) -> set[str]:
         return {self._sites[relay] for relay, disk in self.relay_disks.items() if disk.holds_file(file)}
@@ -148,13 +152,16 @@ class SafetyChecker:
         statuses = {result.detector: result.status for result in batch.decode_batch().results}
         for task in batch.manifest.list_tasks():
             if statuses.get(task.detector) is DetectorStatus.OK:
-                key = task.science.object_key.object_id, task.detector
+                self._check_pairing(task)
+                key = task.science.object_key.object_id, task.science.name
                 if (first_id := self.alert_images.setdefault(key, header.image_id)) != header.image_id:
                     raise PromiseViolationError(
                         f"P3: the alerts of {task.science} are in both {first_id} and {header.image_id}"
                     )
             elif task.science not in self._lost_files | self.failing_files:
                 raise PromiseViolationError(f"P3: the batch omits the alerts of {task.science}")
+            elif task.detector in statuses:
+                self._failed_files.add(task.science)
         self._check_batch_copies(header)
 
     def check_ledger_commit(self, ledger: str) -> None:
@@ -168,6 +175,14 @@ class SafetyChecker:
         for header in self.published.values():
             if not disk.holds_value(header):
                 self._check_batch_copies(header)
+
+    def _check_pairing(self, task: DetectorTask) -> None:
+        expected = self.header_detectors.get(task.science)
+        if expected and (task.detector, self.header_detectors.get(task.reference)) != (expected, expected):
+            raise PromiseViolationError(
+                f"P3: {task.science} of detector {expected} has "
+                f"detector={task.detector} reference={task.reference}"
+            )
 
     def _find_counted_sites(self, file: FileKey) -> set[str]:
         damaged = {self._sites[relay] for relay, destroyed in self._destroyed_files if destroyed == file}

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable, Iterator
 
-from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.model.config import Settings
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.testbed.simulation.camera import Submission
@@ -28,23 +27,11 @@ def find_missing_alerts(cluster: SimulatedCluster, submission: Submission, site:
                 yield f"{holder.name} lacks the batch of {batch_id}"
 
 
-def is_reference_unknown_at_base(cluster: SimulatedCluster) -> bool:
-    """Whether every disk of `base` was lost, and neither it nor the summit knows which reference is newest.
-
-    A missing reference may delay a batch. Publishing with a replaced one would be a wrong answer.
-    """
-    has_lost_disks = all(
-        process.has_lost_disk
-        for process in cluster.list_site_processes("base")
-        if process.name not in cluster.gateways
-    )
-    ledgers = (ledger for ledger in cluster.ledgers.values() if ledger.site in ("summit", "base"))
-    inventories = (
-        ledger.machine.state.inventories.get_inventory(ledger.site)
-        for ledger in ledgers
-        if ledger.is_running and isinstance(ledger.machine, LedgerCore)
-    )
-    return has_lost_disks and not any(inventory.has_reference_history for inventory in inventories)
+def is_reference_missing_at_base(cluster: SimulatedCluster) -> bool:
+    """Whether a file of the newest reference is at neither the summit nor `base`, which may delay a batch."""
+    references = [item for item in cluster.camera.submissions if item.key.kind is ObjectKind.REFERENCE]
+    file_sites = map(cluster.checker.find_file_sites, references[-1].files.values())
+    return any(sites.isdisjoint(("summit", "base")) for sites in file_sites)
 
 
 def check_deadline(cluster: SimulatedCluster, submissions: list[Submission], sites: Iterable[str]) -> None:

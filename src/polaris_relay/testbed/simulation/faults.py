@@ -33,6 +33,7 @@ class FaultInjector:
 
     def __init__(self, cluster: SimulatedCluster) -> None:
         self.counts: Counter[str] = Counter()
+        self.allows_host_death = True
         self._cluster = cluster
         self._rng = cluster.scheduler.rng
         self._snapshots = {name: [process.copy_disk()] for name, process in cluster.processes.items()}
@@ -120,7 +121,11 @@ class FaultInjector:
         cluster = self._cluster
         ledger = self._rng.choice(list(cluster.ledgers.values()))
         replicas = [cluster.ledgers[name] for name in cluster.config.list_ledgers(ledger.site)]
-        if len(replicas) == 1 or any(replica.is_destroyed for replica in replicas):
+        if (
+            not self.allows_host_death
+            or len(replicas) == 1
+            or any(replica.is_destroyed for replica in replicas)
+        ):
             return None
         relays = [relay for relay in cluster.relays.values() if relay.site == ledger.site]
         processes: list[SimulatedProcess[Any]] = [ledger]

@@ -52,8 +52,6 @@ class SimulatedProcess(abc.ABC, Generic[Disk]):
         self.is_running = self.is_paused = False
         self.is_destroyed = False
         """The host is gone, and nothing starts the process until `replace_host`."""
-        self.has_lost_disk = False
-        """Whether the disk has ever been emptied or rolled back."""
         self.clock_error_s = 0.0
         self._environment = environment
         self._scheduler = environment.scheduler
@@ -99,7 +97,7 @@ class SimulatedProcess(abc.ABC, Generic[Disk]):
         """Crash, and roll the disk back to `snapshot`. None stands for an empty disk."""
         self.crash_process()
         self._scheduler.trace_event(self.name, "rolls its disk back" if snapshot else "loses its disk")
-        replacement, self.has_lost_disk = snapshot or type(self.disk)(), True
+        replacement = snapshot or type(self.disk)()
         self._record_disk_loss(replacement)
         vars(self.disk).update({name: copy.copy(value) for name, value in vars(replacement).items()})
         self.set_disk_full(False)

@@ -28,6 +28,8 @@ from polaris_relay.testbed.simulation.relay_store import DEFAULT_CAPACITY_BYTES,
 _CHUNK_BYTES = 4 * 1024**2
 _LOSS_DETECTION_S = 0.5
 _MEAN_TASK_S = 0.2
+_FILE_MESSAGE_INTERVAL_S = 0.02
+"""As in the production driver: after any message, those that list files are deferred for this time."""
 
 
 def create_result(task: DetectorTask, rng: random.Random) -> DetectorResult:
@@ -88,6 +90,7 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
         config = self._environment.config
         self._store = MemoryFileStore(self.disk, partial(self._checker.record_sync, self.name))
         self._busy_peers: set[str] = set()
+        self._defers_file_messages = False
         self.machine = RelayCore(
             config, self.name, self._store, [config.cluster.pipeline_id], self._outbox, rng
         )
@@ -98,7 +101,8 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
                 self._checker.record_destruction(self.name, file)
 
     def _finish_step(self) -> list[Outgoing]:
-        for instruction in self.machine.take_instructions(self._scheduler.now):
+        now, is_deferring = self._scheduler.now, self._defers_file_messages
+        for instruction in self.machine.take_instructions(now, defers_file_messages=is_deferring):
             is_task = isinstance(instruction, RunTask)
             duration_s = self._scheduler.rng.expovariate(1 / _MEAN_TASK_S) if is_task else self._draw_sync_s()
             self._scheduler.call_later(duration_s, self.create_callback(self._run_instruction), instruction)
@@ -108,7 +112,14 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
         for outgoing in messages:
             if isinstance(outgoing.message, CustodySignal):
                 self._checker.check_signal(self.name, outgoing.message)
+        if messages and not is_deferring:
+            self._defers_file_messages = True
+            resume_messages = self.create_callback(self._resume_file_messages)
+            self._scheduler.call_later(_FILE_MESSAGE_INTERVAL_S, resume_messages)
         return messages
+
+    def _resume_file_messages(self) -> None:
+        self._defers_file_messages = False
 
     def _send_chunk(self, peer: str) -> None:
         now, priority = self._scheduler.now, self.machine.get_pending_priority(peer)

@@ -32,7 +32,7 @@ def _prepare_at_main(cluster: ScriptedCluster) -> MessageFilter:
     results = cluster.network.add_filter(ProcessResults, destination=M1)
     cluster.network.add_filter(ProcessResults)
     cluster.submit_image_once()
-    cluster.scheduler.advance_clock(1.0)
+    cluster.scheduler.advance_clock(2.0)  # Until every task has finished, and before the failover.
     return results
 
 

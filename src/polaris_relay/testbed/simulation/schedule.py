@@ -1,5 +1,6 @@
 """One random fault schedule: a cluster, its load and its faults, all drawn from one seed."""
 
+import dataclasses
 import random
 import traceback
 from collections import Counter
@@ -7,6 +8,7 @@ from collections.abc import Callable
 
 import msgspec
 from blake3 import blake3
+from msgspec.structs import replace
 
 from polaris_relay.deployment.topology import STANDARD_SITES
 from polaris_relay.model.config import Settings
@@ -16,9 +18,10 @@ from polaris_relay.testbed.simulation.cluster import Scope, SimulatedCluster, Si
 from polaris_relay.testbed.simulation.deadline import (
     check_deadline,
     find_missing_alerts,
-    is_reference_unknown_at_base,
+    is_reference_missing_at_base,
 )
 from polaris_relay.testbed.simulation.eligibility import wait_for_decidable_images
+from polaris_relay.testbed.simulation.extra_faults import HOST_LOSS_FAULTS, ExtraFault, ExtraFaultRunner
 from polaris_relay.testbed.simulation.faults import FaultInjector
 from polaris_relay.testbed.simulation.network import MessageFaults
 from polaris_relay.testbed.simulation.receipt_monitor import ReceiptMonitor
@@ -31,6 +34,9 @@ _MAX_FAULT_COUNT = 30
 _REPLACEMENT_TIMEOUT_S = 30.0
 """Longer than any fault that ends, so a site gives up only a relay that is dead."""
 _LASTING_OUTAGE_SHARE = 0.25
+_EXTRA_FAULT_SHARE = 0.0
+"""Share of the whole-system schedules that draw an ExtraFault. Release 0.4.0 fails each kind, so it is 0.
+Set it to 0.25 once `--extra-fault` passes for every kind. See journal/extra-faults.md."""
 _SETTLING_TIME_S = 10.0
 """Longer than any failure detection, and than a recovery that nothing blocks."""
 
@@ -69,6 +75,17 @@ def _draw_options(scope: Scope, rng: random.Random) -> SimulationOptions:
     )
 
 
+def _adapt_options(options: SimulationOptions, fault: ExtraFault | None) -> SimulationOptions:
+    """Restore the default of each timeout whose shorter value would hide `fault`."""
+    settings, defaults = options.settings, Settings()
+    if fault in HOST_LOSS_FAULTS:
+        settings = replace(settings, relay_replacement_timeout_s=defaults.relay_replacement_timeout_s)
+        options = dataclasses.replace(options, relays_per_site=max(2, options.relays_per_site))
+    elif fault is ExtraFault.BACKLOG:
+        settings = replace(settings, seal_timeout_s=defaults.seal_timeout_s)
+    return dataclasses.replace(options, settings=settings)
+
+
 def _run_fault_period(cluster: SimulatedCluster, injector: FaultInjector) -> None:
     scheduler, rng = cluster.scheduler, cluster.scheduler.rng
     period_s = rng.choice(_FAULT_PERIODS_S)
@@ -102,7 +119,7 @@ def _check_deadline_during_outage(cluster: SimulatedCluster, injector: FaultInje
     injector.isolate_sites(["summit", "base"])
     cluster.scheduler.advance_clock(_SETTLING_TIME_S)
     submission = cluster.submit_object()
-    if is_reference_unknown_at_base(cluster):
+    if is_reference_missing_at_base(cluster):
         injector.counts["outage_without_reference"] += 1
     else:
         check_deadline(cluster, [submission], ["base"])
@@ -137,14 +154,26 @@ def _check_progress_without_destroyed_hosts(cluster: SimulatedCluster) -> None:
 
 
 def run_schedule(
-    seed: int, scope: Scope, bug: SeededBug | None = None, write_trace: Callable[[str], None] | None = None
+    seed: int,
+    scope: Scope,
+    bug: SeededBug | None = None,
+    write_trace: Callable[[str], None] | None = None,
+    extra_fault: ExtraFault | None = None,
 ) -> ScheduleResult:
     """Run the schedule of `seed`. An exception in a state machine counts as a violation."""
     scheduler = Scheduler(random.Random(seed), write_trace)
-    options = _draw_options(scope, scheduler.rng)
+    extra_rng = random.Random(f"extra-fault-{seed}")
+    drawn_fault = extra_rng.choice(list(ExtraFault))
+    if extra_rng.random() < _EXTRA_FAULT_SHARE and scope is Scope.SYSTEM:
+        extra_fault = extra_fault or drawn_fault
+    options = _adapt_options(_draw_options(scope, scheduler.rng), extra_fault)
     scheduler.trace_event(options)
     cluster = SimulatedCluster(options, scheduler)
     injector = FaultInjector(cluster)
+    injector.allows_host_death = extra_fault not in HOST_LOSS_FAULTS
+    cluster.camera.renames_files = extra_fault is ExtraFault.RENAMED_FILES
+    site_sizes = {len(cluster.config.list_ledgers(site)) for site in ("summit", "base", "main")}
+    injector.counts["mixed_site_sizes"] += len(site_sizes) > 1
     violation = None
     try:
         with inject_bug(bug):
@@ -156,6 +185,8 @@ def run_schedule(
             if cluster.relays:
                 check_deadline(cluster, cluster.camera.submissions, cluster.config.processing_sites)
             cluster.wait_for_convergence()
+            if extra_fault:
+                ExtraFaultRunner(cluster, injector, extra_rng).run_fault(extra_fault)
     except PromiseViolationError as error:
         violation = str(error)
     except Exception as error:
