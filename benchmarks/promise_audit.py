@@ -17,6 +17,7 @@ from polaris_relay.testbed.audit.checks import CHECKS, compute_delays_s
 from polaris_relay.testbed.audit.record import AuditRecord
 from polaris_relay.testbed.audit.run import DRAIN_TIMEOUT_S, AuditOptions, run_audit
 from polaris_relay.testbed.audit.workload import STANDIN_INTERVAL
+from polaris_relay.testbed.simulation.extra_faults import ExtraFault
 
 MAX_PRINTED_VIOLATIONS = 12
 MAX_PRINTED_DELAYS = 6
@@ -56,7 +57,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="new directory for logs, disk images and record.json")
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--image-count", type=int, default=500)
+    parser.add_argument("--image-count", type=int, default=500, help="with 0, only --extra-faults run")
     parser.add_argument("--fault-count", type=int, default=220)
     parser.add_argument("--cadence-s", type=float, default=1.0)
     parser.add_argument(
@@ -90,9 +91,19 @@ def main() -> None:
         default=sys.executable,
         help="interpreter with the release to audit, for the nodes and all clients (default: this one)",
     )
+    parser.add_argument(
+        "--extra-faults",
+        nargs="+",
+        type=ExtraFault,
+        choices=list(ExtraFault),
+        default=[],
+        help="phases to run after the random faults, in this order",
+    )
     arguments = vars(parser.parse_args())
     if arguments["standin_interval"] < 1:
         parser.error(f"--standin-interval must be at least 1, got {arguments['standin_interval']}")
+    if not arguments["image_count"] and not arguments["extra_faults"]:
+        parser.error("--image-count 0 needs --extra-faults")
     directory = arguments.pop("directory").resolve()
     directory.mkdir(parents=True)
     record = run_until_signal(run_audit(AuditOptions(**arguments), directory, print_progress))

@@ -107,6 +107,7 @@ LATE_RUN = change_run(deliveries=[LATE_DELIVERY])
         (add_report("ingested", ["base"]), ["P1"]),
         (add_report("held", []), ["P1"]),
         (change_run(saved_s=None), ["P1"]),
+        ({"lost_files": ["image/image-0/A.fits"]}, ["P1 saved files survive"]),
         ({"ingest_errors": ["the summit refused the pixels"]}, ["Ingest"]),
         (change_submission(Disturbance.SECOND_CAMERA, conflict_count=1), []),
         (change_submission(Disturbance.SECOND_CAMERA, conflict_count=0), ["Ingest"]),
@@ -181,7 +182,9 @@ def test_workload_disturbs_every_method_and_has_a_new_field_in_the_outage():
     assert {(plan.method, plan.disturbance) for plan in plans} > {
         *itertools.product(IngestMethod, disturbances)
     }
-    assert {plan.disturbance for plan in plan_images(1, 200, 1.0, 100)} == set(Disturbance)
+    assert {plan.disturbance for plan in plan_images(1, 200, 1.0, 100)} == set(Disturbance) - {
+        Disturbance.SUBSETS
+    }
     start_s, duration_s = get_outage_period(100)
     named_indexes = [index for index, plan in enumerate(plans) if plan.reference_id]
     assert named_indexes
@@ -267,7 +270,7 @@ def test_inspector_compares_bytes_and_excuses_only_a_copy_that_a_later_fault_des
     assert not inspector.has_object("main", key, time.monotonic())
 
 
-def test_inspector_requires_every_declared_file_that_is_not_abandoned(tmp_path):
+def test_inspector_requires_every_declared_file_and_lists_lost_ones(tmp_path):
     nodes = {name: replace(node, data_directory=str(tmp_path / name)) for name, node in CONFIG.nodes.items()}
     originals = [tmp_path / "stored.fits", tmp_path / "absent.fits"]
     inspector = CopyInspector(replace(CONFIG, nodes=nodes), {PLAN.key: originals})
@@ -276,5 +279,6 @@ def test_inspector_requires_every_declared_file_that_is_not_abandoned(tmp_path):
         path.write_text(path.name)
 
     assert not inspector.has_object("summit", PLAN.key)
-    assert not inspector.has_object("summit", PLAN.key, abandoned_names=["stored.fits"])
-    assert inspector.has_object("summit", PLAN.key, abandoned_names=["absent.fits"])
+    assert inspector.list_lost_files() == [f"{PLAN.key}/absent.fits"]
+    flip_bit(inspector.get_copy_path("summit-relay-0", PLAN.key, originals[0]), random.Random(0))
+    assert len(inspector.list_lost_files()) == 2

@@ -35,6 +35,7 @@ from polaris_relay.testbed.sky import PROFILES
 _HOST_COUNT = 3
 _FIRST_FILE_POLL_INTERVAL_S = 0.005
 _UPLOAD_RETRY_INTERVAL_S = 5.0
+_SUBSET_INTERVAL_S = 2.0
 _COMMAND_TIMEOUT_S = 86_400
 _LATE_HOST_COUNTS = {Disturbance.STALL: 2, Disturbance.STRAGGLER: 1, Disturbance.DEAD_READOUT_HOST: 1}
 _CLIENT_SIGNALS = {Disturbance.STALL: signal.SIGSTOP, Disturbance.CLIENT_DEATH: signal.SIGKILL}
@@ -105,6 +106,8 @@ class Cameras:
         with self._record_failure(image_id):
             if plan.disturbance is Disturbance.SECOND_CAMERA:
                 await self._submit_from_two_cameras(plan, time.time())
+            elif plan.disturbance is Disturbance.SUBSETS:
+                await self._submit_subsets(plan, time.time())
             else:
                 await submit(plan, time.time())
                 await self._claims.record_claim(plan.key, "saved")
@@ -193,6 +196,35 @@ class Cameras:
             tasks.create_task(ingest_image("camera", self._workload.originals[plan.key]))
             tasks.create_task(ingest_image("second-camera", self._workload.second_camera_files[plan.key]))
 
+    async def _submit_subsets(self, plan: ImagePlan, readout_time: float) -> None:
+        """Submit a third of the files late, one of them alone. Only after a conflict, submit every file."""
+        image_id, paths, camera = (
+            plan.key.object_id,
+            self._workload.originals[plan.key],
+            self._programs["camera"],
+        )
+        late_count = len(paths) // _HOST_COUNT
+
+        async def ingest_subset(subset: list[Path]) -> None:
+            try:
+                await self._call_ingest(camera, plan, subset, time.time(), "saved")
+            except ClientError as error:
+                if error.error_type != "ConflictError":
+                    raise
+                await self._call_ingest(camera, plan, paths, readout_time, "saved")
+            await self._claims.record_claim(plan.key, "saved")
+
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._wait_for_disturbance_end(plan))
+            declaration = await camera.call_method(
+                "declare_image", paths=paths, image_id=image_id, readout_time=readout_time
+            )
+            await camera.call_method("upload_files", declaration=declaration, paths=paths[late_count:])
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(ingest_subset(paths[:1]))
+            await asyncio.sleep(_SUBSET_INTERVAL_S)
+            tasks.create_task(ingest_subset(paths[1:late_count]))
+
     async def _submit_with_command(self, plan: ImagePlan, readout_time: float) -> None:
         image_id = plan.key.object_id
         arguments = (
@@ -243,27 +275,25 @@ class Cameras:
                 await stack.enter_async_context(self._run_watcher(name, len(paths)))
             writer = tasks.create_task(write_late_files()) if late_count else None
             await self._watcher_reports[image_id].wait()
-            # The watcher abandons the files that it cannot wait for, and submits them when they appear.
-            while (abandoned_names := await self._try_saving(image_id, [])) != []:
-                if abandoned_names:
-                    await self._claims.record_claim(plan.key, "saved", abandoned_names)
-                    await asyncio.sleep(_UPLOAD_RETRY_INTERVAL_S)
+            while not await self._try_saving(image_id, []):
+                pass
             if writer is not None and not writer.done():
                 await self._claims.record_claim(plan.key, "saved")
                 self._exit_stack.push_async_exit(stack.pop_all())  # It has yet to send the late files.
 
-    async def _try_saving(self, image_id: str, abandoned_names: list[str]) -> list[str] | None:
-        """Return the files without which the image is saved, or None if it is not saved within a timeout."""
+    async def _try_saving(self, image_id: str, abandoned_names: list[str]) -> bool:
+        """Abandon `abandoned_names`, and return whether the image is saved within a timeout."""
         coordinator = self._programs["camera"]
         options: dict[str, Any] = {"image_id": image_id, "timeout_s": _UPLOAD_RETRY_INTERVAL_S}
         try:
             if abandoned_names:
                 await coordinator.call_method("abandon_files", file_names=abandoned_names, **options)
-            return list(await coordinator.call_method("wait_until_saved", **options))
+            await coordinator.call_method("wait_until_saved", **options)
         except ClientError as error:
             if error.error_type not in ("RetryableError", "NotFoundError"):
                 raise
-            return None
+            return False
+        return True
 
     async def _submit_from_hosts(self, plan: ImagePlan, readout_time: float) -> None:
         image_id, paths = plan.key.object_id, self._workload.originals[plan.key]
@@ -295,7 +325,7 @@ class Cameras:
 
         async with asyncio.TaskGroup() as tasks:
             hosts = [tasks.create_task(run_host(index)) for index in range(_HOST_COUNT)]
-            while await self._try_saving(image_id, abandoned_names) is None:
+            while not await self._try_saving(image_id, abandoned_names):
                 await asyncio.gather(*map(upload_share, ready_hosts))
             if not all(host.done() for host in hosts):
                 await self._claims.record_claim(plan.key, "saved")  # The disks may not be complete yet.

@@ -51,6 +51,10 @@ def check_copy_reports(record: AuditRecord) -> Iterator[str]:
             yield f"{image.image_id} was never reported as saved"
 
 
+def check_lost_files(record: AuditRecord) -> Iterator[str]:
+    yield from (f"no site has {name}" for name in record.lost_files)
+
+
 def check_ingests(record: AuditRecord) -> Iterator[str]:
     """No ingest fails, exactly one of two cameras wins, and `fetch` returns the declared files."""
     yield from record.ingest_errors
@@ -193,6 +197,7 @@ def check_processes(record: AuditRecord) -> Iterator[str]:
 
 CHECKS: dict[str, Callable[[AuditRecord], Iterator[str]]] = {
     "P1 no false saved or held report": check_copy_reports,
+    "P1 saved files survive a host at every site": check_lost_files,
     "Ingest stores one whole submission": check_ingests,
     "P2 identical at every site": check_archives,
     "P3 exactly one batch": check_deliveries,

@@ -5,7 +5,6 @@ import contextlib
 import math
 import random
 import time
-from collections.abc import Collection
 from functools import partial
 from typing import Literal
 
@@ -15,11 +14,11 @@ from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.model.api import CopyState
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey
-from polaris_relay.testbed.audit.copies import CopyInspector, read_file
+from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.audit.evictions import EvictionLog
 from polaris_relay.testbed.audit.record import AuditRecord, CopyReport
 from polaris_relay.testbed.audit.snapshots import Snapshot, open_snapshot, read_surviving_file
-from polaris_relay.testbed.audit.workload import Disturbance, IngestMethod
+from polaris_relay.testbed.audit.workload import Disturbance
 from polaris_relay.testbed.scenario.record import RunClock
 
 _STATUS_INTERVAL_S = 0.2
@@ -40,15 +39,12 @@ class ClaimRecorder:
         self._record = record
         self._clock = clock
 
-    async def record_claim(
-        self, key: ObjectKey, claim: Literal["ingested", "saved"], abandoned_names: Collection[str] = ()
-    ) -> None:
-        """Record that the summit has just told the camera `claim`, of all files but `abandoned_names`."""
+    async def record_claim(self, key: ObjectKey, claim: Literal["ingested", "saved"]) -> None:
+        """Record that the summit has just told the camera `claim`."""
         time_s, image = self._clock.elapsed_s, self._record.run.images[key.object_id]
-        if not abandoned_names:
-            image.held_s = image.held_s or time_s
-            image.saved_s = time_s if claim == "saved" else None
-        holders = await self._list_holders(key, self._record.run.sites, -math.inf, abandoned_names)
+        image.held_s = image.held_s or time_s
+        image.saved_s = time_s if claim == "saved" else None
+        holders = await self._list_holders(key, self._record.run.sites, -math.inf)
         self._record.copy_reports.append(CopyReport(claim, key.object_id, "summit", time_s, holders))
 
     async def poll_statuses(self, site: str) -> None:
@@ -62,13 +58,10 @@ class ClaimRecorder:
             # Until one of two cameras has won, the audit does not know which bytes to expect.
             if image.saved_s or plan.disturbance is not Disturbance.SECOND_CAMERA:
                 with contextlib.suppress(NotFoundError, RetryableError):
-                    await self._query_status(site, plan.key, plan.method is IngestMethod.WATCHER)
+                    await self._query_status(site, plan.key)
 
-    async def _query_status(self, site: str, key: ObjectKey, is_watched: bool = False) -> None:
-        """A "held" reply is true if the object is intact, or was until an eviction after the request.
-
-        The watcher decides by itself which files to abandon, so for its images the reply names them.
-        """
+    async def _query_status(self, site: str, key: ObjectKey) -> None:
+        """A "held" reply is true if the object is intact, or was until an eviction after the request."""
         directories, logs = self._inspector.list_directories(site, key), self._eviction_logs[site]
         with contextlib.ExitStack() as stack:
             # The deletion can start before the reply arrives, and the last file can arrive after the request.
@@ -81,9 +74,7 @@ class ClaimRecorder:
                 return
             time_s = self._clock.elapsed_s
             snapshots.append(stack.enter_context(open_snapshot(directories)))
-            holders = await self._list_holders(
-                key, [site], since, status.abandoned_files if is_watched else ()
-            )
+            holders = await self._list_holders(key, [site], since)
             report = CopyReport("held", key.object_id, site, time_s, holders)
             eviction_times = (
                 log.find_eviction_time(key, offset, request_time)
@@ -102,13 +93,7 @@ class ClaimRecorder:
         readers = (partial(read_surviving_file, snapshot, eviction_time) for snapshot in snapshots)
         return any(self._inspector.has_object(site, key, since, read_copy) for read_copy in readers)
 
-    async def _list_holders(
-        self, key: ObjectKey, sites: list[str], since: float, abandoned_names: Collection[str]
-    ) -> list[str]:
+    async def _list_holders(self, key: ObjectKey, sites: list[str], since: float) -> list[str]:
         return await asyncio.to_thread(
-            lambda: [
-                site
-                for site in sites
-                if self._inspector.has_object(site, key, since, read_file, abandoned_names)
-            ]
+            lambda: [site for site in sites if self._inspector.has_object(site, key, since)]
         )

@@ -64,11 +64,9 @@ class RequestHandler:
     async def abandon_files(self, image_id: str, file_names: list[str], timeout_s: float) -> None:
         await self._client.abandon_files(image_id, file_names, timeout_s=timeout_s)
 
-    async def wait_until_saved(self, image_id: str, timeout_s: float) -> list[str]:
-        """Return the names of the files that the reply lists as abandoned. Release 0.3.0 lists none."""
+    async def wait_until_saved(self, image_id: str, timeout_s: float) -> None:
         key = ObjectKey(ObjectKind.IMAGE, image_id)
-        status = await self._client.wait_for_milestone(key, Milestone.SAVED, timeout_s=timeout_s)
-        return getattr(status, "abandoned_files", [])
+        await self._client.wait_for_milestone(key, Milestone.SAVED, timeout_s=timeout_s)
 
     async def receive_batches(
         self,

@@ -4,7 +4,7 @@ import itertools
 import math
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from blake3 import blake3
@@ -68,7 +68,6 @@ class CopyInspector:
         key: ObjectKey,
         since: float = -math.inf,
         read_copy: FileReader = read_file,
-        abandoned_names: Collection[str] = (),
     ) -> bool:
         """Whether `site` may report the object as held.
 
@@ -80,7 +79,6 @@ class CopyInspector:
             or self._loss_times.get((site, original), -math.inf) > since
             or (site, key, original) in self._corrupted_copies
             for original in self.originals[key]
-            if original.name not in abandoned_names
         )
 
     def is_at_two_sites(self, key: ObjectKey) -> bool:
@@ -90,6 +88,19 @@ class CopyInspector:
             if all(self.has_copy(site, key, original) for original in self.originals[key])
         )
         return len(list(itertools.islice(holders, 2))) == 2
+
+    def list_lost_files(self) -> list[str]:
+        """Return the files of which no site has an intact copy. Every object must have been submitted."""
+        return [
+            f"{key}/{original.name}"
+            for key, originals in self.originals.items()
+            for original in originals
+            if not any(self.has_copy(site, key, original) for site in self._config.sites)
+        ]
+
+    def get_stored_bytes(self, relay: str, keys: Iterable[ObjectKey]) -> int:
+        paths = (self.get_copy_path(relay, key, path) for key in keys for path in self.originals[key])
+        return sum(path.stat().st_size for path in paths if path.exists())
 
     def has_last_copy_after_bit_rot(self, site: str) -> bool:
         other_sites = self._config.sites.keys() - {site}

@@ -10,13 +10,14 @@ import asyncio
 import contextlib
 import random
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Mapping
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.model.config import NodeRole
+from polaris_relay.model.config_file import write_config
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.testbed.audit import corruption
@@ -32,6 +33,7 @@ _POLL_INTERVAL_S = 0.25
 _PAUSE_DELAY_S = 0.5
 """Time for the system calls of a node to return after SIGSTOP."""
 _BIT_ROT_ATTEMPT_COUNT = 120
+_VOTE_DATABASES = ("registers.sqlite", "batches.sqlite")
 
 
 class FaultInjector:
@@ -61,6 +63,10 @@ class FaultInjector:
         self._disk_loss_site: str | None = None
         self._has_host_died = False
         self._bit_rot_lock = asyncio.Lock()
+        directory = hosts[self._config.list_ledgers("summit")[0]].data_directory
+        for path in (directory / name for name in (*_VOTE_DATABASES, "catalog.sqlite")):
+            if not path.exists():
+                raise FileNotFoundError(f"the audit would corrupt {path}, which this release does not have")
 
     async def inject_fault(self, fault: Fault) -> None:
         """Wait for the start of `fault`, and return when it has ended."""
@@ -84,8 +90,40 @@ class FaultInjector:
             case FaultKind.IMAGE_BIT_ROT | FaultKind.REFERENCE_BIT_ROT | FaultKind.BATCH_BIT_ROT:
                 await self._inject_bit_rot(fault, rng)
             case _:
-                async with self._record_fault(fault), self._activate_fault(fault):
+                async with self.hold_fault(fault):
                     await asyncio.sleep(fault.duration_s)
+
+    @contextlib.asynccontextmanager
+    async def hold_fault(self, fault: Fault) -> AsyncIterator[None]:
+        """Apply a fault of processes or links for the duration of the context."""
+        async with self._record_fault(fault), self._activate_fault(fault):
+            yield
+
+    async def destroy_host(self, nodes: tuple[str, ...]) -> None:
+        """Destroy `nodes` at once, without waiting for the recovery from an earlier disk loss."""
+        fault = Fault(FaultKind.HOST_DEATH, self._clock.elapsed_s, 0, 0, nodes)
+        await self._damage_disks(fault, random.Random(fault.seed))
+
+    async def replace_dead_hosts(self) -> None:
+        """Start the dead nodes on empty disks, one site at a time."""
+        for site in self._config.sites:
+            if nodes := tuple(
+                sorted(self._inspector.dead_nodes.intersection(self._cluster.list_nodes(site)))
+            ):
+                await self._replace_host(Fault(FaultKind.HOST_DEATH, self._clock.elapsed_s, 0, 0, nodes))
+                await self._wait_for_recovery(nodes, set())
+        self._has_host_died = False
+
+    async def restart_with_capacities(self, capacities_bytes: Mapping[str, int | None]) -> None:
+        """Set `capacity_gb` of each named relay, and restart it. None stands for its whole disk."""
+        nodes = dict(self._config.nodes)
+        for name, capacity_bytes in capacities_bytes.items():
+            nodes[name] = replace(nodes[name], capacity_gb=capacity_bytes and capacity_bytes / 1e9)
+        async with self.hold_fault(
+            Fault(FaultKind.KILL, self._clock.elapsed_s, 0, 0, tuple(capacities_bytes))
+        ):
+            write_config(replace(self._config, nodes=nodes), self._cluster.config_path)
+        await self._cluster.wait_until_ready()
 
     def _may_lose_disk(self, node_name: str) -> bool:
         is_ledger = self._config.nodes[node_name].role is NodeRole.LEDGER
@@ -188,12 +226,15 @@ class FaultInjector:
         if fault.kind is FaultKind.ROLLED_BACK_DISK:
             await self._take_snapshots(fault)
             await asyncio.sleep(fault.duration_s)
+        await self._wait_for_recovery(fault.nodes, await self._damage_disks(fault, rng))
+        self._disk_loss_site = None
+
+    async def _damage_disks(self, fault: Fault, rng: random.Random) -> set[ObjectKey]:
         async with self._record_fault(fault), self._activate_fault(replace(fault, kind=FaultKind.KILL)):
             lost_keys = await asyncio.gather(
                 *(self._damage_disk(name, fault.kind, rng) for name in fault.nodes)
             )
-        await self._wait_for_recovery(fault.nodes, set().union(*lost_keys))
-        self._disk_loss_site = None
+        return set().union(*lost_keys)
 
     async def _take_snapshots(self, fault: Fault) -> None:
         async with self._activate_fault(replace(fault, kind=FaultKind.PAUSE)):
@@ -209,7 +250,7 @@ class FaultInjector:
             self._set_disk_full(name, False)
             keys = await asyncio.to_thread(self._inspector.record_disk_loss, name)
             if kind is FaultKind.CORRUPT_VOTES:
-                for file_name in ("registers.sqlite", "batches.sqlite"):
+                for file_name in _VOTE_DATABASES:
                     corruption.corrupt_database(host.data_directory / file_name, rng)
             else:
                 await (host.restore_snapshot() if kind is FaultKind.ROLLED_BACK_DISK else host.erase_disk())

@@ -86,6 +86,8 @@ class AuditRecord(msgspec.Struct):
     costly_request_counts: dict[str, int] = {}
     """By HTTP status or error."""
     copy_reports: list[CopyReport] = []
+    lost_files: list[str] = []
+    """Files of saved images that no disk had after the loss of one host at every site."""
     references: dict[str, ReferenceRecord] = {}
     batches: dict[str, BatchRecord] = {}
     nodes: dict[str, NodeRecord] = {}

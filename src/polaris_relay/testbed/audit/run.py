@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import shutil
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,6 +24,7 @@ from polaris_relay.testbed.audit.evictions import EvictionLog
 from polaris_relay.testbed.audit.hosts import NodeHost, run_cluster_on_hosts
 from polaris_relay.testbed.audit.injector import FaultInjector
 from polaris_relay.testbed.audit.paths import list_sites_with_path
+from polaris_relay.testbed.audit.phases import PhaseRunner, SavedFileLostError
 from polaris_relay.testbed.audit.product import ClientError, Product
 from polaris_relay.testbed.audit.record import AuditRecord, NodeRecord
 from polaris_relay.testbed.audit.schedule import FaultKind, draw_faults
@@ -33,6 +34,7 @@ from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.network.conditions import DIRECTIONS
 from polaris_relay.testbed.scenario.record import PathChange, RunClock, RunRecord
+from polaris_relay.testbed.simulation.extra_faults import ExtraFault
 from polaris_relay.testbed.site_pipeline import SITE_PIPELINE_ID
 
 LATE_FLAG_DEADLINE_S = 20.0
@@ -40,7 +42,15 @@ LATE_FLAG_DEADLINE_S = 20.0
 DRAIN_TIMEOUT_S = 300.0
 """Time after the last readout for the remaining faults, the backlog and one pass of the scrubber."""
 _RELAY_REPLACEMENT_TIMEOUT_S = 30.0
-"""For runs with host deaths. With the default, a site would restore a dead relay's files after the run."""
+"""For random host deaths. With the default, a site would restore a dead relay's files after the run."""
+_PHASE_DURATIONS_S = {
+    ExtraFault.HOST_LOSSES: 300.0,
+    ExtraFault.HOST_LOSSES_IN_OUTAGE: 300.0,
+    ExtraFault.SUBSETS: 90.0,
+    ExtraFault.RENAMED_FILES: 50.0,
+    ExtraFault.BACKLOG: 60.0,
+}
+"""The longest time for which each phase waits by its own schedule. The drain timeout is added to it."""
 _COSTLY_START_SHARE = 0.6
 _COSTLY_DURATION_S = 100.0
 """Longer than the deadline, so that P4 fails if the costly subscriber blocks the others."""
@@ -61,12 +71,16 @@ class AuditOptions(NamedTuple):
     drain_timeout_s: float = DRAIN_TIMEOUT_S
     python_path: str = sys.executable
     """The interpreter of the nodes, the client libraries and the commands."""
+    extra_faults: Sequence[ExtraFault] = ()
+    """The phases that follow the random faults, in order."""
 
 
-def _create_cluster_options(ledger_count: int) -> ClusterOptions:
+def _create_cluster_options(options: AuditOptions) -> ClusterOptions:
+    ledger_count = options.ledgers_per_site
+
     def edit_config(config: ClusterConfig) -> ClusterConfig:
         settings = replace(config.cluster, pipeline_id=SITE_PIPELINE_ID, deadline_s=LATE_FLAG_DEADLINE_S)
-        if ledger_count > 1:
+        if ledger_count > 1 and options.image_count:
             settings = replace(settings, relay_replacement_timeout_s=_RELAY_REPLACEMENT_TIMEOUT_S)
         return replace(config, cluster=settings)
 
@@ -88,7 +102,7 @@ async def run_audit(
     raise_open_file_limit()
     sizes = options.image_count, options.cadence_s, options.standin_interval
     workload = await asyncio.to_thread(Workload, directory / "camera", options.seed, *sizes)
-    cluster_options = _create_cluster_options(options.ledgers_per_site)
+    cluster_options = _create_cluster_options(options)
     async with (
         run_cluster_on_hosts(directory, cluster_options, options.python_path) as (cluster, hosts),
         AsyncOperatorClient(cluster.config) as operator,
@@ -143,13 +157,16 @@ class _AuditRun:
                     await self._cameras.submit_reference(reference, 0)
             try:
                 async with asyncio.timeout(options.image_count * options.cadence_s + options.drain_timeout_s):
-                    await self._run_workload(options)
+                    if options.image_count:
+                        await self._run_workload(options)
                     self._report_progress("Every fault and every ingest has ended")
                     for site in self._cluster.config.processing_sites:
                         observers.append(tasks.create_task(self._subscribers.replay_batches(site)))
                     await self._wait_until_drained()
             except TimeoutError:
                 self._run.problems.append(f"not drained {options.drain_timeout_s:g} s after the last readout")
+            else:
+                await self._run_phases(options)
             self._report_progress("Comparing every copy and every batch with the camera's files")
             await asyncio.to_thread(self._record_copies)
             await self._record_batches()
@@ -178,6 +195,22 @@ class _AuditRun:
                 if reference.start_s:
                     tasks.create_task(self._cameras.submit_reference(reference, start_s + reference.start_s))
 
+    async def _run_phases(self, options: AuditOptions) -> None:
+        """Stop at the first phase after which the cluster does not drain."""
+        actors = self._cluster, self._workload, self._cameras, self._injector
+        observers = self._inspector, self._record, self._clock
+        runner = PhaseRunner(*actors, *observers, self._wait_until_drained, self._wait_for_batches)
+        for phase in options.extra_faults:
+            self._report_progress(f"PHASE {phase}")
+            timeout_s = _PHASE_DURATIONS_S[phase] + options.drain_timeout_s
+            try:
+                await asyncio.wait_for(runner.run_phase(phase, options.seed), timeout_s)
+            except (TimeoutError, SavedFileLostError) as error:
+                self._run.problems.append(
+                    f"the phase {phase} did not drain: {error!r} timeout_s={timeout_s:g}"
+                )
+                return
+
     async def _monitor_paths(self) -> None:
         cluster, changes = self._cluster, self._run.path_changes
         disk_faults = FaultKind.FULL_DISK, FaultKind.FAILED_FSYNC
@@ -198,10 +231,13 @@ class _AuditRun:
                 changes.append(PathChange(self._clock.elapsed_s, sites))
             await asyncio.sleep(_POLL_INTERVAL_S)
 
+    async def _wait_for_batches(self) -> None:
+        while self._run.images.keys() - self._subscribers.batches.keys():
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
     async def _wait_until_drained(self) -> None:
         batches = self._subscribers.batches
-        while self._run.images.keys() - batches.keys():
-            await asyncio.sleep(_POLL_INTERVAL_S)
+        await self._wait_for_batches()
         await self._reprocess_failures()
         while await asyncio.to_thread(self._lacks_alerts):
             await asyncio.sleep(_DISK_POLL_INTERVAL_S)
@@ -219,7 +255,8 @@ class _AuditRun:
         """Act on each named failure as an operator would. A missing file needs no operator."""
         for batch in list(self._subscribers.batches.values()):
             image_id = batch.envelope.parent_image_id or batch.envelope.image_id
-            if (submission := self._record.submissions.get(image_id)) is None:
+            submission = self._record.submissions.get(image_id)
+            if submission is None or submission.reprocess_s:
                 continue
             if set(list_problems(batch.envelope, submission.detectors).values()) - {DetectorStatus.MISSING}:
                 submission.reprocess_s = self._clock.elapsed_s

@@ -101,10 +101,10 @@ def draw_faults(
         _draw_fault(config, rng, kind, rng.uniform(0, duration_s))
         for kind in itertools.islice(itertools.cycle(kinds), fault_count)
     ]
-    ocean_links = tuple(_list_cut_links(config, ["summit", "base"], is_one_way=False))
+    ocean_links = tuple(list_cut_links(config, ["summit", "base"], is_one_way=False))
     faults.append(Fault(FaultKind.OCEAN_OUTAGE, *get_outage_period(duration_s), seed, links=ocean_links))
     for site in config.sites:
-        if len(hosts := _list_hosts(config, site)) > 1:
+        if len(hosts := list_hosts(config, site)) > 1:
             start_s = duration_s * rng.uniform(*_HOST_DEATH_PERIOD)
             faults.append(
                 Fault(FaultKind.HOST_DEATH, start_s, host_replacement_s, seed, nodes=rng.choice(hosts))
@@ -117,7 +117,7 @@ def get_outage_period(run_duration_s: float) -> tuple[float, float]:
     return 0.15 * run_duration_s, min(_MAX_OUTAGE_S, 0.45 * run_duration_s)
 
 
-def _list_hosts(config: ClusterConfig, site: str) -> list[tuple[str, ...]]:
+def list_hosts(config: ClusterConfig, site: str) -> list[tuple[str, ...]]:
     """Return the nodes of each ledger's host, which also runs the relay and the gateway of the same index."""
     nodes_by_role = [config.list_nodes(site, role) for role in NodeRole]
     return [
@@ -149,10 +149,10 @@ def _draw_links(config: ClusterConfig, rng: random.Random, kind: FaultKind) -> l
     if kind not in (FaultKind.SILENT_PARTITION, FaultKind.ONE_WAY_PARTITION):
         return []
     muted_sites = rng.sample(list(config.sites), rng.randrange(1, len(config.sites)))
-    return _list_cut_links(config, muted_sites, is_one_way=kind is FaultKind.ONE_WAY_PARTITION)
+    return list_cut_links(config, muted_sites, is_one_way=kind is FaultKind.ONE_WAY_PARTITION)
 
 
-def _list_cut_links(
+def list_cut_links(
     config: ClusterConfig, muted_sites: list[str], *, is_one_way: bool
 ) -> list[tuple[str, Direction]]:
     cut: list[tuple[str, Direction]] = []
@@ -183,7 +183,7 @@ def _draw_nodes(config: ClusterConfig, rng: random.Random, kind: FaultKind) -> l
     nodes = [name for role in roles for name in config.list_nodes(site, role)]
     if rng.random() < _WHOLE_SITE_SHARE:
         return nodes
-    if len(hosts := _list_hosts(config, site)) > 1 and rng.random() < _WHOLE_HOST_SHARE:
+    if len(hosts := list_hosts(config, site)) > 1 and rng.random() < _WHOLE_HOST_SHARE:
         host = rng.choice(hosts)
         return [name for name in nodes if name in host]
     return [rng.choice(nodes)]

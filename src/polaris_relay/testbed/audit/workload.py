@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from astropy.io import fits
 
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.testbed.audit.schedule import get_outage_period
@@ -25,7 +26,9 @@ _DELAYS_S = (4.0, 36.0, 36.0)
 _OUTAGE_DETECTION_S = 4.0
 _NEW_FIELD_IMAGE_COUNT = 4
 
-_TINY_FIELD, _STANDIN_FIELD, _MANY_FILES_FIELD, _NEW_FIELD, _LARGE_FILES_FIELD = range(5)
+TINY_FIELD, _STANDIN_FIELD, MANY_FILES_FIELD, _NEW_FIELD, _LARGE_FILES_FIELD = range(5)
+MOSAIC_FIELD = 5
+"""Every file has the same DETECTOR card, and a CCDNAME of its own. Only a phase uses this field."""
 _FIELD_PROFILES = (
     PROFILES["tiny"],
     PROFILES["standin"],
@@ -56,6 +59,8 @@ class Disturbance(enum.StrEnum):
     """A third of the files never comes, and the camera abandons it."""
     SECOND_CAMERA = enum.auto()
     """Another camera submits other bytes under the same image ID and file names."""
+    SUBSETS = enum.auto()
+    """The camera declares every file and uploads most. Later calls each submit only some of the others."""
 
 
 _DISTURBED_CASES = [
@@ -92,7 +97,13 @@ class Reference(NamedTuple):
 
 
 def get_detector(path: Path) -> str:
-    return path.name.partition(".")[0]
+    return path.name.partition(".")[0].rpartition("_")[2]
+
+
+def _share_detector_card(paths: list[Path]) -> None:
+    for path in paths:
+        with fits.open(path, mode="update", disable_image_compression=True) as hdus:
+            hdus[0].header.update(DETECTOR="Mosaic", CCDNAME=get_detector(path))
 
 
 def _create_reference_key(index: int) -> ObjectKey:
@@ -112,11 +123,11 @@ def plan_images(seed: int, image_count: int, cadence_s: float, standin_interval:
         elif index % standin_interval == standin_interval // 2:
             plans.append(ImagePlan(key, _STANDIN_FIELD, IngestMethod.SEVERAL_HOSTS))
         elif index % _DISTURBANCE_INTERVAL == 0:
-            plans.append(ImagePlan(key, _MANY_FILES_FIELD, *next(cases), rng.choice(_DELAYS_S)))
+            plans.append(ImagePlan(key, MANY_FILES_FIELD, *next(cases), rng.choice(_DELAYS_S)))
         elif index % _LARGE_FILES_INTERVAL == 0:
             plans.append(ImagePlan(key, _LARGE_FILES_FIELD, IngestMethod.PYTHON))
         else:
-            plans.append(ImagePlan(key, _TINY_FIELD, method))
+            plans.append(ImagePlan(key, TINY_FIELD, method))
     return plans
 
 
@@ -133,8 +144,10 @@ class Workload:
         """The declared files. The camera removes abandoned ones, and enters those of a winning camera."""
         self.second_camera_files: dict[ObjectKey, list[Path]] = {}
         skies = [SyntheticSky(profile, seed) for profile in _FIELD_PROFILES]
+        self._directory = directory
+        self._skies = [*skies, SyntheticSky(PROFILES["tiny"], seed)]
         duration_s = image_count * cadence_s
-        spare_indexes = itertools.count(image_count)
+        self._spare_indexes = spare_indexes = itertools.count(image_count)
 
         def write_exposure(name: str, field_index: int, index: int, alert_count: int | None) -> list[Path]:
             exposure = skies[field_index].write_exposure(
@@ -149,7 +162,7 @@ class Workload:
         for field_index, sky in enumerate(skies):
             key = _create_reference_key(field_index)
             reference = Reference(key, get_field_name(field_index), 0)
-            if field_index == _NEW_FIELD:
+            if field_index == _NEW_FIELD and image_count:
                 start_s = get_outage_period(duration_s)[0] + _OUTAGE_DETECTION_S
                 reference = reference._replace(start_s=start_s, wait="saved")
             self.references.append(reference)
@@ -159,11 +172,37 @@ class Workload:
         for index in range(1, _REPLACEMENT_COUNT + 1):
             key = _create_reference_key(len(self.references))
             start_s = index * duration_s / (_REPLACEMENT_COUNT + 1)
-            self.references.append(Reference(key, get_field_name(_TINY_FIELD), start_s))
-            self.originals[key] = write_exposure(key.object_id, _TINY_FIELD, next(spare_indexes), 0)
+            self.references.append(Reference(key, get_field_name(TINY_FIELD), start_s))
+            self.originals[key] = write_exposure(key.object_id, TINY_FIELD, next(spare_indexes), 0)
         for index, plan in enumerate(self.plans):
             self.originals[plan.key] = write_exposure(plan.key.object_id, plan.field_index, index, None)
             if plan.disturbance is Disturbance.SECOND_CAMERA:
                 self.second_camera_files[plan.key] = write_exposure(
                     f"{plan.key.object_id}-second", plan.field_index, next(spare_indexes), None
                 )
+
+    def add_image(
+        self,
+        field_index: int,
+        method: IngestMethod,
+        disturbance: Disturbance,
+        delay_s: float,
+        name_rng: random.Random | None,
+    ) -> ImagePlan:
+        """Write an image that is not in `plans`. With `name_rng`, each file name has a random prefix."""
+        key = get_image_key(index := next(self._spare_indexes))
+        sky, directory = self._skies[field_index], self._directory / key.object_id
+        paths = sky.write_exposure(directory, index, field_index=field_index).paths
+        if field_index == MOSAIC_FIELD:
+            _share_detector_card(paths)
+        if name_rng:
+            paths = [path.rename(directory / f"{name_rng.randbytes(3).hex()}_{path.name}") for path in paths]
+        self.originals[key] = paths
+        return ImagePlan(key, field_index, method, disturbance, delay_s)
+
+    def add_mosaic_reference(self) -> Reference:
+        key = _create_reference_key(next(self._spare_indexes) + len(self.references))
+        directory = self._directory / key.object_id
+        self.originals[key] = self._skies[MOSAIC_FIELD].write_reference(directory, field_index=MOSAIC_FIELD)
+        _share_detector_card(self.originals[key])
+        return Reference(key, get_field_name(MOSAIC_FIELD), 0)
