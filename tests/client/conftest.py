@@ -9,6 +9,9 @@ from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.deployment.topology import STANDARD_LINKS, STANDARD_SITES
 from polaris_relay.model.config import ClusterConfig, NodeConfig, NodeRole, Settings
 from polaris_relay.model.credentials import create_server_context
+from polaris_relay.model.upload_messages import UPLOAD_STREAM_PATH
+from polaris_relay.node.upload_stream import UploadStreamServer
+from polaris_relay.runtime.memory_budget import MemoryBudget
 
 NODE_NAMES = ["summit-ledger", "summit-relay-0", "summit-relay-1", "base-gateway-0", "main-gateway-0"]
 
@@ -55,3 +58,26 @@ async def serve_node(
     yield start_server
     for runner in runners:
         await runner.cleanup()
+
+
+@pytest.fixture
+async def serve_relay(serve_node):
+    """Serves a relay whose upload streams call `store_file(ticket, content, digest)`."""
+    servers = []
+
+    async def start_relay(name, store_file, check_health):
+        async def read_file(start, parts):
+            await store_file(start.ticket, b"".join([bytes(part) async for part in parts]), start.digest)
+
+        servers.append(server := UploadStreamServer(read_file, MemoryBudget()))
+        routes = [
+            web.get(UPLOAD_STREAM_PATH, server.offer_stream),
+            web.post(UPLOAD_STREAM_PATH, server.start_stream),
+            web.get("/healthz", check_health),
+        ]
+        await serve_node(name, routes)
+        return server
+
+    yield start_relay
+    for server in servers:
+        await server.close()

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import Counter
+from functools import partial
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -49,7 +50,6 @@ class ScriptedSummit:
             web.get("/v1/incarnation", self.get_incarnation),
             web.get("/healthz", self.get_incarnation),
             web.post("/v1/declarations", self.declare_object),
-            web.put("/v1/files", self.put_file),
             web.get("/v1/objects/image/image-1", self.get_status),
         ]
 
@@ -73,13 +73,11 @@ class ScriptedSummit:
         ]
         return create_json_response(api.UploadPlan(uploads))
 
-    async def put_file(self, request):
-        content = await request.read()
+    async def store_file(self, ticket, content, digest):
         if self.is_full:
-            return create_json_response(api.ErrorBody("the disk is full"), 503)
-        assert request.headers[api.DIGEST_HEADER] == blake3(content).hexdigest()
-        self.contents[request.headers[api.TICKET_HEADER]] = content
-        return web.Response(status=204)
+            raise RetryableError("the disk is full")
+        assert digest == blake3(content).hexdigest()
+        self.contents[ticket] = content
 
     async def get_status(self, request):
         self.before_status()
@@ -94,11 +92,11 @@ class ScriptedSummit:
 
 
 @pytest.fixture
-async def summit(serve_node) -> ScriptedSummit:
+async def summit(serve_node, serve_relay) -> ScriptedSummit:
     """Relay 0, the first choice for every file, refuses connections unless a test serves it."""
     scripted = ScriptedSummit()
     await serve_node("summit-ledger", scripted.routes)
-    await serve_node("summit-relay-1", scripted.routes)
+    scripted.relay = await serve_relay(RELAYS[1], scripted.store_file, scripted.get_incarnation)
     return scripted
 
 
@@ -130,23 +128,29 @@ async def test_files_go_to_the_next_relay_when_the_first_is_paused(client, summi
 
 @pytest.mark.parametrize("has_idle_sibling", [True, False])
 async def test_slow_relay_loses_files_only_to_a_sibling_that_has_finished_a_share(
-    client, summit, serve_node, tmp_path, has_idle_sibling
+    client, summit, serve_relay, tmp_path, has_idle_sibling
 ):
     slow_names = []
 
-    async def put_slowly(request):
-        slow_names.append(request.headers[api.TICKET_HEADER])
+    async def store_slowly(ticket, content, digest):
+        slow_names.append(ticket)
         await asyncio.sleep(0.4)
-        return await summit.put_file(request)
+        await summit.store_file(ticket, content, digest)
 
-    await serve_node(
-        RELAYS[0], [web.put("/v1/files", put_slowly), web.get("/healthz", summit.get_incarnation)]
-    )
+    await serve_relay(RELAYS[0], store_slowly, summit.get_incarnation)
     paths = [write_fits(tmp_path / "image" / f"{index}.fits", CCDNUM=index) for index in range(64)]
     summit.rank_relays = lambda name: RELAYS[::-1] if has_idle_sibling and name == "0.fits" else RELAYS
     await client.ingest_image(paths, "image-1")
     assert summit.contents == read_contents(paths)
     assert (len(slow_names) < len(paths) - 1) == has_idle_sibling
+
+
+async def test_client_that_waits_for_a_milestone_holds_no_upload_stream(client, summit, paths, monkeypatch):
+    monkeypatch.setattr("polaris_relay.client.upload.STREAM_RELEASE_DELAY_S", 0.05)
+    ingest = asyncio.create_task(client.ingest_image(paths, "image-1", wait=api.Milestone.SAVED))
+    await wait_until(lambda: len(summit.contents) == len(paths) and not summit.relay._streams)
+    assert not ingest.done()
+    ingest.cancel()
 
 
 async def test_retry_after_summit_disk_loss_uploads_again_with_the_original_token(client, summit, paths):
@@ -244,19 +248,16 @@ async def test_cancellation_closes_a_connection_that_is_stuck_in_its_handshake(c
 
 @pytest.mark.parametrize(("second_age_s", "expected_group_count"), [(0, 1), (3600, 2)])
 async def test_overlapping_images_share_upload_slots_and_one_health_check(
-    client, summit, serve_node, tmp_path, second_age_s, expected_group_count
+    client, summit, serve_relay, tmp_path, second_age_s, expected_group_count
 ):
     request_counts, is_released = Counter(), asyncio.Event()
 
-    async def block_request(request):
-        await request.read()
-        request_counts[request.method] += 1
+    async def block_request(method, *_):
+        request_counts[method] += 1
         await is_released.wait()
         return web.Response(status=204)
 
-    await serve_node(
-        "summit-relay-0", [web.put("/v1/files", block_request), web.get("/healthz", block_request)]
-    )
+    await serve_relay(RELAYS[0], partial(block_request, "PUT"), partial(block_request, "GET"))
     paths = [write_fits(tmp_path / f"{index}.fits") for index in range(MAX_UPLOADS_PER_RELAY)]
     declarations = [
         create_declaration(KEY, paths, readout_time=time.time() - age_s) for age_s in (0, second_age_s)
@@ -272,18 +273,14 @@ async def test_overlapping_images_share_upload_slots_and_one_health_check(
     await uploads
 
 
-async def test_science_image_overtakes_queued_calibration_frames(client, summit, serve_node, tmp_path):
+async def test_science_image_overtakes_queued_calibration_frames(client, summit, serve_relay, tmp_path):
     names, is_released = [], asyncio.Event()
 
-    async def record_upload(request):
-        await request.read()
-        names.append(request.headers[api.TICKET_HEADER])
+    async def record_upload(ticket, content, digest):
+        names.append(ticket)
         await is_released.wait()
-        return web.Response(status=204)
 
-    await serve_node(
-        RELAYS[0], [web.put("/v1/files", record_upload), web.get("/healthz", summit.get_incarnation)]
-    )
+    await serve_relay(RELAYS[0], record_upload, summit.get_incarnation)
     summit.rank_relays = lambda name: RELAYS[:1]
     uploads = []
     for index, prefix in enumerate(["bias", "science"], 1):
@@ -297,19 +294,18 @@ async def test_science_image_overtakes_queued_calibration_frames(client, summit,
     assert is_science == sorted(is_science, reverse=True)
 
 
-async def test_files_of_a_relay_that_falls_silent_are_uploaded_again(client, summit, serve_node, paths):
+async def test_files_of_a_relay_that_falls_silent_are_uploaded_again(client, summit, serve_relay, paths):
     accepted_names = []
 
-    async def answer_two_uploads(request):
-        await request.read()
-        if request.method == "GET" or len(accepted_names) == 2:
+    async def answer_two_uploads(ticket, content, digest):
+        if len(accepted_names) == 2:
             await asyncio.Event().wait()
-        accepted_names.append(request.headers[api.TICKET_HEADER])
-        return web.Response(status=204)
+        accepted_names.append(ticket)
 
-    await serve_node(
-        RELAYS[0], [web.put("/v1/files", answer_two_uploads), web.get("/healthz", answer_two_uploads)]
-    )
+    async def ignore_health_check(request):
+        await asyncio.Event().wait()
+
+    await serve_relay(RELAYS[0], answer_two_uploads, ignore_health_check)
     await client.upload_files(create_declaration(KEY, paths), paths)
     assert len(accepted_names) == 2
     assert summit.contents == read_contents(paths)

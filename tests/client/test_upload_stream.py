@@ -1,8 +1,10 @@
 """The client's pool against a relay's upload stream server, with a store in memory."""
 
 import asyncio
+import contextlib
 import functools
 import os
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -13,8 +15,10 @@ from polaris_relay.model.errors import ConflictError, InvalidInputError, Retryab
 from polaris_relay.model.upload_messages import UPLOAD_PART_BYTES, UPLOAD_STREAM_PATH, FilePart, FileStart
 from polaris_relay.node import upload_stream
 from polaris_relay.node.upload_stream import UploadStreamServer
+from polaris_relay.runtime import framing
 from polaris_relay.runtime.framing import RawFrame
 from polaris_relay.runtime.http import create_error_middleware
+from polaris_relay.runtime.memory_budget import MemoryBudget, MemoryUse
 from tests.polling import wait_until
 
 RELAY = "summit-relay-0"
@@ -23,7 +27,8 @@ RELAY = "summit-relay-0"
 class MemoryRelay:
     def __init__(self):
         self.parts, self.interrupted_tickets, self.stream_count = {}, [], 0
-        self.server = UploadStreamServer(self.store_file)
+        self.memory = MemoryBudget()
+        self.server = UploadStreamServer(self.store_file, self.memory)
 
     async def start_stream(self, request):
         self.stream_count += 1
@@ -133,8 +138,38 @@ async def test_secret_of_another_size_is_refused(relay, pool):
         await pool.send_request(RELAY, Request("POST", UPLOAD_STREAM_PATH, body=bytes(16)))
 
 
-async def test_number_of_streams_is_limited(relay, pool, monkeypatch):
+async def test_idle_stream_gives_its_slot_to_another_client(relay, config, upload, monkeypatch):
+    monkeypatch.setattr(upload_stream, "MAX_STREAM_COUNT", 2)
+    with contextlib.closing(ConnectionPool(config, "ingest")) as waiting_pool:
+        await asyncio.gather(*(waiting_pool.open_upload_stream(RELAY) for _ in range(2)))
+        await upload("file", b"content")
+    assert relay.parts == {"file": [b"content"]} and relay.stream_count == 3
+
+
+async def test_number_of_uploads_in_progress_is_limited(relay, pool, upload, monkeypatch):
     monkeypatch.setattr(upload_stream, "MAX_STREAM_COUNT", 1)
-    await pool.open_upload_stream(RELAY)
-    with pytest.raises(RetryableError, match="too many upload streams"):
+    stalled_upload = asyncio.create_task(upload("stall", b"content"))
+    await wait_until(lambda: relay.memory.used_bytes[MemoryUse.TRANSFER])
+    with pytest.raises(RetryableError, match="too many uploads in progress"):
         await pool.send_request(RELAY, Request("GET", UPLOAD_STREAM_PATH))
+    stalled_upload.cancel()
+
+
+async def test_upload_allocates_no_buffer_until_the_budget_has_memory(relay, upload, monkeypatch):
+    monkeypatch.setattr(framing, "allocate_buffer", allocate := Mock(wraps=framing.allocate_buffer))
+    async with relay.memory.reserve_transfer(relay.memory.limit_bytes):
+        task = asyncio.create_task(upload("file", bytes(100_000)))
+        await wait_until(relay.memory._waiter_lock.locked)
+        assert allocate.call_count == 1 and not relay.parts  # The client's ciphertext.
+    await task
+    assert relay.parts == {"file": [bytes(100_000)]} and not any(relay.memory.used_bytes.values())
+
+
+async def test_client_that_stalls_in_a_file_loses_its_memory(relay, pool, monkeypatch):
+    def send_first_part(connection):
+        start = msgspec.msgpack.encode(FileStart("file", UPLOAD_PART_BYTES + 1, ""))
+        connection.open_upload_stream(30).send_frame(RawFrame(start, bytes(UPLOAD_PART_BYTES)))
+
+    monkeypatch.setattr(upload_stream, "STALL_TIMEOUT_S", 1.0)
+    await pool._use_connection(RELAY, send_first_part, is_upload=True)
+    await wait_until(lambda: relay.interrupted_tickets and not any(relay.memory.used_bytes.values()))

@@ -4,12 +4,13 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from polaris_relay.model.custody_messages import FileRequest, ProcessRequest, Urgency
-from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.custody_messages import Chunk, ChunkData, FileRequest, ProcessRequest, Urgency
+from polaris_relay.model.errors import InvariantError, RetryableError
+from polaris_relay.model.gateway_messages import CutoutRequest
 from polaris_relay.model.manifest import DetectorTask, Exposure
 from polaris_relay.model.network import Envelope
 from polaris_relay.node import relay_driver
-from polaris_relay.runtime.tasks import TaskSet
+from polaris_relay.runtime.tasks import FATAL_CONTEXT_KEY, TaskSet
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from tests.polling import wait_until
 from tests.storage.samples import SampleFile
@@ -61,3 +62,34 @@ async def test_lookup_is_ordered_by_readout_only_within_the_deadline(monkeypatch
     order = store.get_custody.call_args.kwargs["order"]
     assert sent_time - expected_age_s <= order <= time.monotonic() - expected_age_s
     await tasks.close()
+
+
+def create_driver(monkeypatch, core):
+    """Return a base relay's driver, and its message handler."""
+    monkeypatch.setattr(relay_driver, "Mesh", mesh_class := Mock())
+    monkeypatch.setattr(relay_driver, "RelayCore", Mock(return_value=core))
+    config, store = plan_cluster(ClusterOptions()).config, Mock(write_chunk=AsyncMock())
+    driver = relay_driver.RelayDriver(config, "base-relay-0", store, Mock(), Mock())
+    return driver, mesh_class.call_args.kwargs["on_message"]
+
+
+async def test_violated_invariant_is_fatal_in_a_message_and_in_a_chunk(monkeypatch):
+    contexts, error = [], InvariantError("violated")
+    asyncio.get_running_loop().set_exception_handler(lambda loop, context: contexts.append(context))
+    core = Mock(**{"handle_message.side_effect": error, "handle_chunk_stored.side_effect": error})
+    driver, send_message = create_driver(monkeypatch, core)
+    chunk = Chunk(SampleFile().key, 0, 1, Urgency.FRESH, 0.0)
+    with pytest.raises(InvariantError):
+        send_message(Envelope("base-ledger", ProcessRequest([], 0.0), 0.0))
+    with pytest.raises(InvariantError):
+        await driver.receive_chunk("summit-relay-0", chunk, ChunkData(b"", b""), 0.0)
+    assert [(context["exception"], context[FATAL_CONTEXT_KEY]) for context in contexts] == [(error, True)] * 2
+
+
+async def test_only_a_gateway_can_request_cutouts(monkeypatch):
+    monkeypatch.setattr(relay_driver, "CutoutService", service_class := Mock())
+    _, send_message = create_driver(monkeypatch, Mock())
+    for source in ("archive-relay-0", "base-gateway-0"):
+        send_message(Envelope(source, CutoutRequest(1, Mock(), ()), 0.0))
+    calls = service_class.return_value.handle_message.call_args_list
+    assert [call.args[0].source for call in calls] == ["base-gateway-0"]

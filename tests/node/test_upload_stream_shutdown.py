@@ -10,7 +10,7 @@ from polaris_relay.node.upload_stream import SECRET_BYTES, UploadStreamServer
 
 
 async def test_request_that_ends_after_the_close_starts_no_stream():
-    server, secret = UploadStreamServer(AsyncMock()), asyncio.get_running_loop().create_future()
+    server, secret = UploadStreamServer(AsyncMock(), Mock()), asyncio.get_running_loop().create_future()
     request = Mock(content_length=SECRET_BYTES, read=lambda: secret)
     handler = asyncio.create_task(server.start_stream(request))
     await server.close()

@@ -4,6 +4,7 @@ import ctypes
 
 import pytest
 
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.storage.database import Database
 
 SQLITE_LIBRARY = ctypes.CDLL(getattr(_sqlite3, "__file__", None))
@@ -19,3 +20,18 @@ def test_memory_does_not_grow_with_the_row_count(tmp_path):
             database.commit()
         assert len(database.query("SELECT record FROM rows")) == 200
         assert SQLITE_LIBRARY.sqlite3_memory_used() - initial_bytes < 256 * 1024
+
+
+def test_updates_of_one_key_are_coalesced_while_commits_fail(tmp_path):
+    schema = "CREATE TABLE rows (key PRIMARY KEY, value)"
+    with contextlib.closing(Database(tmp_path / "test.sqlite", schema, 1)) as database:
+        database.query("PRAGMA query_only=ON")
+        for index in range(100):
+            database.write("DELETE FROM rows WHERE key = 'a'", key="a")
+            database.write("REPLACE INTO rows VALUES ('a', ?)", (index,), key="a")
+            with pytest.raises(RetryableError):
+                database.commit()
+        assert len(database._pending_writes) == 1
+        database._connection.execute("PRAGMA query_only=OFF")
+        database.commit()
+        assert database.query("SELECT * FROM rows") == [("a", 99)]

@@ -10,6 +10,7 @@ import pytest
 from polaris_relay.model.custody_messages import Refusal, Urgency
 from polaris_relay.model.errors import RetryableError, StorageFullError
 from polaris_relay.model.identifiers import BLOCK_BYTES
+from polaris_relay.runtime import memory_budget
 from polaris_relay.storage.catalog import SqliteCatalog
 from polaris_relay.storage.files import transit_cache
 from polaris_relay.storage.files.layout import StoreLayout
@@ -106,7 +107,7 @@ async def test_transit_copy_is_usable_but_never_counts_as_a_copy(open_store, tmp
 
 
 async def test_full_transit_cache_evicts_only_idle_files_oldest_first(open_store, monkeypatch):
-    monkeypatch.setattr(transit_cache, "MAX_TRANSIT_BYTES", 2000)
+    monkeypatch.setattr(memory_budget, "BASE_LIMIT_BYTES", memory_budget.TRANSFER_HEADROOM_BYTES + 2000)
     monkeypatch.setattr(transit_cache, "MIN_RESIDENCE_S", 1000)
     store = await open_store(capacity_bytes=1)
     samples = [SampleFile(f"{index}.fits", 1000) for index in range(3)]

@@ -14,8 +14,9 @@ from polaris_relay.model.block_digests import convert_to_blake3_digests
 from polaris_relay.model.custody_messages import Forwarding, Refusal, Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES
 from polaris_relay.model.manifest import DetectorTask, Exposure
+from polaris_relay.runtime import memory_budget
 from polaris_relay.runtime.buffers import allocate_buffer
-from polaris_relay.storage.files import chunk_cache, chunk_store
+from polaris_relay.storage.files import chunk_cache
 from polaris_relay.storage.files.digests import is_chunk_valid
 from polaris_relay.storage.files.layout import StoreLayout
 from tests.storage.samples import SampleFile, flip_bit, list_held_blocks, read_content
@@ -107,7 +108,7 @@ async def test_file_system_without_direct_io_stores_and_reads(open_store, monkey
 async def test_early_chunks_are_read_back_only_if_memory_is_full(
     open_store, monkeypatch, read_calls, cache_bytes
 ):
-    monkeypatch.setattr(chunk_store, "_REORDER_CACHE_BYTES", cache_bytes)
+    monkeypatch.setitem(memory_budget.CACHE_LIMIT_BYTES, memory_budget.MemoryUse.REORDERING, cache_bytes)
     store = await open_store(worker_count=1)
     assert (await write_chunks(store, [4, 1, 0, 3, 2])).is_complete
     assert bool(read_calls) == (cache_bytes == 0)
@@ -139,7 +140,7 @@ async def test_file_of_other_content_has_no_memory_copy(open_store):
 
 
 async def test_memory_copy_is_reused_only_after_its_release(open_store, monkeypatch):
-    monkeypatch.setattr(chunk_store, "_COPY_BYTES_PER_WORKER", FILE_BYTES)
+    monkeypatch.setattr(memory_budget, "BYTES_PER_WORKER", FILE_BYTES)
     store = await open_store(worker_count=1)
     second, third = SampleFile("second", FILE_BYTES), SampleFile("third", FILE_BYTES - 9000)
     await write_chunks(store)

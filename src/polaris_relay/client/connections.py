@@ -106,6 +106,12 @@ class ConnectionPool:
             node_name, lambda connection: connection.open_upload_stream(timeout_s), is_upload=True
         )
 
+    def close_upload_streams(self) -> None:
+        """Close the idle upload streams."""
+        for (_, is_upload), connections in list(self._idle.items()):
+            while is_upload and connections:
+                connections.pop().close()
+
     async def upload_file(self, node_name: str, start: FileStart, path: Path, timeout_s: float) -> None:
         """Return when the relay has made the file durable. `timeout_s` limits each socket operation."""
         await self._use_connection(

@@ -106,7 +106,8 @@ def create_declaration(
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid exposure of {object_key}: {error}") from error
     declared_files = [DeclaredFile(path.name, path in headers, detectors.get(path)) for path in files]
-    return Declaration(object_key, exposure, declared_files, reference_id)
+    total_bytes = sum(path.stat().st_size for path in files)
+    return Declaration(object_key, exposure, declared_files, reference_id, total_bytes=total_bytes)
 
 
 def _find_frame_type(header: Header, _keywords: KeywordMap) -> HeaderLabel:

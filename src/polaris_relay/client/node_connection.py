@@ -3,17 +3,16 @@
 import http.client
 import math
 import ssl
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from pathlib import Path
 from typing import cast
 
 import msgspec
 
 from polaris_relay.client.local_files import read_parts
-from polaris_relay.model.api import DIGEST_HEADER, TICKET_HEADER
 from polaris_relay.model.config import NodeConfig
 from polaris_relay.model.credentials import get_peer_generation
-from polaris_relay.model.errors import NotFoundError, ProtocolError
+from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_error, get_error_type
 from polaris_relay.model.upload_messages import (
@@ -60,7 +59,7 @@ class Connection(http.client.HTTPConnection):
         self,
         method: str,
         target: str,
-        body: bytes | Iterator[memoryview] | None,
+        body: bytes | None,
         headers: Mapping[str, str],
         timeout_s: float | None,
     ) -> http.client.HTTPResponse:
@@ -73,15 +72,12 @@ class Connection(http.client.HTTPConnection):
             raise create_http_error(self._node_name, reply.status, reply.read(MAX_ERROR_BODY_BYTES))
         return reply
 
-    def open_upload_stream(self, timeout_s: float) -> FrameSocket | None:
-        """Return this connection as an upload stream, or None if the relay's release has no such streams."""
+    def open_upload_stream(self, timeout_s: float) -> FrameSocket:
+        """Return this connection as an upload stream."""
         if self._upload_stream is None:
             from polaris_relay.runtime import encryption  # Only uploads pay for importing cryptography.
 
-            try:
-                self.send_request("GET", UPLOAD_STREAM_PATH, None, {}, timeout_s).read()
-            except NotFoundError:
-                return None
+            self.send_request("GET", UPLOAD_STREAM_PATH, None, {}, timeout_s).read()
             self._prepare_socket(timeout_s)
             stream_secret = encryption.create_stream_secret()
             self.request("POST", UPLOAD_STREAM_PATH, stream_secret)
@@ -97,14 +93,7 @@ class Connection(http.client.HTTPConnection):
 
     def upload_file(self, start: FileStart, path: Path, timeout_s: float) -> None:
         parts = read_parts(path, start.size, UPLOAD_PART_BYTES)
-        if (stream := self.open_upload_stream(timeout_s)) is None:
-            headers = {
-                "Content-Length": str(start.size),
-                TICKET_HEADER: start.ticket,
-                DIGEST_HEADER: start.digest,
-            }
-            self.send_request("PUT", "/v1/files", parts, headers, timeout_s).read()
-            return
+        stream = self.open_upload_stream(timeout_s)
         stream.send_frame(RawFrame(msgspec.msgpack.encode(start), next(parts, b"")))
         for part in parts:
             stream.send_frame(RawFrame(_PART_HEADER, part))

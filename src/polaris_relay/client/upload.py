@@ -37,6 +37,8 @@ _HEALTH_CHECK_INTERVAL_S = 0.25
 _STALL_TIMEOUT_S = 10.0
 """Limit on the wait for a relay that passes its health checks, plus the time to sync the file."""
 _MIN_SYNC_BYTES_PER_S = 20e6
+STREAM_RELEASE_DELAY_S = 5.0
+"""A client that waits this long after its upload closes its upload streams."""
 
 
 def _choose_concurrency(paths: list[Path]) -> tuple[int, int]:
@@ -149,8 +151,11 @@ class FileUploader:
         self._upload_class = upload_class
         self._relay_errors: dict[str, RetryableError] = {}
         """Relays that the current call of `upload_files` skips."""
+        self._release_timer: asyncio.TimerHandle | None = None
 
     def close(self) -> None:
+        if self._release_timer is not None:
+            self._release_timer.cancel()
         self._hash_executor.shutdown(wait=False, cancel_futures=True)
 
     async def check_digests(self, stored_files: Iterable[FileKey]) -> None:
@@ -171,9 +176,21 @@ class FileUploader:
         A file that no relay accepts raises RetryableError, but only after the other files are uploaded.
         """
         await self.check_plan(uploads)
+        try:
+            await self._upload_needed_files(uploads)
+        finally:
+            if self._release_timer is None or self._release_timer.cancelled():
+                loop = asyncio.get_running_loop()
+                self._release_timer = loop.call_later(
+                    STREAM_RELEASE_DELAY_S, self._connections.close_upload_streams
+                )
+
+    async def _upload_needed_files(self, uploads: list[Upload]) -> None:
         self._relay_errors.clear()
         needed = {upload.name: upload for upload in uploads if upload.is_needed}
         pending = local_uploads = [needed[name] for name in self.paths_by_name if name in needed]
+        if pending and self._release_timer is not None:
+            self._release_timer.cancel()
         shares = _ShareProgress(local_uploads)
         holders: dict[str, str | None] = {}
 

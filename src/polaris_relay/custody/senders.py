@@ -1,11 +1,12 @@
-"""The table of which nodes may send each message to a ledger or a relay.
+"""The table of which nodes may send each message to a node.
 
-The transport authenticates the source of every message. A ledger or a relay drops a message whose source
+The transport authenticates the source of every message. A node drops a message whose source
 does not have the listed relation to it, so no handler has to check.
 """
 
 import enum
 import logging
+from collections.abc import Callable
 
 from polaris_relay.model import custody_messages as custody
 from polaris_relay.model import gateway_messages as gateway
@@ -57,6 +58,7 @@ PERMITTED_SENDERS: dict[type[Message], Sender] = {
     publication.BatchRequest: Sender.LEDGER | Sender.GATEWAY,
     publication.BatchTransfer: Sender.LEDGER | Sender.GATEWAY,
     gateway.CutoutRequest: Sender.GATEWAY,
+    gateway.CutoutReply: Sender.RELAY,
     gateway.RevocationQuery: Sender.GATEWAY,
     gateway.RevocationUpdate: Sender.LEDGER | Sender.GATEWAY,
 }
@@ -83,3 +85,11 @@ class SenderFilter:
             self._logged_refusals.add((source, message_type))
             logger.warning("dropping a message that %s may not send: type=%s", source, message_type.__name__)
         return False
+
+
+def filter_senders(
+    config: ClusterConfig, node_name: str, handle_message: Callable[[Envelope], None]
+) -> Callable[[Envelope], None]:
+    """Return a handler for the mesh that passes only the permitted messages to `handle_message`."""
+    senders = SenderFilter(config, node_name)
+    return lambda envelope: handle_message(envelope) if senders.is_permitted(envelope) else None

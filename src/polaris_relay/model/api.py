@@ -62,6 +62,8 @@ class Declaration(msgspec.Struct, frozen=True):
 
     Only such a client may continue the upload of another `camera_id`.
     """
+    total_bytes: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    """The expected size of all `files`, for which the summit reserves space. It may be an estimate."""
     adds_files: bool = False
     """`files` join an existing image whose camera did not know their names when it declared the image."""
 

@@ -7,6 +7,7 @@ import time
 
 import msgspec
 
+from polaris_relay.custody.senders import filter_senders
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.state import GatewayState
 from polaris_relay.model.config import ClusterConfig, NodeConfig
@@ -25,7 +26,8 @@ _LISTEN_BACKLOG = 4096
 async def run_gateway(config: ClusterConfig, node_name: str) -> None:
     """Run until cancelled."""
     backend: GatewayBackend = GatewayBackend(config, node_name, lambda *arguments: mesh.send(*arguments))
-    mesh = Mesh(config, node_name, on_message=backend.handle_message, on_view=backend.replica.add_event)
+    on_message = filter_senders(config, node_name, backend.handle_message)
+    mesh = Mesh(config, node_name, on_message=on_message, on_view=backend.replica.add_event)
     node = config.nodes[node_name]
     async with contextlib.AsyncExitStack() as stack:
         _create_listener(node, reuse_port=False).close()  # Fails if another gateway has the port.

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from polaris_relay.custody.senders import filter_senders
 from polaris_relay.gateway.revocations import RevocationSet
 from polaris_relay.health.site_problems import find_batch_problems, find_site_problems
 from polaris_relay.ledger.status import get_site_status
@@ -35,7 +36,8 @@ logger = logging.getLogger(__name__)
 class Ledger:
     def __init__(self, config: ClusterConfig, node_name: str, stores: LedgerStores) -> None:
         self.driver = LedgerDriver(config, node_name, stores, self._send_messages)
-        self.mesh = Mesh(config, node_name, on_message=self._handle_message, on_view=self._handle_view)
+        on_message = filter_senders(config, node_name, self._handle_message)
+        self.mesh = Mesh(config, node_name, on_message=on_message, on_view=self._handle_view)
         self._site = config.nodes[node_name].site
         self._admission = Admission(config, node_name, self.mesh.generations, self.mesh.send)
         self._revocations = RevocationSet(config, node_name, self.mesh.send)

@@ -20,7 +20,7 @@ from polaris_relay.model.identifiers import MAX_FILE_BYTES, FileKey, parse_diges
 from polaris_relay.model.upload_messages import UPLOAD_PART_BYTES, UPLOAD_STREAM_PATH, FileStart
 from polaris_relay.node.http_server import OBJECT_KIND_PATTERN, get_object_key, get_query_number, require_role
 from polaris_relay.node.relay_driver import RelayDriver
-from polaris_relay.node.upload_stream import UploadStreamServer
+from polaris_relay.node.upload_stream import STALL_TIMEOUT_S, UploadStreamServer, compute_upload_memory
 from polaris_relay.runtime.buffers import allocate_buffer
 from polaris_relay.runtime.framing import Buffer
 from polaris_relay.storage.file_store import FileStore
@@ -30,7 +30,7 @@ class RelayApi:
     def __init__(self, driver: RelayDriver, store: FileStore) -> None:
         self._driver = driver
         self._store = store
-        self._upload_streams = UploadStreamServer(self._store_file)
+        self._upload_streams = UploadStreamServer(self._store_file, store.memory)
 
     async def close(self) -> None:
         await self._upload_streams.close()
@@ -62,7 +62,8 @@ class RelayApi:
         start = FileStart(
             request.headers.get(TICKET_HEADER, ""), size, request.headers.get(DIGEST_HEADER, "")
         )
-        await self._store_file(start, _read_parts(request.content, size))
+        async with self._store.memory.reserve_transfer(compute_upload_memory(size)):
+            await self._store_file(start, _read_parts(request.content, size))
         return web.Response(status=204)
 
     async def _store_file(self, start: FileStart, parts: AsyncIterator[Buffer]) -> None:
@@ -76,7 +77,7 @@ class RelayApi:
         log_write = uploads.log_upload(ticket.submission_id, file)
         try:
             await self._store.write_file(file, parts)
-        except ConnectionError as error:
+        except (ConnectionError, TimeoutError) as error:
             raise RetryableError(f"the upload of {file} was interrupted") from error
         except RetryableError as error:
             if not isinstance(error, StorageFullError):
@@ -101,7 +102,9 @@ async def _read_parts(body: StreamReader, size: int) -> AsyncIterator[Buffer]:
     for offset in range(0, size, UPLOAD_PART_BYTES):
         part = unfilled = allocate_buffer(min(size - offset, UPLOAD_PART_BYTES))
         while unfilled:
-            if not (data := await body.read(len(unfilled))):
+            async with asyncio.timeout(STALL_TIMEOUT_S):
+                data = await body.read(len(unfilled))
+            if not data:
                 raise InvalidInputError(f"the body is shorter than its Content-Length: size={size}")
             unfilled[: len(data)] = data
             unfilled = unfilled[len(data) :]

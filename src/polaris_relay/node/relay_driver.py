@@ -17,6 +17,7 @@ from polaris_relay.custody.relay.instructions import (
     RunTask,
     VerifyFile,
 )
+from polaris_relay.custody.senders import filter_senders
 from polaris_relay.model.api import NodeStatus
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
@@ -36,6 +37,7 @@ from polaris_relay.node.cutout_service import CutoutService
 from polaris_relay.node.upload_service import UploadService
 from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
 from polaris_relay.pipeline.registry import list_pipeline_ids
+from polaris_relay.runtime.tasks import exit_on_error
 from polaris_relay.storage.file_store import FileStore
 from polaris_relay.transport.mesh import Mesh
 
@@ -48,7 +50,7 @@ _FILE_MESSAGE_INTERVAL_S = 0.02
 
 
 class RelayDriver:
-    """Also the mesh's ChunkHandler. An unexpected exception in a task of `tasks` ends the process."""
+    """Also the mesh's ChunkHandler. An exception in the core or in a task of `tasks` ends the process."""
 
     def __init__(
         self,
@@ -66,7 +68,12 @@ class RelayDriver:
         pipeline_ids = list_pipeline_ids() if pool else []
         self._core = RelayCore(config, node_name, store, pipeline_ids, self._outbox, random.SystemRandom())
         self.mesh = Mesh(
-            config, node_name, on_message=self._handle_message, on_view=self._handle_view, chunk_handler=self
+            config,
+            node_name,
+            on_message=filter_senders(config, node_name, self._handle_message),
+            on_view=self._handle_view,
+            chunk_handler=self,
+            memory=store.memory,
         )
         self._cutouts = CutoutService(store, pool, self.mesh.send) if pool else None
         is_source = config.sites[config.nodes[node_name].site].role is SiteRole.SOURCE
@@ -91,28 +98,33 @@ class RelayDriver:
         status.pipeline_errors = self._pool.get_errors() if self._pool else {}
         return status
 
+    @exit_on_error
     def handle_file_ingested(
         self, file: FileKey, forwarding: Forwarding, urgency: Urgency, readout: float
     ) -> None:
         self._core.handle_file_ingested(file, forwarding, urgency, readout, time.monotonic())
         self._has_output.set()
 
+    @exit_on_error
     def send_to_ledgers(self, message: Message) -> None:
         self._core.send_to_ledgers(message)
         self._has_output.set()
 
+    @exit_on_error
     def get_pending_priority(self, peer: str) -> Priority | None:
         return self._core.get_pending_priority(peer)
 
+    @exit_on_error
     def take_chunk(self, peer: str, max_bytes: int, priority: Priority) -> Chunk | None:
         return self._core.take_chunk(peer, max_bytes, priority, time.monotonic())
 
     async def read_chunk(self, chunk: Chunk) -> ChunkData | None:
         data = await self._store.read_chunk(chunk)
         if data is None:
-            self._core.handle_chunk_unreadable(chunk)
+            exit_on_error(self._core.handle_chunk_unreadable)(chunk)
         return data
 
+    @exit_on_error
     def handle_chunk_lost(self, peer: str, chunk: Chunk) -> None:
         self._core.handle_chunk_lost(peer, chunk)
         self._has_output.set()
@@ -121,11 +133,16 @@ class RelayDriver:
         if self._pool and chunk.start_block == 0 and chunk.file.object_key.kind is ObjectKind.IMAGE:
             self._pool.prepare_worker(chunk.file.size)
         if chunk.forwarding is not None:
-            self._store.set_forwarding(self._core.is_forwarded(chunk))
+            self._store.set_forwarding(exit_on_error(self._core.is_forwarded)(chunk))
         custody = await self._store.write_chunk(chunk, data)
+        self._handle_chunk_stored(peer, chunk, custody, sent_time)
+
+    @exit_on_error
+    def _handle_chunk_stored(self, peer: str, chunk: Chunk, custody: FileCustody, sent_time: float) -> None:
         self._core.handle_chunk_stored(peer, chunk, custody, sent_time, time.monotonic())
         self._has_output.set()
 
+    @exit_on_error
     def _handle_message(self, envelope: Envelope) -> None:
         self._core.handle_message(envelope, time.monotonic())
         self._has_output.set()
@@ -134,6 +151,7 @@ class RelayDriver:
         if self._cutouts is not None:
             self._cutouts.handle_message(envelope)
 
+    @exit_on_error
     def _handle_view(self, view: NetworkView) -> None:
         self._core.handle_view(view, time.monotonic())
         self._has_output.set()

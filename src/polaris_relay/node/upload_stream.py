@@ -1,7 +1,13 @@
-"""A summit relay's end of the upload streams. Each has a thread that receives and decrypts its files."""
+"""A summit relay's end of the upload streams. Each has a thread that receives and decrypts its files.
+
+Invariants:
+- An idle stream holds no buffer, and is closed when another client needs its slot.
+- A stream reads no payload before it has reserved the memory for its whole file's transfer.
+"""
 
 import asyncio
 import logging
+import math
 import os
 import socket
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -18,13 +24,18 @@ from polaris_relay.node.http_server import DEFAULT_ERROR_STATUS
 from polaris_relay.runtime.blocking_sockets import FrameSocket, interrupt_calls
 from polaris_relay.runtime.encryption import SECRET_BYTES, create_codecs
 from polaris_relay.runtime.framing import Buffer, RawFrame
+from polaris_relay.runtime.memory_budget import MemoryBudget
 from polaris_relay.runtime.tasks import TaskSet
 
 logger = logging.getLogger(__name__)
 
 MAX_STREAM_COUNT = 512
-_SILENCE_TIMEOUT_S = 3600.0
+_IDLE_TIMEOUT_S = 3600.0
 """As for an idle HTTP connection."""
+STALL_TIMEOUT_S = 30.0
+"""Silence in the middle of a file, after which the upload fails and releases its memory."""
+_BUFFERS_PER_UPLOAD = 3
+"""The part that is being written, and the ciphertext and plaintext of the next."""
 
 _start_decoder = msgspec.msgpack.Decoder(FileStart)
 _part_decoder = msgspec.msgpack.Decoder(FilePart)
@@ -32,10 +43,16 @@ _part_decoder = msgspec.msgpack.Decoder(FilePart)
 StoreFile = Callable[[FileStart, AsyncIterator[Buffer]], Awaitable[None]]
 
 
+def compute_upload_memory(file_bytes: int) -> int:
+    return _BUFFERS_PER_UPLOAD * min(file_bytes, UPLOAD_PART_BYTES)
+
+
 class UploadStreamServer:
-    def __init__(self, store_file: StoreFile) -> None:
+    def __init__(self, store_file: StoreFile, memory: MemoryBudget) -> None:
         self._store_file = store_file
+        self._memory = memory
         self._tasks = TaskSet()
+        self._streams: set[_UploadStream] = set()
         self._is_closed = False
 
     async def close(self) -> None:
@@ -50,8 +67,12 @@ class UploadStreamServer:
         """Once the client has read this reply, no TLS record from the relay is in flight."""
         if self._is_closed:
             raise RetryableError("the relay is stopping")
-        if len(self._tasks) >= MAX_STREAM_COUNT:
-            raise RetryableError(f"too many upload streams: limit={MAX_STREAM_COUNT}")
+        if len(self._streams) >= MAX_STREAM_COUNT:
+            stream = min(self._streams, key=lambda stream: stream.idle_time)
+            if stream.idle_time == math.inf:
+                raise RetryableError(f"too many uploads in progress: limit={MAX_STREAM_COUNT}")
+            self._streams.remove(stream)
+            stream.interrupt()  # Its client opens another when it has a file.
         return web.Response(status=204)
 
     async def start_stream(self, request: web.Request) -> web.Response:
@@ -66,14 +87,22 @@ class UploadStreamServer:
             connection = socket.socket(fileno=os.dup(request.transport.get_extra_info("socket").fileno()))
             request.transport.abort()  # Sends nothing, not even `response`.
             stream = _UploadStream(FrameSocket(connection, *create_codecs(stream_secret, is_dialer=False)))
-            self._tasks.start_task(stream.receive_files(self._store_file))
+            self._streams.add(stream)
+            self._tasks.start_task(self._serve_stream(stream))
         return response
+
+    async def _serve_stream(self, stream: "_UploadStream") -> None:
+        try:
+            await stream.receive_files(self._store_file, self._memory)
+        finally:
+            self._streams.discard(stream)
 
 
 class _UploadStream:
     def __init__(self, frame_socket: FrameSocket) -> None:
+        self.idle_time = math.inf
+        """Since when the stream has waited for a file. Infinite during an upload."""
         self._socket = frame_socket
-        self._socket.set_timeout(_SILENCE_TIMEOUT_S)
         self._executor = ThreadPoolExecutor(1, "upload")
         self._loop = asyncio.get_running_loop()
         self._remaining_bytes = 0
@@ -81,44 +110,60 @@ class _UploadStream:
         self._error: Exception | None = None
         """Set once a part could not be received. The stream then yields nothing more."""
 
-    async def receive_files(self, store_file: StoreFile) -> None:
+    def interrupt(self) -> None:
+        interrupt_calls(self._socket.connection)
+
+    async def receive_files(self, store_file: StoreFile, memory: MemoryBudget) -> None:
         reply = Reply()
         try:
             while True:
-                start, part = await self._loop.run_in_executor(self._executor, self._start_next_file, reply)
-                try:
-                    await store_file(start, self._iterate_parts(part))
-                    reply = Reply()
-                except PolarisError as error:
-                    reply = Reply(get_error_status(error, DEFAULT_ERROR_STATUS), str(error))
-                del part  # An idle stream holds no buffer.
+                self.idle_time = self._loop.time()
+                part_bytes = await self._loop.run_in_executor(self._executor, self._wait_for_file, reply)
+                self.idle_time = math.inf
+                async with memory.reserve_transfer(compute_upload_memory(part_bytes)):
+                    reply = await self._receive_file(store_file)
         except ProtocolError as error:
             logger.warning("upload stream closed: %s", error)
         except OSError as error:
             logger.debug("upload stream closed: %s", error)
         finally:
-            interrupt_calls(self._socket.connection)
+            self.interrupt()
             self._executor.submit(self._socket.connection.close)
             self._executor.shutdown(wait=False)
 
-    async def _iterate_parts(self, first_part: Buffer) -> AsyncIterator[Buffer]:
-        if first_part:
-            yield first_part
+    async def _receive_file(self, store_file: StoreFile) -> Reply:
+        start, parts = await self._loop.run_in_executor(self._executor, self._start_file)
+        try:
+            await store_file(start, self._iterate_parts(parts))
+        except PolarisError as error:
+            reply = Reply(get_error_status(error, DEFAULT_ERROR_STATUS), str(error))
+        else:
+            reply = Reply()
+        while self._remaining_bytes:  # The client reads the reply only after it has sent a refused file.
+            await self._loop.run_in_executor(self._executor, self._receive_part)
+        return reply
+
+    async def _iterate_parts(self, received_parts: list[Buffer]) -> AsyncIterator[Buffer]:
+        if received_parts:
+            yield received_parts.pop()
         while self._remaining_bytes:
             try:
                 yield await self._loop.run_in_executor(self._executor, self._receive_part)
             except (OSError, ProtocolError) as error:
                 raise ConnectionError(error) from error
 
-    def _start_next_file(self, reply: Reply) -> tuple[FileStart, Buffer]:
-        """Send `reply` for the previous file, and return the header and the first part of the next."""
-        while self._remaining_bytes:  # The client reads the reply only after it has sent a refused file.
-            self._receive_part()
+    def _wait_for_file(self, reply: Reply) -> int:
+        """Send `reply` for the previous file, and return the size of the next file's first part."""
+        self._socket.set_timeout(_IDLE_TIMEOUT_S)
         self._socket.send_frame(RawFrame(msgspec.msgpack.encode(reply)))
+        return self._socket.receive_prefix()
+
+    def _start_file(self) -> tuple[FileStart, list[Buffer]]:
+        self._socket.set_timeout(STALL_TIMEOUT_S)
         frame = self._socket.receive_frame()
         start = decode_untrusted(_start_decoder, frame.header)
         self._remaining_bytes = start.size
-        return start, self._count_part(frame.payload)
+        return start, [frame.payload] if self._count_part(frame.payload) else []
 
     def _receive_part(self) -> Buffer:
         if self._error is not None:

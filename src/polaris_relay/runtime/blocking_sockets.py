@@ -57,13 +57,22 @@ class FrameSocket:
         except BlockingIOError:
             raise TimeoutError(f"the peer read nothing: timeout_s={self._timeout_s}") from None
 
+    def receive_prefix(self) -> int:
+        """Wait for the next frame to begin, and return the size of its payload. It touches no buffer."""
+        while self._decoder.payload_bytes is None:
+            self._receive_bytes()
+        return self._decoder.payload_bytes
+
     def receive_frame(self) -> RawFrame:
-        while True:
-            try:
-                byte_count = self.connection.recv_into(self._decoder.get_buffer(), 0, socket.MSG_WAITALL)
-            except BlockingIOError:
-                raise TimeoutError(f"the peer sent nothing: timeout_s={self._timeout_s}") from None
-            if not byte_count:
-                raise ConnectionError("the peer closed the stream")
-            if frame := self._decoder.consume_bytes(byte_count):
-                return frame
+        while not (frame := self._receive_bytes()):
+            pass
+        return frame
+
+    def _receive_bytes(self) -> RawFrame | None:
+        try:
+            byte_count = self.connection.recv_into(self._decoder.get_buffer(), 0, socket.MSG_WAITALL)
+        except BlockingIOError:
+            raise TimeoutError(f"the peer sent nothing: timeout_s={self._timeout_s}") from None
+        if not byte_count:
+            raise ConnectionError("the peer closed the stream")
+        return self._decoder.consume_bytes(byte_count)

@@ -32,7 +32,7 @@ def allocate_buffer(size: int) -> memoryview:
     try:
         mapping = idle_mappings.pop()
     except IndexError:
-        _release_unsuitable_mappings()
+        release_idle_buffers()
         mapping = mmap.mmap(-1, capacity, mmap.MAP_PRIVATE)
     lease = (ctypes.c_ubyte * capacity).from_buffer(mapping)
     weakref.finalize(lease, idle_mappings.append, mapping).atexit = False
@@ -47,8 +47,8 @@ def is_page_aligned(buffer: bytes | bytearray | memoryview) -> bool:
     return ctypes.addressof(ctypes.c_ubyte.from_buffer(view)) % PAGE_BYTES == 0
 
 
-def _release_unsuitable_mappings() -> None:
-    """Chunk sizes follow a link's rate. Without this, each size class would keep its own peak."""
+def release_idle_buffers() -> None:
+    """Shrink the pool before memory of another kind or size is allocated, or each would keep its own peak."""
     with contextlib.suppress(IndexError):  # Another thread took the last mapping of the class.
         while True:
             idle_bytes = {capacity: capacity * len(idle) for capacity, idle in _idle_mappings.copy().items()}

@@ -40,30 +40,35 @@ class FrameDecoder:
     def __init__(self) -> None:
         self._prefix = memoryview(bytearray(PREFIX.size))
         self._body: memoryview | None = None
-        self._unfilled = self._prefix
+        self._unfilled: memoryview | None = self._prefix
+        self._header_bytes = self._transfer_id = 0
+        self.payload_bytes: int | None = None
+        """Of the frame whose prefix has arrived and whose body has not."""
 
     @property
     def is_between_frames(self) -> bool:
         return self._unfilled is self._prefix
 
     def get_buffer(self) -> memoryview:
+        """The first call after a prefix allocates the frame's memory."""
+        if self._unfilled is None:
+            body_bytes = self._get_body_size(self._header_bytes, self.payload_bytes or 0)
+            self._body = self._unfilled = allocate_frame_memory(body_bytes)
         return self._unfilled
 
     def consume_bytes(self, byte_count: int) -> RawFrame | None:
         """Account for `byte_count` bytes written to the buffer. Raises ProtocolError for an invalid frame."""
-        self._unfilled = self._unfilled[byte_count:]
+        self._unfilled = self.get_buffer()[byte_count:]
         if self._unfilled:
             return None
-        version, header_bytes, payload_bytes, transfer_id = PREFIX.unpack(self._prefix)
         if self._body is None:
+            version, self._header_bytes, payload_bytes, self._transfer_id = PREFIX.unpack(self._prefix)
             self._validate_version(version)
-            _validate_sizes(header_bytes, payload_bytes)
-            self._body = self._unfilled = allocate_frame_memory(
-                self._get_body_size(header_bytes, payload_bytes)
-            )
+            _validate_sizes(self._header_bytes, payload_bytes)
+            self._unfilled, self.payload_bytes = None, payload_bytes
             return None
-        frame = RawFrame(*self._split_body(self._body, header_bytes), transfer_id)
-        self._body, self._unfilled = None, self._prefix
+        frame = RawFrame(*self._split_body(self._body, self._header_bytes), self._transfer_id)
+        self._body, self._unfilled, self.payload_bytes = None, self._prefix, None
         return frame
 
     def _validate_version(self, version: int) -> None:

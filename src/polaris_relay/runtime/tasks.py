@@ -1,11 +1,31 @@
 """Background tasks with one owner."""
 
 import asyncio
-from collections.abc import Coroutine
-from typing import Any
+import functools
+from collections.abc import Callable, Coroutine
+from typing import Any, ParamSpec, TypeVar
 
 FATAL_CONTEXT_KEY = "is_fatal"
 """In the context that an exception handler receives: whether the process must exit."""
+
+
+Parameters = ParamSpec("Parameters")
+T = TypeVar("T")
+
+
+def exit_on_error(function: Callable[Parameters, T]) -> Callable[Parameters, T]:
+    """Report any exception of `function` to the event loop's handler as fatal, whoever calls it."""
+
+    @functools.wraps(function)
+    def call_function(*arguments: Parameters.args, **keywords: Parameters.kwargs) -> T:
+        try:
+            return function(*arguments, **keywords)
+        except Exception as error:
+            context = {"message": f"{function.__name__} failed", "exception": error, FATAL_CONTEXT_KEY: True}
+            asyncio.get_running_loop().call_exception_handler(context)
+            raise
+
+    return call_function
 
 
 class TaskSet:

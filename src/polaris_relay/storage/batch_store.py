@@ -209,7 +209,7 @@ class FileBatchStore(BatchStore):
     def _commit_index(self) -> None:
         if self._is_dirty:
             record = encode_record((self._written, self._indexed))
-            self._database.write("INSERT OR REPLACE INTO sequence_sets VALUES (0, ?)", (record,))
+            self._database.write("INSERT OR REPLACE INTO sequence_sets VALUES (0, ?)", (record,), key="sets")
             self._is_dirty = False
         self._database.commit()
         self.durable, self.decided = self._written, self._indexed

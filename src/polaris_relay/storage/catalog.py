@@ -131,10 +131,12 @@ class SqliteCatalog:
         )
 
     def put_state(self, key: str, value: bytes) -> None:
-        self._database.write("INSERT OR REPLACE INTO state VALUES (?, ?)", (key, encode_record(value)))
+        self._database.write(
+            "INSERT OR REPLACE INTO state VALUES (?, ?)", (key, encode_record(value)), key=key
+        )
 
     def delete_state(self, key: str) -> None:
-        self._database.write("DELETE FROM state WHERE key = ?", (key,))
+        self._database.write("DELETE FROM state WHERE key = ?", (key,), key=key)
 
     def list_state(self, prefix: str) -> dict[str, bytes]:
         rows = self._database.query(

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import sqlite3
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -13,6 +13,7 @@ from polaris_relay.model.errors import ConfigError, InvariantError, RetryableErr
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+_Write = tuple[str, Sequence[object]]
 
 _OPEN_RETRY_INTERVAL_S = 0.5
 _PAGE_CACHE_KIB = 128
@@ -34,7 +35,7 @@ def _get_primary_code(error: Exception) -> int:
     return getattr(error, "sqlite_errorcode", 0) & 0xFF
 
 
-def _move_aside(path: Path) -> None:
+def _quarantine_database(path: Path) -> None:
     for suffix in ("-wal", "-shm"):
         Path(f"{path}{suffix}").unlink(missing_ok=True)
     if path.exists():
@@ -71,7 +72,7 @@ def open_database(path: Path, schema: str, version: int) -> sqlite3.Connection:
             # Exclusive locking keeps the WAL index in memory, so it works on a full disk.
             return _connect(path, schema, version, "EXCLUSIVE")
         logger.error("moving corrupt database aside: path=%s: %s", path, error)
-    _move_aside(path)
+    _quarantine_database(path)
     return _connect(path, schema, version, "NORMAL")
 
 
@@ -101,11 +102,25 @@ class Database:
         self._path = path
         self._connection = open_database(path, schema, version)
         self._inode = path.stat().st_ino
-        self._pending_writes: list[tuple[str, Sequence[object]]] = []
-        self._applied_count = 0
+        self._pending_writes: dict[Hashable, _Write] = {}
+        self._unapplied_writes: dict[Hashable, _Write] = {}
+        """The pending writes that the open transaction lacks."""
 
-    def write(self, statement: str, parameters: Sequence[object] = ()) -> None:
-        self._pending_writes.append((statement, parameters))
+    def write(self, statement: str, parameters: Sequence[object] = (), *, key: Hashable = None) -> None:
+        """Queue a statement. It replaces any pending write with the same `key`.
+
+        `key` names the row that the statement replaces or deletes. It bounds the queue while commits fail.
+        """
+        key = object() if key is None else key
+        for writes in (self._pending_writes, self._unapplied_writes):
+            writes.pop(key, None)
+            writes[key] = statement, parameters
+
+    def discard_writes(self) -> None:
+        """Drop the writes that a failed commit has kept."""
+        self._connection.rollback()
+        self._pending_writes.clear()
+        self._unapplied_writes.clear()
 
     def query(self, statement: str, parameters: Sequence[object] = ()) -> list[Any]:
         try:
@@ -124,7 +139,6 @@ class Database:
         except sqlite3.DatabaseError as error:
             raise self._handle_error(error) from error
         self._pending_writes.clear()
-        self._applied_count = 0
 
     def check_file(self) -> None:
         """Raise DatabaseLostError if the file was deleted or replaced since it was opened."""
@@ -134,7 +148,7 @@ class Database:
     def discard(self, reason: str) -> DatabaseLostError:
         """Close the database and move its file aside. Returns the error that reports it."""
         self.close()
-        _move_aside(self._path)
+        _quarantine_database(self._path)
         return DatabaseLostError(f"database lost: path={self._path}: {reason}")
 
     def close(self) -> None:
@@ -142,9 +156,9 @@ class Database:
         self._connection.close()
 
     def _apply_writes(self) -> None:
-        for statement, parameters in self._pending_writes[self._applied_count :]:
+        for statement, parameters in self._unapplied_writes.values():
             self._connection.execute(statement, parameters)
-        self._applied_count = len(self._pending_writes)
+        self._unapplied_writes.clear()
 
     def _handle_error(self, error: sqlite3.DatabaseError) -> Exception:
         if isinstance(error, sqlite3.ProgrammingError | sqlite3.IntegrityError):
@@ -153,6 +167,6 @@ class Database:
         if code not in _TRANSIENT_CODES:
             return self.discard(str(error))
         self._connection.rollback()
-        self._applied_count = 0
+        self._unapplied_writes = self._pending_writes.copy()
         error_type = StorageFullError if code == sqlite3.SQLITE_FULL else RetryableError
         return error_type(f"database operation failed: path={self._path}: {error}")

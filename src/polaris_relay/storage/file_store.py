@@ -59,6 +59,7 @@ class FileStore:
             )
             self._maintenance = Maintenance(self._store, reserve)
             self._resources = resources.pop_all()
+        self.memory = self._store.memory
         self._pools = pools
         self._small_files = SmallFileWriter(self._store)
         self._cache = self._store.forwarding_cache

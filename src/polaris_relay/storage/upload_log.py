@@ -59,7 +59,11 @@ class UploadLog:
                 database.write(f"INSERT OR IGNORE INTO uploads VALUES {placeholders}", values)
             statement = "DELETE FROM uploads WHERE rowid <= (SELECT max(rowid) FROM uploads) - ?"
             database.write(statement, (MAX_ENTRY_COUNT,))
-            database.commit()
+            try:
+                database.commit()
+            except RetryableError:
+                database.discard_writes()  # Their uploads fail, and the clients repeat them.
+                raise
 
     def list_entries(self, key: ObjectKey) -> list[LogEntry]:
         """Return the entries of one object, oldest first."""

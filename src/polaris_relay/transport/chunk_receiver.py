@@ -6,6 +6,7 @@ from polaris_relay.model.custody_messages import Chunk, ChunkData
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.identifiers import BLOCK_BYTES
 from polaris_relay.model.network import Priority
+from polaris_relay.runtime.memory_budget import MemoryBudget, MemoryUse
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport.chunk_handler import ChunkHandler
 
@@ -18,11 +19,16 @@ OVERSHOOT_BYTES = 160 * 1024**2
 
 class ChunkReceiver:
     def __init__(
-        self, handler: ChunkHandler, tasks: TaskSet, on_backpressure_change: Callable[[], None]
+        self,
+        handler: ChunkHandler,
+        tasks: TaskSet,
+        on_backpressure_change: Callable[[], None],
+        memory: MemoryBudget | None = None,
     ) -> None:
         self.lowest_accepted = Priority.BULK
         self._handler = handler
         self._tasks = tasks
+        self._memory = memory or MemoryBudget()
         self._on_backpressure_change = on_backpressure_change
         self._unfinished_bytes = 0
 
@@ -35,6 +41,8 @@ class ChunkReceiver:
         limit_bytes = FRESH_LIMIT_BYTES if chunk.urgency.priority is Priority.FRESH else BULK_LIMIT_BYTES
         if self._unfinished_bytes >= limit_bytes + OVERSHOOT_BYTES:
             return False
+        if not self._memory.try_reserve(MemoryUse.TRANSFER, max(chunk.size, BLOCK_BYTES)):
+            return False
         self._add_bytes(max(chunk.size, BLOCK_BYTES))
         self._tasks.start_task(self._store_chunk(peer, chunk, data, sent_time))
         return True
@@ -43,6 +51,7 @@ class ChunkReceiver:
         try:
             await self._handler.receive_chunk(peer, chunk, data, sent_time)
         finally:
+            self._memory.release_bytes(MemoryUse.TRANSFER, max(chunk.size, BLOCK_BYTES))
             self._add_bytes(-max(chunk.size, BLOCK_BYTES))
 
     def _add_bytes(self, byte_count: int) -> None:

@@ -21,6 +21,7 @@ from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.network import Envelope, Message, NetworkView, Priority
 from polaris_relay.runtime.framing import Buffer
+from polaris_relay.runtime.memory_budget import MemoryBudget
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelStatus, ChannelTable, sum_sent_bytes
@@ -61,6 +62,7 @@ class Mesh:
         on_message: Callable[[Envelope], None],
         on_view: Callable[[NetworkView], None],
         chunk_handler: ChunkHandler | None = None,
+        memory: MemoryBudget | None = None,
     ) -> None:
         self.view = NetworkView()
         self.generations = GenerationTable(config)
@@ -82,7 +84,7 @@ class Mesh:
         """The generation in the peer's certificate, for each channel's latest session."""
         announce = functools.partial(self._write_feedback, self._table.channels)
         self._receiver = (
-            None if chunk_handler is None else ChunkReceiver(chunk_handler, self._tasks, announce)
+            None if chunk_handler is None else ChunkReceiver(chunk_handler, self._tasks, announce, memory)
         )
         self._is_running = False
         self._peers_to_schedule: dict[str, None] = {}

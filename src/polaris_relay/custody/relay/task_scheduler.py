@@ -24,9 +24,15 @@ from polaris_relay.model.network import Outbox
 from polaris_relay.model.scheduling import SchedulingKey
 from polaris_relay.runtime.host import get_core_count
 
-MAX_CACHED_RESULTS = 2048
+MAX_CACHED_RESULT_BYTES = 64 * 1024**2
+_MIN_RESULT_BYTES = 32 * 1024
+"""The least that a result counts, which limits the cache to 2,048 results."""
 MAX_PREPARED_RUNS = 32
 """Runs issued in addition to one per worker, so that no worker waits for the store to find its files."""
+
+
+def _measure_result(result: DetectorResult) -> int:
+    return min(max(result.size_bytes, _MIN_RESULT_BYTES), MAX_CACHED_RESULT_BYTES)
 
 
 class TaskScheduler:
@@ -54,7 +60,9 @@ class TaskScheduler:
         self._queue: list[tuple[SchedulingKey, int, RunTask]] = []
         self._arrival_indexes = itertools.count()
         self._free_run_count = (config.nodes[node_name].worker_count or get_core_count()) + MAX_PREPARED_RUNS
-        self._results: FIFOCache[DetectorTask, DetectorResult] = FIFOCache(MAX_CACHED_RESULTS)
+        self._results: FIFOCache[DetectorTask, DetectorResult] = FIFOCache(
+            MAX_CACHED_RESULT_BYTES, _measure_result
+        )
         self._unsent: dict[str, dict[DetectorTask, DetectorResult]] = {name: {} for name in self._ledgers}
         """By ledger. A new result goes to every replica, and a repeated one to the replica that asked."""
 

@@ -15,6 +15,7 @@ from polaris_relay.ledger.ingest.open_objects import MAX_OPEN_OBJECTS, OpenObjec
 from polaris_relay.ledger.ingest.pairing import assign_files
 from polaris_relay.ledger.ingest.pinning import pin_declaration, validate_declaration
 from polaris_relay.ledger.ingest.sealing import STALL_TIMEOUT_S, Sealer
+from polaris_relay.ledger.ingest.space_grants import SpaceGrants, SpaceRequest
 from polaris_relay.ledger.ingest.submission import (
     Submission,
     check_repetition,
@@ -54,6 +55,7 @@ class IngestCore:
         self._is_token_issuer = is_token_issuer
         self._open_objects = OpenObjects(state, index)
         self._sealer = Sealer(state, self._open_objects, sequences)
+        self._space_grants = SpaceGrants(self._count_missing_files)
         self.activations = ActivationExchange(state)
         self._tick_time = state.start_time
         self._unsearched = EMPTY_SEQUENCES
@@ -89,7 +91,7 @@ class IngestCore:
         submission, is_new = self._resolve_submission(declaration, contents, now)
         if is_new:
             self._open_submission(submission, now)
-        return self._create_upload_plan(names, submission, contents, now)
+        return self._grant_space(declaration, self._create_upload_plan(names, submission, contents, now), now)
 
     def abandon_files(self, key: ObjectKey, abandonment: Abandonment, now: float) -> None:
         """Let the image be sealed and saved without the named files. A file that is present stays."""
@@ -129,6 +131,8 @@ class IngestCore:
 
     def handle_manifest(self, manifest: Manifest) -> None:
         self._open_objects.refresh_contents(manifest.object_key)
+        if manifest.entries:
+            self._space_grants.record_file_size(manifest.total_bytes / len(manifest.entries))
 
     def handle_tick(self, now: float) -> None:
         self._tick_time = now
@@ -216,6 +220,27 @@ class IngestCore:
             token=declaration.token,
             was_declared_late=age_s >= state.config.cluster.deadline_s,
         )
+
+    def _count_missing_files(self, key: ObjectKey) -> int:
+        if submission := self.find_submission(key):
+            return len(submission.assignments.keys() - submission.files.keys() - submission.abandoned_names)
+        return 0
+
+    def _grant_space(self, declaration: Declaration, plan: UploadPlan, now: float) -> UploadPlan:
+        """Return `plan`, or raise StorageFullError while the free space is granted to other objects."""
+        state, key, exposure = self._state, declaration.object_key, declaration.exposure
+        is_recent = state.timeline.estimate_age(key, exposure, now) < state.config.cluster.deadline_s
+        request = SpaceRequest(
+            object_key=key,
+            file_count=len(plan.uploads),
+            missing_count=sum(upload.is_needed for upload in plan.uploads),
+            total_bytes=declaration.total_bytes,
+            is_fresh=is_recent and not exposure.is_calibration,
+            readout_time=exposure.readout_time,
+        )
+        relay_free_bytes = [report.free_bytes for report in state.holdings.reports.values()]
+        self._space_grants.request_grant(request, relay_free_bytes, now)
+        return plan
 
     def _create_upload_plan(
         self, names: list[str], submission: Submission, contents: ObjectContents, now: float

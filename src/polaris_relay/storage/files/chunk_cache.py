@@ -12,6 +12,7 @@ from polaris_relay.model.block_digests import get_digest_slice
 from polaris_relay.model.custody_messages import ChunkData
 from polaris_relay.model.identifiers import BLOCK_BYTES, BLOCK_DIGEST_BYTES
 from polaris_relay.runtime.buffers import allocate_buffer
+from polaris_relay.runtime.memory_budget import MemoryBudget, MemoryUse
 
 BLOCK_TIMEOUT_S = 2.0
 """A block that is unread for this long is limited by its link, so reading it from the file delays nothing."""
@@ -47,18 +48,20 @@ class _Entry:
 class ChunkCache:
     """Thread-safe. A key stands for one copy of one file."""
 
-    def __init__(self, limit_bytes: int) -> None:
-        self.used_bytes = 0
-        self._limit_bytes = limit_bytes
+    def __init__(self, memory: MemoryBudget, use: MemoryUse) -> None:
+        self._memory, self._use = memory, use
         self._entries: dict[Hashable, list[_Entry]] = {}
         self._mutex = threading.Lock()
 
+    @property
+    def used_bytes(self) -> int:
+        return self._memory.used_bytes[self._use]
+
     def add_chunk(self, key: Hashable, start_block: int, data: ChunkData, *, is_forced: bool = False) -> None:
-        """With `is_forced` the limit does not apply. Use it for a chunk that is about to be read."""
+        """With `is_forced` the budget does not apply. Use it for a chunk that is about to be read."""
         block_count, expiry_time = count_blocks(data), time.monotonic() + BLOCK_TIMEOUT_S
         with self._mutex:
-            if is_forced or self.used_bytes + block_count * BLOCK_BYTES <= self._limit_bytes:
-                self.used_bytes += block_count * BLOCK_BYTES
+            if self._memory.try_reserve(self._use, block_count * BLOCK_BYTES, is_forced=is_forced):
                 entry = _Entry(start_block, start_block + block_count, start_block, data, expiry_time)
                 self._entries.setdefault(key, []).append(entry)
 
@@ -95,7 +98,8 @@ class ChunkCache:
                 self._keep_entries(key, [entry for entry in entries if entry.expiry_time > now])
 
     def _keep_entries(self, key: Hashable, kept: list[_Entry]) -> None:
-        self.used_bytes -= _measure_entries(self._entries.pop(key, ())) - _measure_entries(kept)
+        if freed_bytes := _measure_entries(self._entries.pop(key, ())) - _measure_entries(kept):
+            self._memory.release_bytes(self._use, freed_bytes)
         if kept:
             self._entries[key] = kept
 

@@ -25,6 +25,7 @@ from polaris_relay.model.durable import convert_os_error, open_descriptor
 from polaris_relay.model.errors import CorruptDataError, RetryableError, StorageFullError
 from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.ranges import EMPTY_RANGES
+from polaris_relay.runtime.memory_budget import MemoryBudget, MemoryUse
 from polaris_relay.storage.files.chunk_cache import ChunkCache
 from polaris_relay.storage.files.complete_files import CompleteFiles
 from polaris_relay.storage.files.counters import StoreCounters
@@ -50,9 +51,6 @@ logger = logging.getLogger(__name__)
 
 _STORAGE_ERRORS = (OSError, RetryableError, CorruptDataError)
 _BLOCKS_PER_COPY = 64
-_REORDER_CACHE_BYTES = 128 * 1024**2
-_FORWARDING_CACHE_BYTES = 320 * 1024**2
-_COPY_BYTES_PER_WORKER = 64 * 1024**2
 
 
 class ChunkStore:
@@ -65,12 +63,13 @@ class ChunkStore:
         self.counters = StoreCounters()
         self.faults = FaultLog()
         self.locks = FileLocks()
-        self.reorder_cache = ChunkCache(_REORDER_CACHE_BYTES)
-        self.forwarding_cache = ChunkCache(_FORWARDING_CACHE_BYTES)
+        self.memory = MemoryBudget(worker_count)
+        self.reorder_cache = ChunkCache(self.memory, MemoryUse.REORDERING)
+        self.forwarding_cache = ChunkCache(self.memory, MemoryUse.FORWARDING)
         """Under a FileKey, it has only blocks that are verified and synced."""
-        self.memory_copies = MemoryCopies(worker_count * _COPY_BYTES_PER_WORKER)
+        self.memory_copies = MemoryCopies(self.memory)
         self.partials = PartialStore(self.layout, self.locks, self.reorder_cache)
-        self.transit = TransitCache(self.locks, self.reorder_cache)
+        self.transit = TransitCache(self.locks, self.reorder_cache, self.memory)
         self.index = FileIndex(self.layout)
         self.complete = CompleteFiles(self.layout, self.index, self.counters)
         self.presence = PresenceChecker(self.layout, self.index, self.partials, self.transit)

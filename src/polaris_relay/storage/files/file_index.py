@@ -223,11 +223,15 @@ class FileIndex:
             summary, revocation_count = self.summary, self._revocation_count
         for row in rows:
             if row.entries or row.sequences:
-                self._database.write("REPLACE INTO objects VALUES (?, ?)", (str(row.key), encode_record(row)))
+                self._database.write(
+                    "REPLACE INTO objects VALUES (?, ?)", (str(row.key), encode_record(row)), key=row.key
+                )
             else:
-                self._database.write("DELETE FROM objects WHERE key = ?", (str(row.key),))
+                self._database.write("DELETE FROM objects WHERE key = ?", (str(row.key),), key=row.key)
         if rows or summary != self._written_summary:
-            self._database.write("REPLACE INTO summary VALUES (0, ?)", (encode_record(summary),))
+            self._database.write(
+                "REPLACE INTO summary VALUES (0, ?)", (encode_record(summary),), key="summary"
+            )
             self._written_summary = summary
         self._database.commit()
         self._committed_revocation_count = revocation_count

@@ -19,6 +19,7 @@ from pathlib import Path
 from cachetools import TTLCache
 
 from polaris_relay.model.identifiers import FileKey
+from polaris_relay.runtime.memory_budget import MemoryBudget, MemoryUse
 from polaris_relay.runtime.shared_memory import create_memory_file
 
 MIN_COPY_BYTES = 4 * 1024**2
@@ -36,8 +37,8 @@ class MemoryCopy:
 class MemoryCopies:
     """Thread-safe. Outside Linux there are no copies."""
 
-    def __init__(self, limit_bytes: int) -> None:
-        self._limit_bytes = limit_bytes if sys.platform == "linux" else 0
+    def __init__(self, memory: MemoryBudget) -> None:
+        self._memory = memory
         self._sizes: dict[int, int] = {}
         """The size of every memory file, by descriptor."""
         self._idle_descriptors: deque[int] = deque()
@@ -47,17 +48,18 @@ class MemoryCopies:
 
     def allocate_copy(self, size: int) -> MemoryCopy | None:
         """Return a file of `size` bytes with arbitrary content, or None if no memory is left for it."""
-        if not MIN_COPY_BYTES <= size <= self._limit_bytes:
+        if size < MIN_COPY_BYTES or sys.platform != "linux":
             return None
         with self._mutex, contextlib.suppress(OSError):
             self._offers.expire()
             descriptor = self._idle_descriptors.pop() if self._idle_descriptors else create_memory_file()
-            self._sizes[descriptor] = size
-            while self._idle_descriptors and sum(self._sizes.values()) > self._limit_bytes:
+            added_bytes = size - self._sizes.setdefault(descriptor, 0)
+            while not self._memory.try_reserve(MemoryUse.PIPELINE_COPY, added_bytes):
+                if not self._idle_descriptors:
+                    self._close_file(descriptor)
+                    return None
                 self._close_file(self._idle_descriptors.popleft())
-            if sum(self._sizes.values()) > self._limit_bytes:
-                self._close_file(descriptor)
-                return None
+            self._sizes[descriptor] = size
             copy = MemoryCopy(descriptor)
             weakref.finalize(copy, self._idle_descriptors.append, descriptor).atexit = False
             os.ftruncate(descriptor, size)
@@ -79,5 +81,5 @@ class MemoryCopies:
                 self._close_file(self._idle_descriptors.pop())
 
     def _close_file(self, descriptor: int) -> None:
-        del self._sizes[descriptor]
+        self._memory.release_bytes(MemoryUse.PIPELINE_COPY, self._sizes.pop(descriptor))
         os.close(descriptor)

@@ -11,13 +11,13 @@ import time
 from pathlib import Path
 
 from polaris_relay.model.identifiers import FileKey
+from polaris_relay.runtime.buffers import release_idle_buffers
+from polaris_relay.runtime.memory_budget import MemoryBudget, MemoryUse
 from polaris_relay.runtime.shared_memory import create_memory_file
 from polaris_relay.storage.files.chunk_cache import ChunkCache
 from polaris_relay.storage.files.locks import FileLocks
 from polaris_relay.storage.files.partial_file import PartialFile
 
-MAX_TRANSIT_BYTES = 768 * 1024**2
-"""One real-size image at a site with eight relays."""
 MAX_TRANSIT_FILES = 768
 """Each file holds one descriptor."""
 MIN_RESIDENCE_S = 3.0
@@ -28,7 +28,8 @@ _IDLE_TIMEOUT_S = 600.0
 class TransitCache:
     """A method that takes a file requires that file's lock."""
 
-    def __init__(self, locks: FileLocks, reorder_cache: ChunkCache) -> None:
+    def __init__(self, locks: FileLocks, reorder_cache: ChunkCache, memory: MemoryBudget) -> None:
+        self._memory = memory
         self._locks = locks
         self._reorder_cache = reorder_cache
         self._entries: dict[FileKey, tuple[PartialFile, int]] = {}
@@ -40,13 +41,18 @@ class TransitCache:
 
     def create_partial(self, file: FileKey) -> PartialFile | None:
         """Add an empty file, evicting the least recently used. Returns None if there is no space."""
-        if sys.platform != "linux" or file.size > MAX_TRANSIT_BYTES:
+        if sys.platform != "linux" or file.size > self._memory.limit_bytes:
             return None
         with self._allocation_mutex:
-            while not self._has_space(file.size):
+            while not self._reserve_space(file.size):
                 if not self._evict_oldest(MIN_RESIDENCE_S):
                     return None
-            descriptor = create_memory_file()
+            try:
+                descriptor = create_memory_file()
+            except OSError:
+                self._memory.release_bytes(MemoryUse.TRANSIT, file.size)
+                raise
+            release_idle_buffers()
             path = Path(f"/proc/{os.getpid()}/fd/{descriptor}")
             partial = PartialFile(
                 file, path, self._locks.get_lock(file), self._reorder_cache, is_durable=False
@@ -59,14 +65,14 @@ class TransitCache:
             partial, descriptor = entry
             partial.is_closed = True
             os.close(descriptor)
+            self._memory.release_bytes(MemoryUse.TRANSIT, file.size)
 
     def evict_idle_files(self, idle_s: float = _IDLE_TIMEOUT_S) -> None:
         while self._evict_oldest(idle_s):
             pass
 
-    def _has_space(self, size: int) -> bool:
-        files = self._entries.copy()
-        return len(files) < MAX_TRANSIT_FILES and sum(file.size for file in files) + size <= MAX_TRANSIT_BYTES
+    def _reserve_space(self, size: int) -> bool:
+        return len(self._entries) < MAX_TRANSIT_FILES and self._memory.try_reserve(MemoryUse.TRANSIT, size)
 
     def _evict_oldest(self, idle_s: float) -> bool:
         partials = [partial for partial, _ in self._entries.copy().values()]

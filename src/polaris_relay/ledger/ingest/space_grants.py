@@ -1,0 +1,117 @@
+"""Grants the summit's free space to whole objects, as a condition of their upload plans.
+
+Only a sealed object can be evicted, so uploads that shared the last free bytes would block each other.
+
+Invariant: the missing files of all granted objects fit in the free space, unless only one object has a grant.
+That one may exceed the free space, because its upload starts the eviction that lets it finish.
+
+Grants are in memory. After a restart, the objects that already have files are granted first.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+
+from polaris_relay.model.errors import StorageFullError
+from polaris_relay.model.identifiers import ObjectKey
+
+REQUEST_TIMEOUT_S = 5.0
+"""A request leaves the queue if its client does not repeat it, and a grant ends if it is unused."""
+_MIN_UPLOAD_BYTES_PER_S = 20e6
+"""Extends the timeout of a grant by the time that one file may take."""
+REPORT_DELAY_S = 1.0
+"""A relay's report of its free space may omit the files that it stored this recently."""
+
+
+@dataclass(slots=True)
+class SpaceRequest:
+    object_key: ObjectKey
+    file_count: int
+    missing_count: int
+    total_bytes: int | None
+    """Of all `file_count` files, if the client knows."""
+    is_fresh: bool
+    readout_time: float
+
+
+@dataclass(slots=True)
+class _Entry:
+    request: SpaceRequest
+    file_bytes: float
+    """The mean size of a file."""
+    activity_time: float
+    """With a grant, when the object last got a file or was unable to. Else the time of the last request."""
+    is_granted: bool = False
+    expiry_time: float = -math.inf
+    """When its last grant ended unused, which puts it behind the other objects."""
+
+    @property
+    def missing_bytes(self) -> float:
+        return self.request.missing_count * self.file_bytes
+
+    @property
+    def queue_order(self) -> tuple[bool, float, bool, bool, float]:
+        request = self.request
+        has_no_files = request.missing_count == request.file_count
+        return not self.is_granted, self.expiry_time, has_no_files, not request.is_fresh, request.readout_time
+
+
+class SpaceGrants:
+    def __init__(self, count_missing_files: Callable[[ObjectKey], int]) -> None:
+        self._count_missing_files = count_missing_files
+        self._entries: dict[ObjectKey, _Entry] = {}
+        self._recent_writes: deque[tuple[float, float]] = deque()
+        """The time and the size in bytes of the uploads of the last REPORT_DELAY_S."""
+        self._file_bytes = 0.0
+        """The latest known mean size of a file. It applies to a request without `total_bytes`."""
+
+    def record_file_size(self, file_bytes: float) -> None:
+        self._file_bytes = file_bytes
+
+    def request_grant(self, request: SpaceRequest, relay_free_bytes: Collection[int], now: float) -> None:
+        """Return if the object may upload its missing files. Raises StorageFullError if it must wait."""
+        key = request.object_key
+        if not request.missing_count:
+            return
+        self._update_entries(max(relay_free_bytes, default=math.inf), now)
+        if request.total_bytes is not None:
+            self.record_file_size(request.total_bytes / request.file_count)
+        entry = self._entries.setdefault(key, _Entry(request, self._file_bytes, now))
+        if entry.is_granted:
+            return
+        entry.request, entry.file_bytes, entry.activity_time = request, self._file_bytes, now
+        order = entry.queue_order
+        preceding = [other for other in self._entries.values() if other.queue_order < order]
+        reserved_bytes = sum(other.missing_bytes for other in preceding)
+        # A relay's last free bytes hold no whole file.
+        free_bytes = sum(max(byte_count - entry.file_bytes, 0) for byte_count in relay_free_bytes)
+        free_bytes = max(free_bytes - sum(byte_count for _, byte_count in self._recent_writes), 0)
+        if reserved_bytes and reserved_bytes + entry.missing_bytes > free_bytes:
+            raise StorageFullError(
+                f"no space for {key} at the summit yet: needed_bytes={entry.missing_bytes:.0f} "
+                f"free_bytes={free_bytes:.0f} preceding_object_count={len(preceding)}"
+            )
+        entry.is_granted = True
+
+    def _update_entries(self, max_free_bytes: float, now: float) -> None:
+        while self._recent_writes and self._recent_writes[0][0] < now - REPORT_DELAY_S:
+            self._recent_writes.popleft()
+        for key, entry in list(self._entries.items()):
+            if entry.is_granted:
+                self._update_grant(entry, max_free_bytes, now)
+            if not entry.request.missing_count or (
+                not entry.is_granted and now > entry.activity_time + REQUEST_TIMEOUT_S
+            ):
+                del self._entries[key]
+
+    def _update_grant(self, entry: _Entry, max_free_bytes: float, now: float) -> None:
+        request = entry.request
+        missing_count = self._count_missing_files(request.object_key)
+        if missing_count < request.missing_count:
+            self._recent_writes.append((now, (request.missing_count - missing_count) * entry.file_bytes))
+            request.missing_count, entry.activity_time = missing_count, now
+        elif max_free_bytes < entry.file_bytes:
+            entry.activity_time = now
+        elif now > entry.activity_time + REQUEST_TIMEOUT_S + entry.file_bytes / _MIN_UPLOAD_BYTES_PER_S:
+            entry.is_granted, entry.expiry_time, entry.activity_time = False, now, now
