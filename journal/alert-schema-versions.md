@@ -46,3 +46,10 @@ derive from it. The first generic encoder made one list of bytes for each field 
 in 0.3.0, which doubled the latency of a lone subscriber. Packing adjacent numbers into one numpy layout for each pattern of nulls,
 and keeping alert IDs as a prefix and a count, gave 34 ms against 31 ms. The second pair was measured while the machine was more
 loaded, so only the ratios compare.
+
+## Version 4: the reference, pipeline and field
+
+The three values come from the committed manifest, so no batch's bytes or digest change. The 0.4.0 client still decodes with a
+built-in schema, and finds the alerts directly after the envelope, so it needs its own version. It sends `Polaris-Schema-Version: 2`.
+The new client reads the envelope and the control records by the schema in the container's header, parsed once per process, so the
+next added field needs no negotiation with it. Version 1 is no longer served. Only the JSON digest of a 0.3.0 batch still uses it.

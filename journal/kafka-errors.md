@@ -16,3 +16,14 @@ A failed TLS or SASL handshake reaches the caller as "Broker transport failure",
 A broker that shuts down causes the same errors, so they are permanent only before the first successful connection.
 
 All of this ran against librdkafka's mock cluster. No Apache Kafka was available.
+
+## `--start latest`, and `_FENCED` without a successor
+
+Until a first transaction had committed, each retry resolved `latest` again and skipped the batch that had failed. The command now
+fetches the cursor once, before it contacts Kafka, and each producer commits the cursor from which it starts.
+
+A broker that times a transaction out raises the producer's epoch, so the timeout and a second exporter both appear as `_FENCED`.
+Always retrying would make two exporters fence each other for ever. Comparing the transaction's duration with
+`transaction.timeout.ms` was rejected, because it depends on a clock that stops when the host is suspended. The cursor record
+instead carries a random ID of its exporter. A fenced exporter waits 3 s, and exits only if another one has written since. If a slow
+successor has not written yet, it is fenced in turn and exits, so one exporter remains in either case.

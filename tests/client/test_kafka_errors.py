@@ -47,12 +47,17 @@ def kafka():
         yield cluster
 
 
-def export_two_batches(kafka, failure=None, properties=None):
+def export_two_batches(kafka, failure=None, properties=None, on_first_commit=lambda: None, start_cursor=None):
     """Return the committed cursors. `failure` is injected after the first commit."""
     records = [(f"image:detector:{index}", bytes(20)) for index in range(ALERT_COUNT)]
     batches = [
         types.SimpleNamespace(
-            matches=None, image_id=cursor, late=False, cursor=cursor, split_records=lambda: records
+            matches=None,
+            provenance={},
+            image_id=cursor,
+            late=False,
+            cursor=cursor,
+            split_records=lambda: records,
         )
         for cursor in ("1", "2")
     ]
@@ -61,11 +66,14 @@ def export_two_batches(kafka, failure=None, properties=None):
     def record_commit(batch):
         cursors.append(batch.cursor)
         if failure and len(cursors) == 1:
+            on_first_commit()
             kafka.fail_next_request(*failure)
 
     properties = {"bootstrap.servers": kafka.address, **(properties or {})}
     exporter = kafka_export.KafkaExporter("alerts", properties)
-    exporter.export_batches(lambda cursor: contextlib.nullcontext(batches[int(cursor or 0) :]), record_commit)
+    exporter.export_batches(
+        lambda cursor: contextlib.nullcontext(batches[int(cursor or 0) :]), record_commit, start_cursor
+    )
     return cursors
 
 
@@ -74,6 +82,7 @@ def export_two_batches(kafka, failure=None, properties=None):
     [
         (ADD_PARTITIONS_TO_TRANSACTION, KafkaError.INVALID_PRODUCER_ID_MAPPING),
         (PRODUCE, KafkaError.UNKNOWN_PRODUCER_ID),
+        (PRODUCE, KafkaError.INVALID_PRODUCER_EPOCH),  # The broker's reply after a transaction timeout.
     ],
 )
 def test_export_resumes_after_a_transaction_fails_inside_a_large_batch(kafka, failure, caplog):
@@ -86,12 +95,31 @@ def test_export_resumes_after_a_transaction_fails_inside_a_large_batch(kafka, fa
     [
         (KafkaError.TOPIC_AUTHORIZATION_FAILED, "TOPIC_AUTHORIZATION_FAILED"),
         (KafkaError.MSG_SIZE_TOO_LARGE, "MSG_SIZE_TOO_LARGE"),
-        (KafkaError.INVALID_PRODUCER_EPOCH, "FENCED"),
     ],
 )
 def test_permanent_error_ends_the_export_and_is_named(kafka, code, expected_name):
     with pytest.raises(PolarisError, match=expected_name):
         export_two_batches(kafka, (PRODUCE, code))
+
+
+def test_exporter_that_a_successor_has_fenced_ends(kafka):
+    def start_successor():
+        properties = {"bootstrap.servers": kafka.address, "transactional.id": "another"}
+        kafka_export.KafkaExporter("alerts", properties).export_batches(
+            lambda cursor: contextlib.nullcontext([]), print
+        )
+
+    with pytest.raises(PolarisError, match=r"another exporter.*FENCED"):
+        export_two_batches(
+            kafka, (PRODUCE, KafkaError.INVALID_PRODUCER_EPOCH), on_first_commit=start_successor
+        )
+
+
+def test_start_cursor_outlasts_a_failed_first_transaction_and_a_restart(kafka):
+    kafka.fail_next_request(ADD_PARTITIONS_TO_TRANSACTION, KafkaError.INVALID_PRODUCER_ID_MAPPING)
+    exporter = kafka_export.KafkaExporter("alerts", {"bootstrap.servers": kafka.address})
+    exporter.export_batches(lambda cursor: contextlib.nullcontext([]), print, start_cursor="1")
+    assert export_two_batches(kafka, start_cursor="2") == ["2"]
 
 
 def test_batch_may_exceed_the_producer_queue(kafka):

@@ -1,4 +1,5 @@
 import ssl
+from unittest.mock import Mock
 
 import pytest
 from aiohttp import web
@@ -52,3 +53,9 @@ async def test_gateway_that_refuses_x25519_is_reached_with_the_default_groups(
     assert await pool.fetch_body("/", {}) == b"reply"
     assert not pool._tls_peers[url].accepts_fast_group
     await pool.close()
+
+
+def test_python_that_cannot_select_x25519_uses_the_default_groups(monkeypatch):
+    monkeypatch.setattr(tls_sessions, "should_offer_x25519", lambda groups: True)
+    monkeypatch.setattr(ssl.SSLContext, "set_ecdh_curve", Mock(side_effect=ssl.SSLError("UNKNOWN_GROUP")))
+    assert not tls_sessions.TlsContexts(None).is_restricted

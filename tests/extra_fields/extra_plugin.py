@@ -26,3 +26,6 @@ def create_detections(extras):
 @declare_extra_fields(**TYPES)
 def detect_changes(science, reference, parameters):
     return create_detections(EXTRAS)
+
+
+EXPECTED_JSON = [EXPECTED[0], EXPECTED[1] | {"gaiaId": "4295806720038848001"}, EXPECTED[2]]

@@ -15,7 +15,7 @@ from astropy.io import fits
 from polaris_relay.client import ALERT_SCHEMA, Subscriber
 from tests.end_to_end.cli_cluster import CliCluster
 from tests.end_to_end.test_subscribe_commands import consume_messages, kafka_address  # noqa: F401
-from tests.extra_fields.extra_plugin import EXPECTED
+from tests.extra_fields.extra_plugin import EXPECTED, EXPECTED_JSON
 from tests.polling import block_until
 
 pytestmark = pytest.mark.slow
@@ -80,6 +80,8 @@ def test_http_formats(cluster):
     path = "/v1/images/first/batch"
     alerts = json.loads(fetch_body(cluster, f"{path}?extras=*"))["alerts"]
     record, _ = fastavro.reader(io.BytesIO(fetch_body(cluster, f"{path}?extras=*&format=avro")))
+    assert [alert["extras"] for alert in alerts] == EXPECTED_JSON
+    alerts[1]["extras"] = EXPECTED[1]
     assert record["alerts"] == alerts
     assert [alert.pop("extras") for alert in alerts] == EXPECTED
     assert json.loads(fetch_body(cluster, path))["alerts"] == alerts
@@ -87,7 +89,7 @@ def test_http_formats(cluster):
 
 def test_commands(cluster):
     command = ("fetch", "first", "--batch", "--extras")
-    assert [alert["extras"] for alert in cluster.read_json(*command, "*")["alerts"]] == EXPECTED
+    assert [alert["extras"] for alert in cluster.read_json(*command, "*")["alerts"]] == EXPECTED_JSON
     text = cluster.read_output(*command, "gaiaId,fwhn")
     assert "4295806720038848001" in text and "lacks extras.fwhn" in text
     output = cluster.run_command(

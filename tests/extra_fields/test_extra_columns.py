@@ -14,6 +14,7 @@ from polaris_relay.gateway.columns import AlertColumns
 from polaris_relay.gateway.filters import compile_filter
 from polaris_relay.gateway.scheduler import run_steps
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
+from polaris_relay.model.alert_values import pack_column
 from polaris_relay.model.batch import Batch, Column, DetectorStatus
 from polaris_relay.model.custody_messages import ProcessResults
 from polaris_relay.model.errors import InvalidInputError
@@ -48,10 +49,9 @@ def test_values_follow_their_detections_into_json_and_avro(columns, monkeypatch)
     monkeypatch.setattr(extras, "_MAX_ALERTS_PER_STEP", 4)
     for names, expected in ((("*",), EXPECTED + EXPECTED[2:] * 3), (("absent",), [{}] * 6)):
         selected, indexes = run_steps(columns.extras.select_columns(names)), np.arange(6)
-        assert (
-            list(map(msgspec.json.decode, run_steps(extras.encode_json_objects(selected, indexes))))
-            == expected
-        )
+        assert list(map(msgspec.json.decode, run_steps(extras.encode_json_objects(selected, indexes)))) == [
+            row | {"gaiaId": "4295806720038848001"} if row is EXPECTED[1] else row for row in expected
+        ]
         source = io.BytesIO(b"".join(run_steps(extras.encode_avro_maps(selected, indexes))))
         assert [fastavro.schemaless_reader(source, AVRO_FIELD["type"]) for _ in indexes] == expected
         assert not source.read()
@@ -80,6 +80,21 @@ def test_values_follow_their_detections_into_json_and_avro(columns, monkeypatch)
 )
 def test_filters(columns, expression, expected):
     assert compile_filter(expression).select_indexes(columns).tolist() == expected
+
+
+@pytest.mark.parametrize("name", ["extras.score", "reliability", "abs(-extras.score)"])
+def test_float_equals_the_constant_from_which_it_was_rounded(result, name):
+    stored = (pack_column(name, [0.9, 0.1, 0]) for name in ("extras.score", "reliability"))
+    columns = AlertColumns(Batch(image_id="image", results=(replace(result, columns=tuple(stored)),)))
+    for template, expected in {
+        "{} >= 0.9": [0],
+        "0.9 > {}": [1, 2],
+        "{} > 0.1": [0],
+        "{} = 0.8999999761581421": [0],
+        "{} IN (0.9, 0.1, 1e-60)": [0, 1],
+        "{} BETWEEN 0.1 AND 0.9": [0, 1],
+    }.items():
+        assert compile_filter(template.format(name)).select_indexes(columns).tolist() == expected
 
 
 def test_every_filter_that_compiles_evaluates(columns):

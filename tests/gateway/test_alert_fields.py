@@ -10,10 +10,10 @@ import msgspec
 import numpy as np
 import pytest
 import zstandard
-from blake3 import blake3
 
 from polaris_relay.cli.batch_formats import format_batch_table
 from polaris_relay.client.alert_batch import AlertBatch
+from polaris_relay.client.kafka_messages import MessageFormat
 from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.model.alert_values import encode_alerts, pack_column
 from polaris_relay.model.alerts import ALERT_SCHEMA
@@ -26,6 +26,8 @@ from polaris_relay.model.batch import (
     Problem,
     TimeSource,
 )
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.manifest import Exposure, FileEntry
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.stream import BINARY_QUERY
@@ -39,6 +41,13 @@ RELEASED_STREAM = (Path(__file__).parent / "data/stream-0.3.0.avro").read_bytes(
 """A Heartbeat, the Batch of RELEASED_BATCH and a Checkpoint."""
 RELEASED_SCHEMA = fastavro.reader(io.BytesIO(RELEASED_STREAM)).writer_schema
 RELEASED_ALERT_SCHEMA = RELEASED_SCHEMA[-1]["fields"][1]["type"]["items"]
+PREVIOUS_STREAM = (Path(__file__).parent / "data/stream-0.4.0.avro").read_bytes()
+"""The same events from release 0.4.0."""
+PREVIOUS_SCHEMA = msgspec.json.decode(
+    fastavro.schemaless_reader(io.BytesIO(PREVIOUS_STREAM[4:]), {"type": "map", "values": "bytes"})[
+        "avro.schema"
+    ]
+)
 ADDED_NAMES = ("extension", "magnitude", "magnitudeErr", "reliability")
 EXPECTED_VALUES = [("A", 17.25, 0.125, 0.75), ("C", None, None, 0.25), ("C", 21.5, 0.5, 1.0), (None,) * 4]
 
@@ -68,12 +77,12 @@ def create_mosaic_batch(image_id):
     return Batch(image_id=image_id, results=(mosaic, plain), parent_image_id="parent")
 
 
-def decode_as_released(stream):
-    """The client of release 0.3.0 decodes each block with its own schema, whatever the header says."""
+def decode_with_schema(stream, schema):
+    """The client of release 0.4.0 decodes each block with its own schema, whatever the header says."""
     records = []
     for block in map(zstandard.decompress, BlockSplitter().split_blocks(stream)):
         source = io.BytesIO(block)
-        records.append(fastavro.schemaless_reader(source, RELEASED_SCHEMA))
+        records.append(fastavro.schemaless_reader(source, schema))
         assert source.tell() == len(block)
     return records
 
@@ -106,14 +115,37 @@ async def test_added_fields_reach_json_avro_filters_and_the_client(gateway):
 
 async def test_client_of_the_previous_release_gets_the_records_that_it_expects(gateway):
     await gateway.commit_batch(create_mosaic_batch("for-released"))
-    async with gateway.send_request("/v1/images/for-released/batch", **BINARY_QUERY) as response:
-        batch, checkpoint = decode_as_released(await response.read())
-    encoded = io.BytesIO()
-    for alert in batch["alerts"]:
-        fastavro.schemaless_writer(encoded, RELEASED_ALERT_SCHEMA, alert)
-    assert (len(batch["alerts"]), checkpoint) == (4, {"cursor": "", "pending_count": 0})
-    assert batch["envelope"]["alerts_digest"] == blake3(encoded.getvalue()).hexdigest()
-    assert batch["envelope"]["detector_problems"][0]["reason"] == "extension B: no pixels"
+    path, headers = "/v1/images/for-released/batch", {"Polaris-Schema-Version": "2"}
+    async with gateway.send_request(path, headers=headers, **BINARY_QUERY) as response:
+        batch, _ = decode_with_schema(await response.read(), PREVIOUS_SCHEMA)
+    _, body = await gateway.fetch_json(path)
+    assert batch["alerts"] == body["alerts"]
+    assert batch["envelope"]["alerts_digest"] == body["alerts_digest"]
+
+
+async def test_envelope_names_the_reference_pipeline_and_field_in_every_form(gateway):
+    expected = {"reference_id": "deep-1", "pipeline_id": "builtin-1", "field": "M31"}
+    committed = create_committed_batch(create_mosaic_batch("named"), SequenceNumber(8, 0), time.time())
+    file = FileKey(committed.manifest.object_key, "mosaic", 1, bytes(32))
+    manifest = msgspec.structs.replace(
+        committed.manifest,
+        exposure=Exposure(time.time(), field="M31"),
+        entries=(FileEntry(file, 0, "mosaic", file),),
+        reference_id="deep-1",
+        pipeline_id="builtin-1",
+    )
+    async with gateway.open_stream() as reader:
+        gateway.harness.commit_batch(msgspec.structs.replace(committed, manifest=manifest))
+        assert expected.items() <= (await reader.read_until("batch")).items()
+    async with gateway.send_request("/v1/images/named/batch", format="avro") as response:
+        assert (
+            expected.items() <= next(fastavro.reader(io.BytesIO(await response.read())))["envelope"].items()
+        )
+    async with AsyncSubscriber(*gateway.harness.access) as subscriber:
+        batch = await subscriber.fetch_batch("named")
+    for values in (batch.to_dict(), batch.to_table().meta, MessageFormat().create_headers(batch)):
+        assert expected.items() <= values.items()
+    assert "reference deep-1  pipeline builtin-1  field M31" in format_batch_table(batch, 0)
 
 
 async def test_stored_batch_keeps_its_bytes_and_digests_and_has_null_added_fields(gateway):
@@ -123,7 +155,7 @@ async def test_stored_batch_keeps_its_bytes_and_digests_and_has_null_added_field
     gateway.harness.commit_batch(msgspec.structs.replace(committed, data=RELEASED_BATCH))
     await gateway.wait_for_status(200, "/v1/images/released/batch")
     _, body = await gateway.fetch_json("/v1/images/released/batch")
-    _, released, _ = decode_as_released(RELEASED_STREAM)
+    _, released, _ = decode_with_schema(RELEASED_STREAM, RELEASED_SCHEMA)
     for name in ("batch_digest", "alerts_digest"):
         assert body[name] == released["envelope"][name]
     assert body["alerts"] == [alert | dict.fromkeys(ADDED_NAMES) for alert in released["alerts"]]
@@ -131,7 +163,7 @@ async def test_stored_batch_keeps_its_bytes_and_digests_and_has_null_added_field
 
 
 async def test_client_reads_a_gateway_of_the_previous_release():
-    _, delivery = StreamDecoder().decode_events(RELEASED_STREAM)
+    _, delivery = StreamDecoder().decode_events(PREVIOUS_STREAM)
     batch = AlertBatch.from_delivery(delivery)
     assert [(alert.snr, alert.reliability) for alert in batch.alerts] == [(10, None), (12, None)]
     assert [record for _, record in batch.split_records()] == encode_alerts(

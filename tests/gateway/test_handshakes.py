@@ -4,15 +4,20 @@ import shutil
 import signal
 import socket
 import ssl
+import struct
 from collections import Counter
+from datetime import timedelta
 from unittest.mock import Mock
 
 import pytest
 import uvloop
 
 from polaris_relay.client.gateways import GatewayPool
+from polaris_relay.deployment import authority
+from polaris_relay.deployment.certificates import issue_certificates
 from polaris_relay.gateway import handshakes
 from polaris_relay.gateway.handshakes import HandshakeQueue
+from polaris_relay.model.credentials import create_client_context, create_server_context
 from polaris_relay.model.stream import STATUS_PATH
 from tests.gateway.session import list_processes
 from tests.polling import wait_until
@@ -60,6 +65,44 @@ async def test_session_resumes_at_every_worker(gateway):
     session, _ = await asyncio.to_thread(request_health, None)
     assert [(await asyncio.to_thread(request_health, session))[1] for _ in range(30)] == [True] * 30
     await gateway.wait_for_counter("polaris_resumed_handshakes_total", 30)
+
+
+async def test_reset_connections_do_not_pause_the_listener(gateway):
+    node = gateway.harness.config.nodes[gateway.name]
+    gateway.process.pause()
+    try:
+        for _ in range(200):
+            with socket.create_connection((node.host, node.http_port)) as connection:
+                connection.sendall(b"\x16\x03\x01")
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    finally:
+        gateway.process.resume()
+    await gateway.commit_image("after-resets")
+    assert "cannot accept" not in gateway.process.log_path.read_text()
+
+
+async def test_resumed_session_does_not_outlive_its_client_certificate(gateway, monkeypatch):
+    config, node = gateway.harness.config, gateway.harness.config.nodes[gateway.name]
+    monkeypatch.setattr(authority, "CERTIFICATE_VALIDITY", timedelta(seconds=6))
+    issue_certificates(config, ["reader"])
+    context = create_client_context(config, "reader")
+
+    def request_metrics(session):
+        with (
+            socket.create_connection((node.host, node.http_port)) as connection,
+            context.wrap_socket(connection, server_hostname=node.host, session=session) as stream,
+        ):
+            stream.sendall(b"GET /metrics HTTP/1.1\r\nHost: gateway\r\n\r\n")
+            return stream.recv(4096).split()[1], stream.session
+
+    status, session = await asyncio.to_thread(request_metrics, None)
+    assert status == b"200"
+    await wait_until(lambda: request_metrics(session)[0] == b"403")
+    assert create_server_context(config, "main-ledger").num_tickets == 0
+
+
+async def test_counters_exist_before_their_first_event(gateway):
+    assert (await gateway.fetch_counters())["polaris_stalled_deliveries_total"] == 0
 
 
 @pytest.mark.parametrize("run_loop", [asyncio.run, uvloop.run])

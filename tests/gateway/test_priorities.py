@@ -5,23 +5,29 @@ import contextlib
 import json
 import re
 import time
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from polaris_relay.deployment.certificates import create_credentials
+from polaris_relay.gateway import packets
 from polaris_relay.gateway import subscription as subscription_module
-from polaris_relay.gateway.encoding import get_event_stream_format
+from polaris_relay.gateway.backend import GatewayBackend
+from polaris_relay.gateway.encoding import get_avro_format, get_event_stream_format
 from polaris_relay.gateway.feed import Feed
 from polaris_relay.gateway.filters import compile_filter
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import GatewayState, ServedBatch
 from polaris_relay.gateway.subscription import Subscription
 from polaris_relay.gateway.tls_transport import TlsTransport
+from polaris_relay.model.avro import Codec
 from polaris_relay.model.config import Settings
 from polaris_relay.model.cursor import Cursor
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.stream import BatchDelivery, Heartbeat
+from polaris_relay.model.stream_codec import LATEST_SCHEMA, StreamDecoder
 from polaris_relay.model.tokens import TokenClaims
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
@@ -33,13 +39,35 @@ CLAIMS = TokenClaims("token", "token", 2**40, 10_000, 50, False)
 class Worker:
     def __init__(self, config):
         self.batches = {}
-        backend = Mock(call_method=AsyncMock(side_effect=lambda method, sequence: self.batches[sequence]))
-        self.feed = Feed(config, "main-gateway-0", backend, Mock())
+        backend = Mock(call_method=self.call_backend)
+        self.failing_image_ids = set()
+        """Only the first request for their cutouts succeeds."""
+        self.feed = Feed(config, "main-gateway-0", backend, Mock(read_value=bytes))
         self.output = bytearray()
         self.transport = Mock(spec=TlsTransport, write=self.output.extend)
         self.transport.is_closing.return_value = False
         self.transport.get_write_buffer_size.return_value = 0
         self.tasks = []
+
+    async def call_backend(self, method, argument, positions=()):
+        if method is GatewayBackend.get_batch:
+            return self.batches[argument]
+        if method is GatewayBackend.get_tasks:
+            return {"D000": (await self.feed.get_batch(argument)).batch.image_id}
+        if argument in self.failing_image_ids and len(positions) < packets._ALERTS_PER_REQUEST:
+            raise RetryableError("no reachable relay")
+        return [[b"science", b"reference", b"difference"]] * len(positions)
+
+    def list_events(self):
+        return [
+            event for event in StreamDecoder().decode_events(self.output) if not isinstance(event, Heartbeat)
+        ]
+
+    def list_event_names(self):
+        return [
+            event.envelope.image_id if isinstance(event, BatchDelivery) else event.alert_id
+            for event in self.list_events()
+        ]
 
     async def add_batch(self, image_id, is_fresh, alert_count=3):
         sequence = SequenceNumber(1, len(self.batches))
@@ -50,14 +78,20 @@ class Worker:
         held, fresh = SequenceSet.from_numbers(self.batches), self.feed.state.fresh + (sequence,) * is_fresh
         await self.feed.apply_update(GatewayState(held, held, fresh, is_current=True), [served] * is_fresh)
 
-    async def open_stream(self):
+    async def open_stream(self, packet_format=None):
         request = Mock(transport=self.transport, version=(1, 0))
         position, stream_format = (
             self.feed.positions.intern_cursor(Cursor()),
-            get_event_stream_format(False, 2),
+            packet_format or get_event_stream_format(False),
         )
         stream = Subscription(
-            self.feed, request, CLAIMS, position, AlertSelector(compile_filter("")), stream_format, None
+            self.feed,
+            request,
+            CLAIMS,
+            position,
+            AlertSelector(compile_filter("")),
+            stream_format,
+            packet_format,
         )
         self.tasks.append(asyncio.create_task(stream.send_batches()))
         await wait_until(lambda: self.output)
@@ -108,6 +142,37 @@ async def test_fresh_batch_completes_a_stalled_replay_that_waits_for_a_turn(work
         await wait_until(lambda: worker.feed.scheduler.get_account(CLAIMS, is_bulk=True).waiting_count == 2)
         await worker.add_batch("fresh", is_fresh=True)
         await wait_until(lambda: worker.list_image_ids() == ["stored", "fresh"])
+
+
+def list_expected_names(image_id, alert_count):
+    return [*(f"{image_id}:D000:{index}" for index in range(alert_count)), image_id]
+
+
+@pytest.mark.parametrize("is_fresh", [False, True])
+async def test_fresh_batch_overtakes_packets_that_wait_for_cutouts_and_they_resume(worker, is_fresh):
+    worker.failing_image_ids.add("blocked")
+    await worker.add_batch("blocked", is_fresh, alert_count=130)
+    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, LATEST_SCHEMA))
+    await wait_until(lambda: len(worker.list_events()) == 128)
+    await worker.add_batch("fresh", is_fresh=True)
+    await wait_until(lambda: "fresh" in worker.list_event_names())
+    worker.failing_image_ids.clear()
+    await wait_until(lambda: "blocked" in worker.list_event_names())
+    names = list_expected_names("blocked", 130)
+    assert worker.list_event_names() == names[:128] + list_expected_names("fresh", 3) + names[128:]
+    assert worker.list_events()[-2].cutout_science == b"science"
+    assert not worker.list_events()[-1].envelope.detector_problems
+
+
+async def test_cutouts_that_stay_unavailable_are_null_with_a_warning(worker, monkeypatch):
+    monkeypatch.setattr(packets, "CUTOUT_TIMEOUT_S", 0)
+    worker.failing_image_ids.add("blocked")
+    await worker.add_batch("blocked", is_fresh=False, alert_count=130)
+    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, LATEST_SCHEMA))
+    await wait_until(lambda: "blocked" in worker.list_event_names())
+    *alerts, delivery = worker.list_events()
+    assert [packet.cutout_science for packet in alerts] == [b"science"] * 128 + [None] * 2
+    assert delivery.envelope.detector_problems[0].reason == "2 packets have null cutouts: no reachable relay"
 
 
 @pytest.fixture

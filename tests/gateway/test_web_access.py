@@ -87,7 +87,10 @@ async def test_documented_script_subscribes_from_another_origin(gateway):
         await page.goto(gateway.url.replace("127.0.0.1", "localhost") + "/healthz")
         assert await page.evaluate("location.origin") != gateway.url
         batch = await page.evaluate(script, [gateway.url, gateway.token])
-    assert len(batch["alerts"]) == 20
+        header = await page.evaluate(
+            "async (url) => (await fetch(url)).headers.get('WWW-Authenticate')", gateway.url + STREAM_PATH
+        )
+    assert (len(batch["alerts"]), header) == (20, "Bearer")
 
 
 @pytest.mark.skipif(shutil.which("nginx") is None, reason="nginx is not on PATH")
@@ -95,6 +98,10 @@ async def test_documented_nginx_configuration_passes_a_small_batch_on(gateway, t
     directory = tmp_path_factory.mktemp("nginx")
     socket_path = directory / "s"
     location = read_example("nginx").replace("https://GATEWAY", gateway.url)
+    location = location.replace("GATEWAY_NAME", gateway.name).replace(
+        "/etc/nginx/polaris-ca.pem", str(gateway.ca_path)
+    )
+    location += location.replace("/v1/", "/other/").replace(gateway.name, "another-name")
     (directory / "nginx.conf").write_text(NGINX_CONFIG % (socket_path, location))
     with subprocess.Popen(["nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr"]) as nginx:
         try:
@@ -109,5 +116,7 @@ async def test_documented_nginx_configuration_passes_a_small_batch_on(gateway, t
                 assert (await response.content.readany()).count(b": heartbeat") < 10
                 await gateway.commit_image("proxied", 1)
                 assert await EventReader(response).read_image_ids(1) == ["proxied"]
+                async with session.get("http://localhost/other/") as unverified:
+                    assert unverified.status == 502
         finally:
             nginx.terminate()

@@ -1,3 +1,6 @@
+import contextlib
+import errno
+import itertools
 from unittest.mock import Mock
 
 import pytest
@@ -68,3 +71,24 @@ def test_corrupt_file_is_deleted(directory, tmp_path, corrupt):
     path.write_bytes(corrupt(path.read_bytes()))
     assert directory.map_segments(ALICE, "list") is None
     assert not path.exists()
+
+
+@pytest.mark.parametrize("accepted_count", range(3))
+def test_upload_continues_in_memory_when_the_disk_fills(directory, tmp_path, monkeypatch, accepted_count):
+    write_bytes, write_counts = files.PartialFile._write_bytes, itertools.count()
+
+    def write_until_full(file, data):
+        if file.path.is_relative_to(tmp_path) and next(write_counts) >= accepted_count:
+            write_bytes(file, data[:3])
+            raise OSError(errno.ENOSPC, "no space")
+        write_bytes(file, data)
+
+    monkeypatch.setattr(files.PartialFile, "_write_bytes", write_until_full)
+    memory = files.MemoryDirectory(tmp_path)
+    with contextlib.closing(files.SelectionWriter(ALICE, directory, memory)) as writer:
+        for segment in (b"first", b"second"):
+            writer.append_segment(segment)
+        writer.commit_file("list")
+    assert files.MemoryDirectory(tmp_path).map_segments(ALICE, "list") == [b"first", b"second"]
+    memory.delete_files()
+    assert (memory.map_segments(ALICE, "list"), list_names(tmp_path)) == (None, [])

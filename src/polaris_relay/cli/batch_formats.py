@@ -133,6 +133,7 @@ def format_batch_table(batch: "AlertBatch", max_rows: int) -> str:
         f"readout {batch.readout_time}",
         f"lag {batch.lag_s:.1f} s{' (late)' * batch.late}",
         f"processed at {batch.processing_site}",
+        *(f"{name.removesuffix('_id')} {value}" for name, value in batch.provenance.items()),
         f"{batch.pending_count:,} more pending" if batch.pending_count else None,
         batch.empty_reason,
     ]

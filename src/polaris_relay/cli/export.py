@@ -70,6 +70,10 @@ def export_to_kafka(
     message_format = MessageFormat(
         schema_id, has_cutouts=has_cutouts, is_self_describing=is_self_describing, has_extras=bool(extras)
     )
+    start_cursor = None
+    if start == "latest":  # Each retry would otherwise start later than the previous attempt.
+        with Subscriber(*access) as subscriber:
+            start_cursor = subscriber.fetch_start_cursor()
     KafkaExporter(topic, properties, message_format).export_batches(
         lambda cursor: Subscriber(
             *access,
@@ -81,4 +85,5 @@ def export_to_kafka(
             **selections,
         ),
         lambda batch: typer.echo(format_batch_table(batch, max_rows=0)),
+        start_cursor,
     )

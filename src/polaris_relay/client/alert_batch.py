@@ -9,7 +9,7 @@ import msgspec
 
 from polaris_relay.model.alert_fields import ALERT_FIELDS, DTYPES, SCHEMA_VERSION
 from polaris_relay.model.alerts import Alert, ExtendedAlert, decode_alerts, split_records
-from polaris_relay.model.extra_fields import PREFIX
+from polaris_relay.model.extra_fields import PREFIX, convert_to_json
 from polaris_relay.model.sky_selections import WatchlistMatch
 from polaris_relay.model.stream import BatchDelivery, BatchEnvelope
 from polaris_relay.model.times import parse_time
@@ -30,7 +30,7 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
     received_time: float
     """Unix time, on the subscriber's clock."""
     schema_version: int = SCHEMA_VERSION
-    """The version of `records`. It is lower if the gateway runs an earlier release."""
+    """The version of `records`. It is higher if they have extra fields."""
 
     @classmethod
     def from_delivery(cls, delivery: BatchDelivery) -> Self:
@@ -50,6 +50,12 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
     def lag_s(self) -> float:
         """Seconds from readout until this batch was received."""
         return self.received_time - parse_time(self.readout_time, "readout_time")
+
+    @property
+    def provenance(self) -> dict[str, str]:
+        """Those of `reference_id`, `pipeline_id` and `field` that are set, by name."""
+        values = {"reference_id": self.reference_id, "pipeline_id": self.pipeline_id, "field": self.field}
+        return {name: value for name, value in values.items() if value is not None}
 
     @functools.cached_property
     def alerts(self) -> list[Alert]:
@@ -73,9 +79,12 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
     def to_dict(self) -> dict[str, object]:
         """Return the envelope fields, `cursor` and `alerts` as JSON-compatible values."""
         envelope = {name: getattr(self, name) for name in BatchEnvelope.__struct_fields__}
-        fields: dict[str, object] = msgspec.to_builtins(
+        fields: dict[str, Any] = msgspec.to_builtins(
             envelope | {"cursor": self.cursor, "alerts": self.alerts}
         )
+        for alert in fields["alerts"]:
+            if "extras" in alert:
+                alert["extras"] = convert_to_json(alert["extras"])
         return fields
 
     def to_table(self) -> "Table":
@@ -87,6 +96,7 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
         from astropy.table import Column, MaskedColumn, Table
 
         table = Table(meta={"image_id": self.image_id, "readout_time": self.readout_time, "late": self.late})
+        table.meta |= self.provenance
         for field in ALERT_FIELDS:
             values = [getattr(alert, field.attribute) for alert in self.alerts]
             fill_value = np.zeros((), DTYPES[field.type]).item()

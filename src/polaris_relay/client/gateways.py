@@ -18,11 +18,16 @@ from yarl import URL
 from polaris_relay.client.selection_uploads import SelectionUploader
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
 from polaris_relay.client.tls_sessions import TlsContexts, TlsPeer, is_handshake_refused
-from polaris_relay.model.alert_fields import SCHEMA_VERSION
 from polaris_relay.model.errors import AuthenticationError, InvalidInputError, PolarisError, RetryableError
 from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_error
 from polaris_relay.model.sky_selections import SkySelection
-from polaris_relay.model.stream import OVERLOAD_DELAY_S, SCHEMA_VERSION_HEADER, STATUS_PATH, Heartbeat
+from polaris_relay.model.stream import (
+    OVERLOAD_DELAY_S,
+    SCHEMA_VERSION_HEADER,
+    STATUS_PATH,
+    STREAM_VERSION,
+    Heartbeat,
+)
 
 _REQUEST_STAGGER_S = 1.0
 """Time that a gateway has to answer before the next one is tried in parallel (as in RFC 8305)."""
@@ -89,7 +94,7 @@ class GatewayPool:
         self.add_urls([parse_gateway_url(url) for url in urls])
         self._headers = {
             "Authorization": f"Bearer {parse_header_value(token, 'token')}",
-            SCHEMA_VERSION_HEADER: str(SCHEMA_VERSION),
+            SCHEMA_VERSION_HEADER: str(STREAM_VERSION),
         }
         self._contexts = (
             ca_certificate if isinstance(ca_certificate, TlsContexts) else TlsContexts(ca_certificate)
@@ -325,6 +330,8 @@ class GatewayPool:
                 response = await send_request(
                     ssl=contexts.fast_context if peer.accepts_fast_group else contexts.default_context
                 )
+            except aiohttp.ClientConnectorCertificateError:  # It has no `os_error` in aiohttp 3.13.0.
+                raise
             except aiohttp.ClientConnectorError as error:
                 if not (
                     contexts.is_restricted

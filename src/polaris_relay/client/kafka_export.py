@@ -5,15 +5,18 @@ Invariants:
   isolation.level=read_committed sees each alert exactly once, wherever the exporter crashes.
 - The cursor is read only after `init_transactions`, which fences every earlier exporter of the topic and
   resolves its open transaction.
+- Each producer first commits the cursor from which it starts, with the ID of its exporter. That fixes the
+  start for every later attempt, and shows a fenced exporter whether it has a successor.
 - An error ends the export only if a new producer would meet it again, or would fence another exporter.
   After any other error, the export starts again from the committed cursor.
 """
 
 import contextlib
 import logging
+import secrets
 import time
 from collections.abc import Callable, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
@@ -30,8 +33,12 @@ _REQUEST_TIMEOUT_S = 10.0
 _COMMIT_TIMEOUT_S = 60.0
 _RETRY_DELAY_S = 1.0
 _CURSOR_TOPIC_CONFIG = {"cleanup.policy": "compact", "segment.ms": "86400000"}
+_EXPORTER_HEADER = "exporter"
+_FENCING_ERROR_CODES = {KafkaError._FENCED, KafkaError.PRODUCER_FENCED}
+"""The broker reports them after a transaction timeout, and after another exporter has started."""
+_SUCCESSOR_DELAY_S = 3.0
+"""The time that a successor has to commit its first cursor. One that needs longer is fenced in turn."""
 _PERMANENT_ERROR_CODES = {
-    KafkaError._FENCED,
     KafkaError._INVALID_ARG,
     KafkaError._UNSUPPORTED_FEATURE,
     KafkaError.CLUSTER_AUTHORIZATION_FAILED,
@@ -44,7 +51,6 @@ _PERMANENT_ERROR_CODES = {
     KafkaError.INVALID_TRANSACTION_TIMEOUT,
     KafkaError.MSG_SIZE_TOO_LARGE,
     KafkaError.POLICY_VIOLATION,
-    KafkaError.PRODUCER_FENCED,
     KafkaError.RECORD_LIST_TOO_LARGE,
     KafkaError.SASL_AUTHENTICATION_FAILED,
     KafkaError.TOPIC_AUTHORIZATION_FAILED,
@@ -62,6 +68,13 @@ def _is_handshake_error(error: KafkaError) -> bool:
     return error.code() in (KafkaError._AUTHENTICATION, KafkaError._SSL) or "SSL handshake" in error.str()
 
 
+class _CursorRecord(NamedTuple):
+    cursor: str | None = None
+    offset: int | None = None
+    instance_id: bytes | None = None
+    """Of the exporter that wrote the record. Release 0.4.0 wrote none."""
+
+
 class KafkaExporter:
     """Writes alerts to `topic`, and cursors to partition 0 of the compacted topic `topic`.cursor."""
 
@@ -75,18 +88,31 @@ class KafkaExporter:
         self._properties: dict[str, Any] = {"log_level": 2, **properties}
         self._format = message_format or MessageFormat()
         self._has_connected = False
+        self._instance_id = secrets.token_hex(8).encode()
 
     def export_batches(
-        self, open_subscriber: Callable[[str | None], Subscriber], on_commit: Callable[[AlertBatch], None]
+        self,
+        open_subscriber: Callable[[str | None], Subscriber],
+        on_commit: Callable[[AlertBatch], None],
+        start_cursor: str | None = None,
     ) -> None:
         """Export the batches of `open_subscriber(cursor)` until that stream ends.
 
-        Raises PolarisError for a permanent Kafka error, such as a missing permission.
+        `start_cursor` applies if the topic has no cursor. Raises PolarisError for a permanent Kafka error,
+        such as a missing permission.
         """
+        record, is_fenced = _CursorRecord(), False
         while True:
             try:
+                if is_fenced:
+                    self._check_for_successor(record)
+                    is_fenced = False
                 producer = self._open_producer()
-                with open_subscriber(self._read_cursor()) as subscriber:
+                record = self._read_cursor()
+                cursor = record.cursor or start_cursor
+                producer.begin_transaction()
+                self._commit_with_cursor(producer, cursor or "")
+                with open_subscriber(cursor) as subscriber:
                     for batch, records in self._format.read_batches(subscriber):
                         self._commit_batch(producer, batch, records)
                         on_commit(batch)
@@ -98,7 +124,13 @@ class KafkaExporter:
                 if error.code() in _PERMANENT_ERROR_CODES or is_misconfigured:
                     raise PolarisError(f"Kafka: {error.str()} ({error.name()})") from exception
                 logger.warning("Kafka: %s; resuming from the committed cursor", error.str())
-                time.sleep(_RETRY_DELAY_S)
+                is_fenced = is_fenced or error.code() in _FENCING_ERROR_CODES
+                time.sleep(_SUCCESSOR_DELAY_S if is_fenced else _RETRY_DELAY_S)
+
+    def _check_for_successor(self, start_record: _CursorRecord) -> None:
+        record = self._read_cursor()
+        if record != start_record and record.instance_id != self._instance_id:
+            raise PolarisError(f"Kafka: another exporter has taken over topic {self._topic} (_FENCED)")
 
     def _create_topics(self) -> None:
         connection_errors: list[KafkaError] = []
@@ -123,8 +155,8 @@ class KafkaExporter:
         producer.init_transactions(_REQUEST_TIMEOUT_S)
         return producer
 
-    def _read_cursor(self) -> str | None:
-        """Return the last committed cursor, or None if no batch has been exported."""
+    def _read_cursor(self) -> _CursorRecord:
+        """Return the last committed record, or an empty one if there is none."""
         overrides = {
             "group.id": self._exporter_id,
             "isolation.level": "read_committed",
@@ -132,7 +164,7 @@ class KafkaExporter:
             "enable.partition.eof": True,
             "fetch.wait.max.ms": 10,
         }
-        cursor = None
+        last_message = None
         with contextlib.closing(Consumer(self._properties | overrides)) as consumer:
             partition = TopicPartition(self._cursor_topic, 0, OFFSET_BEGINNING)
             consumer.assign([partition])
@@ -141,17 +173,21 @@ class KafkaExporter:
                 if message is None:
                     raise KafkaException(KafkaError(KafkaError._TIMED_OUT))
                 if (error := message.error()) is None:
-                    cursor = message.value()
+                    last_message = message
                 elif error.code() == KafkaError._PARTITION_EOF:
                     break
                 else:
                     raise KafkaException(error)
-            if cursor is None and consumer.get_watermark_offsets(partition, _REQUEST_TIMEOUT_S)[0] > 0:
+            if last_message is None and consumer.get_watermark_offsets(partition, _REQUEST_TIMEOUT_S)[0] > 0:
                 raise PolarisError(
                     f"retention deleted the cursor from topic {self._cursor_topic}, which needs "
                     "cleanup.policy=compact; delete that topic to export again from --start"
                 )
-        return cursor.decode(errors="replace") if cursor else None
+        if last_message is None:
+            return _CursorRecord()
+        headers: dict[str, Any] = dict(last_message.headers() or ())
+        cursor = (last_message.value() or b"").decode(errors="replace")
+        return _CursorRecord(cursor or None, last_message.offset(), headers.get(_EXPORTER_HEADER))
 
     def _commit_batch(self, producer: Producer, batch: AlertBatch, records: Records) -> None:
         headers = self._format.create_headers(batch)
@@ -160,7 +196,13 @@ class KafkaExporter:
             value = self._format.encode_value(record)
             alert_headers = self._format.add_matches(headers, batch, alert_id)
             _produce_message(producer, self._topic, value, alert_id, headers=alert_headers)
-        _produce_message(producer, self._cursor_topic, batch.cursor.encode(), "cursor", partition=0)
+        self._commit_with_cursor(producer, batch.cursor)
+
+    def _commit_with_cursor(self, producer: Producer, cursor: str) -> None:
+        headers = {_EXPORTER_HEADER: self._instance_id}
+        _produce_message(
+            producer, self._cursor_topic, cursor.encode(), "cursor", partition=0, headers=headers
+        )
         producer.commit_transaction(_COMMIT_TIMEOUT_S)
 
 

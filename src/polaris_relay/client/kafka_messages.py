@@ -63,7 +63,8 @@ class MessageFormat:
                 yield batch, batch.split_records()
 
     def create_headers(self, batch: AlertBatch) -> dict[str, str]:
-        return self._headers | {"image_id": batch.image_id, "late": "true" if batch.late else "false"}
+        late = "true" if batch.late else "false"
+        return self._headers | {"image_id": batch.image_id, "late": late} | batch.provenance
 
     def add_matches(self, headers: dict[str, str], batch: AlertBatch, alert_id: str) -> dict[str, str]:
         """Return `headers`, with the alert's matches as JSON if there is a watch list."""

@@ -183,6 +183,15 @@ class AsyncSubscriber(AsyncClient):
                 await asyncio.to_thread(write_atomically, self._cursor_path, f"{cursor}\n".encode())
             self.cursor, self._uncommitted_cursor = cursor, None
 
+    async def fetch_start_cursor(self) -> str:
+        """Return the cursor from which an iteration would start now. Retries until a gateway answers."""
+        event_stream = self._create_stream(stream.STREAM_PATH)
+        async with contextlib.aclosing(event_stream.read_events()) as events:
+            heartbeat = await anext(events)
+        if not (isinstance(heartbeat, stream.Heartbeat) and heartbeat.cursor):
+            raise ProtocolError(f"the stream of {event_stream.gateway_url} did not open with a cursor")
+        return heartbeat.cursor
+
     async def fetch_batch(self, image_id: str) -> AlertBatch:
         """Return the batch of `image_id`, with this subscriber's filter. Raises NotFoundError if none."""
         validate_identifier(image_id, "image ID")
@@ -221,8 +230,11 @@ class AsyncSubscriber(AsyncClient):
         except msgspec.DecodeError as error:
             raise ProtocolError(f"invalid reply to {stream.IMAGES_PATH}: {error}") from error
 
+    def _create_stream(self, path: str) -> EventStream:
+        return EventStream(self._gateways, path, self._query | {"start": self._start}, self.cursor)
+
     async def _read_stream(self, path: str) -> AsyncGenerator[BatchDelivery | Packet, None]:
-        event_stream = EventStream(self._gateways, path, self._query | {"start": self._start}, self.cursor)
+        event_stream = self._create_stream(path)
         async with contextlib.aclosing(event_stream.read_events()) as events:
             async for event in events:
                 self.gateway_url = event_stream.gateway_url
@@ -250,6 +262,7 @@ class Subscriber(BlockingClient[AsyncSubscriber]):
         super().__init__(AsyncSubscriber(urls, token, ca_certificate, **options))
 
     commit_cursor = create_blocking_method(AsyncSubscriber.commit_cursor)
+    fetch_start_cursor = create_blocking_method(AsyncSubscriber.fetch_start_cursor)
     fetch_batch = create_blocking_method(AsyncSubscriber.fetch_batch)
     fetch_cutout = create_blocking_method(AsyncSubscriber.fetch_cutout)
     list_images = create_blocking_method(AsyncSubscriber.list_images)

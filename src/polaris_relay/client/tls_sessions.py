@@ -97,7 +97,10 @@ class TlsContexts:
         self.is_restricted = should_offer_x25519(list_offered_groups(self.fast_context))
         """Whether `fast_context` offers only X25519. Python can restrict the groups but not reorder them."""
         if self.is_restricted:
-            self.fast_context.set_ecdh_curve("X25519")
+            try:
+                self.fast_context.set_ecdh_curve("X25519")
+            except (ssl.SSLError, ValueError):  # Python 3.11.2 cannot select this group.
+                self.is_restricted = False
 
     @cached_property
     def default_context(self) -> ssl.SSLContext:

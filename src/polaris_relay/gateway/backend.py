@@ -24,6 +24,15 @@ from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.stream import ImageListing
 from polaris_relay.model.tokens import TokenClaims
 
+COUNTER_NAMES = (
+    *("requests", "opened_streams", "closed_streams", "selection_uploads", "worker_restarts"),
+    *("delivered_batches", "delivered_bytes", "delivered_packets", "packets_without_cutouts"),
+    *("late_deliveries", "delayed_deliveries", "stalled_deliveries", "over_budget_slices"),
+    *("full_handshakes", "resumed_handshakes", "refused_handshakes"),
+    *("batch_write_failures", "quarantined_batches"),
+)
+"""Each is exported from the start, because Prometheus sees no increase in the first sample of a series."""
+
 
 class GatewayBackend:
     def __init__(
@@ -31,7 +40,7 @@ class GatewayBackend:
     ) -> None:
         self.replica = BatchReplica(config, node_name)
         self.revocations = RevocationSet(config, node_name, send)
-        self.counters: Counter[str] = Counter()
+        self.counters: Counter[str] = Counter(dict.fromkeys(COUNTER_NAMES, 0))
         self.processes = ProcessTotals()
         self.cutouts = CutoutFetcher(config, node_name, send)
         self._lister = ImageLister(config, node_name, self.replica)

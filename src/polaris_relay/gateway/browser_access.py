@@ -55,6 +55,7 @@ def allow_cross_origin_requests(app: web.Application) -> None:
     async def add_headers(request: web.Request, response: web.StreamResponse) -> None:
         if request.path.startswith(_API_PREFIX):
             response.headers["Access-Control-Allow-Origin"] = "*"
+            response.headers["Access-Control-Expose-Headers"] = "*"
 
     @web.middleware
     async def answer_preflight(request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -62,8 +62,8 @@ class AlertColumns:
         self._batch = batch
         self.alert_count = batch.alert_count
         self.values = collect_values(batch)
-        self.numbers: dict[str, NDArray[np.float64]] = {}
-        """NaN is NULL. Filters compare in double precision, as a subscriber does with delivered values."""
+        self.numbers: dict[str, NDArray[Any]] = {}
+        """Each has the precision of its field. NaN is NULL."""
         self.operands: dict[str, Any] = {}
         """By field name, a TextColumn, a Truth or one of `numbers`."""
         for field in ALERT_FIELDS:
@@ -73,7 +73,7 @@ class AlertColumns:
             elif field.type is FieldType.BOOLEAN:
                 self.operands[field.name] = TRUE * values
             else:
-                self.operands[field.name] = self.numbers[field.name] = values.astype(np.float64)
+                self.operands[field.name] = self.numbers[field.name] = np.ascontiguousarray(values)
 
     @cached_property
     def extras(self) -> ExtraColumns:

@@ -24,6 +24,7 @@ from polaris_relay.model.avro import Codec, encode_block, frame_block
 from polaris_relay.model.batch import Batch, DetectorStatus, TimeSource
 from polaris_relay.model.records import decode_record
 from polaris_relay.model.stream import BatchEnvelope, Checkpoint, DetectorProblem, Heartbeat, StreamFailure
+from polaris_relay.model.stream_codec import StreamSchema
 from polaris_relay.model.times import format_time
 
 ControlEvent = Checkpoint | Heartbeat | StreamFailure
@@ -91,6 +92,9 @@ class EncodedBatch:
             empty_reason=self.batch.empty_reason,
             parent_image_id=self.batch.parent_image_id,
             time_source=next((source for source in reversed(TimeSource) if source in time_sources), None),
+            reference_id=self.served.reference_id,
+            pipeline_id=self.served.pipeline_id,
+            field=self.served.field,
         )
 
     def list_records(self, selected: SelectedAlerts, schema_version: int) -> Steps[list[bytes]]:
@@ -122,10 +126,10 @@ class EncodedBatch:
             )
         return envelope, records
 
-    def encode_json(self, selected: SelectedAlerts, is_late: bool, schema_version: int) -> Steps[bytes]:
+    def encode_json(self, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:
         """Return one line: the envelope's fields and `alerts`. A legacy batch keeps its `alerts_digest`."""
         envelope, _ = yield from self.select_records(
-            selected, is_late, LEGACY_SCHEMA_VERSION if self._is_legacy else schema_version
+            selected, is_late, LEGACY_SCHEMA_VERSION if self._is_legacy else SCHEMA_VERSION
         )
         yield
         objects = self._json_objects[selected.indexes].tolist()
@@ -146,23 +150,11 @@ class EncodedBatch:
         return msgspec.json.encode(fields)
 
 
-def _name_extensions_in_reasons(envelope: BatchEnvelope) -> BatchEnvelope:
-    """Return `envelope` for LEGACY_SCHEMA_VERSION, whose DetectorProblem has no `extension`."""
-    problems = [
-        problem
-        if problem.extension is None
-        else msgspec.structs.replace(problem, reason=f"extension {problem.extension}: {problem.reason}")
-        for problem in envelope.detector_problems
-    ]
-    return msgspec.structs.replace(envelope, detector_problems=problems)
-
-
 class StreamFormat(Hashable, Protocol):
     """Each result is deterministic and independent of earlier ones, so streams can share it."""
 
     headers: dict[str, str]
     preamble: bytes
-    schema_version: int
     is_checkpoint_first: bool
     """Whether a Checkpoint precedes its batch. An SSE `id:` takes effect only when its event is complete."""
 
@@ -175,20 +167,18 @@ class StreamFormat(Hashable, Protocol):
 class AvroFormat:
     is_checkpoint_first = False
 
-    def __init__(self, codec: Codec, schema_version: int) -> None:
+    def __init__(self, codec: Codec, schema: StreamSchema) -> None:
         self.codec = codec
-        self.schema_version = schema_version
+        self.schema = schema
         self.headers = {"Content-Type": "application/avro"}
-        self.preamble = stream_codec.encode_header(codec, schema_version)
+        self.preamble = stream_codec.encode_header(codec, schema)
 
     def encode_batch(self, batch: EncodedBatch, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:
-        envelope, records = yield from batch.select_records(selected, is_late, self.schema_version)
-        if self.schema_version == LEGACY_SCHEMA_VERSION:
-            envelope = _name_extensions_in_reasons(envelope)
+        envelope, records = yield from batch.select_records(selected, is_late, self.schema.alert_version)
         yield
         report = selected.matches
         blocks = None if report is None else (yield from report.encode_chunks(stream_codec.encode_matches))
-        record = stream_codec.encode_batch_record(envelope, records, self.schema_version, blocks)
+        record = stream_codec.encode_batch_record(envelope, records, self.schema, blocks)
         if (blocks is None and selected.extras is None) or len(record) <= _MAX_UNSLICED_BYTES:
             return encode_block(record, self.codec)
         return frame_block((yield from self._compress_in_steps(record)))
@@ -206,7 +196,7 @@ class AvroFormat:
         return b"".join((*parts, compressor.flush()))
 
     def encode_event(self, event: ControlEvent) -> bytes:
-        return stream_codec.encode_event(event, self.codec, self.schema_version)
+        return stream_codec.encode_event(event, self.codec, self.schema)
 
 
 class _EventStreamFormat:
@@ -214,15 +204,14 @@ class _EventStreamFormat:
 
     is_checkpoint_first = True
 
-    def __init__(self, schema_version: int, is_multiline: bool) -> None:
+    def __init__(self, is_multiline: bool) -> None:
         """With `is_multiline`, each alert has its own `data:` line. A reader joins them with newlines."""
-        self.schema_version = schema_version
         self._is_multiline = is_multiline
         self.headers = {"Content-Type": "text/event-stream; charset=utf-8"}
         self.preamble = b""
 
     def encode_batch(self, batch: EncodedBatch, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:
-        data = yield from batch.encode_json(selected, is_late, self.schema_version)
+        data = yield from batch.encode_json(selected, is_late)
         for start in _OBJECT_STARTS if self._is_multiline else ():
             yield
             data = data.replace(start, b"\ndata: " + start)
@@ -244,8 +233,8 @@ class _EventStreamFormat:
 class _GzipEventStreamFormat(_EventStreamFormat):
     """One unbounded gzip member, made of deflate segments that refer to no earlier segment."""
 
-    def __init__(self, schema_version: int, is_multiline: bool) -> None:
-        super().__init__(schema_version, is_multiline)
+    def __init__(self, is_multiline: bool) -> None:
+        super().__init__(is_multiline)
         self.headers["Content-Encoding"] = "gzip"
         self.preamble = _GZIP_HEADER
 
@@ -269,15 +258,13 @@ def _deflate_segment(data: bytes) -> Iterator[bytes]:
 
 
 @cache
-def get_avro_format(codec: Codec, schema_version: int) -> AvroFormat:
-    return AvroFormat(codec, schema_version)
+def get_avro_format(codec: Codec, schema: StreamSchema) -> AvroFormat:
+    return AvroFormat(codec, schema)
 
 
 @cache
-def get_event_stream_format(
-    is_compressed: bool, schema_version: int, is_multiline: bool = False
-) -> StreamFormat:
-    return (_GzipEventStreamFormat if is_compressed else _EventStreamFormat)(schema_version, is_multiline)
+def get_event_stream_format(is_compressed: bool, is_multiline: bool = False) -> StreamFormat:
+    return (_GzipEventStreamFormat if is_compressed else _EventStreamFormat)(is_multiline)
 
 
 @lru_cache(maxsize=256)

@@ -37,9 +37,7 @@ class ExtraOperand(NamedTuple):
             return TextColumn(TextValues(texts, [1] * len(texts)))
         if self.usage is Usage.CONDITION:
             return np.where(find_nulls(values), UNKNOWN, TRUE * (values > 0))
-        return np.where(
-            find_nulls(values), np.nan, values.astype(np.float64) if self.usage is Usage.NUMBER else 0.0
-        )
+        return np.where(find_nulls(values), np.nan, values if self.usage is Usage.NUMBER else 0.0)
 
     def describe_problem(self, columns: AlertColumns) -> str | None:
         """Return why the operand is null for every alert, if that is because of its name or type."""

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.model.avro import encode_long, encode_string, encode_varint
 from polaris_relay.model.batch import Batch, Column
-from polaris_relay.model.extra_fields import ALL_FIELDS, PREFIX, ExtraType
+from polaris_relay.model.extra_fields import ALL_FIELDS, PREFIX, ExtraType, convert_to_json
 from polaris_relay.model.extra_values import NULLS, find_nulls, get_extra_type, list_values
 
 _VALUES_PER_STEP = 16_384
@@ -79,10 +79,12 @@ def encode_avro_maps(columns: list[ExtraColumn], indexes: NDArray[np.intp]) -> S
 def encode_json_objects(columns: list[ExtraColumn], indexes: NDArray[np.intp]) -> Steps[list[bytes]]:
     """Return the JSON object of each alert at `indexes`."""
     names = [column.name for column in columns]
+    has_longs = any(get_extra_type(column.values) is ExtraType.LONG for column in columns)
 
     def encode_chunk(chunk: NDArray[np.intp]) -> Iterable[bytes]:
         rows = zip(*(list_values(column.values[chunk]) for column in columns), chunk, strict=True)
-        return (msgspec.json.encode(dict(zip(names, row, strict=False))) for row in rows)
+        objects = (dict(zip(names, row, strict=False)) for row in rows)
+        return map(msgspec.json.encode, map(convert_to_json, objects) if has_longs else objects)
 
     return _encode_in_steps(encode_chunk, indexes, len(columns))
 

@@ -41,6 +41,7 @@ class PayloadKey(NamedTuple):
     stream_format: StreamFormat
     selector_key: tuple[str, ...]
     is_late: bool
+    warnings: tuple[str, ...] = ()
 
 
 class FeedListener(Protocol):
@@ -61,7 +62,7 @@ class Feed:
         self.positions = PositionTable()
         self.scheduler = WorkScheduler()
         data_directory = Path(config.nodes[node_name].data_directory)
-        self.selections = SelectionStore(data_directory / "sky-selections", self.scheduler)
+        self.selections = SelectionStore(data_directory, self.scheduler)
         self.listeners: set[FeedListener] = set()
         self.counters: Counter[str] = Counter()
         self.encode_heartbeat = lru_cache(maxsize=256)(self._encode_heartbeat)
@@ -193,6 +194,7 @@ class Feed:
 
     def _encode_payload(self, key: PayloadKey, selector: AlertSelector, batch: EncodedBatch) -> Steps[bytes]:
         selected = yield from selector.select_alerts(batch.columns)
+        selected.warnings.extend(key.warnings)
         payload = self._payloads[key] = yield from key.stream_format.encode_batch(
             batch, selected, key.is_late
         )

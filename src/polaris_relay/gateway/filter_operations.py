@@ -2,6 +2,9 @@
 
 A number or truth value is an array with one element for each alert, or a scalar if no field is involved.
 Each operation takes time linear in the number of alerts.
+
+Arithmetic has double precision. A constant that is compared with a 32-bit field is first rounded to 32 bits,
+as the field's values were, so a stored 0.9 equals the constant 0.9.
 """
 
 import fnmatch
@@ -35,6 +38,18 @@ class ConstantSet:
         return np.array([*sorted(self.items), np.nan])
 
 
+def round_constants(constants: Any, operand: Any) -> Any:
+    """Round `constants` to the precision of `operand`, except those that would overflow or become 0."""
+    if operand.dtype != np.float32:
+        return constants
+    rounded = constants.astype(np.float32)
+    return np.where(np.isinf(rounded) | (rounded == 0), constants, rounded)
+
+
+def compute_in_double(function: Callable[..., Any]) -> Callable[..., Any]:
+    return lambda *operands: function(*(operand.astype(np.float64, copy=False) for operand in operands))
+
+
 def divide_numbers(dividend: Any, divisor: Any) -> Any:
     return np.where(divisor == 0, np.nan, dividend / divisor)
 
@@ -55,6 +70,10 @@ def convert_to_number(value: Any) -> Any:
 def compare_values(compare: Comparison, left: Any, right: Any) -> Truth:
     """Compare two numbers or two truth values."""
     left, right = convert_to_number(left), convert_to_number(right)
+    left, right = (
+        left if left.ndim else round_constants(left, right),
+        right if right.ndim else round_constants(right, left),
+    )
     truth: Truth = TRUE * compare(left, right).view(np.int8)  # A view avoids the slower mixed-type loop.
     if np.isnan(left).any() or np.isnan(right).any():
         return np.where(np.isnan(left) | np.isnan(right), UNKNOWN, truth)
@@ -84,7 +103,7 @@ def start_list(constants: ConstantSet, value: Any) -> tuple[Any, Truth]:
     if isinstance(value, TextColumn):
         truth = value.match_set(constants.items)
     else:
-        number, items = convert_to_number(value), constants.sorted_numbers
+        number, items = convert_to_number(value), round_constants(constants.sorted_numbers, value)
         truth = np.where(np.isnan(number), UNKNOWN, TRUE * (items[np.searchsorted(items, number)] == number))
     return value, np.maximum(truth, UNKNOWN if constants.has_null else FALSE)
 

@@ -74,15 +74,15 @@ _SIGNATURES: dict[tuple[str, int], tuple[Callable[..., Any], _Type, _Type]] = {
     ("IS TRUE", 1): (functools.partial(operations.match_truth, TRUE), _CONDITION, _CONDITION),
     ("IS FALSE", 1): (functools.partial(operations.match_truth, FALSE), _CONDITION, _CONDITION),
     ("BETWEEN", 3): (operations.match_range, _NUMBER, _CONDITION),
-    ("+", 2): (np.add, _NUMBER, _NUMBER),
-    ("-", 2): (np.subtract, _NUMBER, _NUMBER),
-    ("*", 2): (np.multiply, _NUMBER, _NUMBER),
-    ("/", 2): (operations.divide_numbers, _NUMBER, _NUMBER),
+    ("+", 2): (operations.compute_in_double(np.add), _NUMBER, _NUMBER),
+    ("-", 2): (operations.compute_in_double(np.subtract), _NUMBER, _NUMBER),
+    ("*", 2): (operations.compute_in_double(np.multiply), _NUMBER, _NUMBER),
+    ("/", 2): (operations.compute_in_double(operations.divide_numbers), _NUMBER, _NUMBER),
     ("+", 1): (np.positive, _NUMBER, _NUMBER),
     ("-", 1): (np.negative, _NUMBER, _NUMBER),
     ("abs", 1): (np.abs, _NUMBER, _NUMBER),
-    ("sqrt", 1): (np.sqrt, _NUMBER, _NUMBER),
-    ("log10", 1): (operations.compute_log10, _NUMBER, _NUMBER),
+    ("sqrt", 1): (operations.compute_in_double(np.sqrt), _NUMBER, _NUMBER),
+    ("log10", 1): (operations.compute_in_double(operations.compute_log10), _NUMBER, _NUMBER),
 }
 """By operator and operand count: the function, the type of its operands and the type of its result."""
 _FIELD_TYPES = {FieldType.STRING: _Type.TEXT_FIELD, FieldType.BOOLEAN: _CONDITION}

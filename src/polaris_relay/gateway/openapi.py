@@ -1,5 +1,6 @@
 """The OpenAPI description of the gateway, from which gateway.routes also takes each route's parameters."""
 
+from collections.abc import Callable
 from functools import cache
 from typing import Any, get_args
 
@@ -13,12 +14,15 @@ from polaris_relay.model.avro import Codec
 from polaris_relay.model.gateway_messages import CUTOUT_KINDS
 from polaris_relay.model.image_selection import ProblemKind
 from polaris_relay.model.sky_selections import SelectionKind, UploadReply
-from polaris_relay.model.stream_codec import define_stream_schema
+from polaris_relay.model.stream_codec import StreamSchema, define_stream_schema
 
 MAX_LISTED_IMAGES = 10_000
 PENDING_HEADER = "Polaris-Includes-Pending"
-SCHEMAS = {"alert": define_alert_schema, "packet": define_packet_schema, "stream": define_stream_schema}
-"""By name, the function that returns the Avro schema of a version."""
+SCHEMAS: dict[str, Callable[[StreamSchema], object]] = {
+    "alert": lambda schema: define_alert_schema(schema.alert_version),
+    "packet": lambda schema: define_packet_schema(schema.alert_version),
+    "stream": define_stream_schema,
+}
 
 _Json = dict[str, Any]
 _REFERENCE_TEMPLATE = "#/components/schemas/{name}"
@@ -70,9 +74,9 @@ _ALERTS = {
 _VERSION_PARAMETER = _describe_parameter(
     "header",
     stream.SCHEMA_VERSION_HEADER,
-    f"The latest schema version that the client reads. The default is {SCHEMA_VERSION}, or 1 with zstandard.",
+    f"The latest schema version that the client reads. The default is {stream.STREAM_VERSION}.",
     type="integer",
-    minimum=1,
+    minimum=SCHEMA_VERSION,
 )
 _BATCH_PARAMETERS = (
     _VERSION_PARAMETER,

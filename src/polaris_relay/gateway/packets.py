@@ -1,33 +1,34 @@
 """Finds the cutouts of alerts, singly and for the full-packet stream."""
 
 import asyncio
-import contextlib
 import itertools
+import time
 from bisect import bisect_right
+from collections import deque
 from collections.abc import AsyncGenerator, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.gateway.backend import GatewayBackend
+from polaris_relay.gateway.cutouts import CutoutSpans
 from polaris_relay.gateway.encoding import EncodedBatch
 from polaris_relay.gateway.feed import Feed
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.model.alert_values import get_detections
 from polaris_relay.model.alerts import parse_alert_id
 from polaris_relay.model.batch import DetectorResult
-from polaris_relay.model.errors import NotFoundError, RetryableError
+from polaris_relay.model.errors import NotFoundError, PolarisError, RetryableError
 from polaris_relay.model.gateway_messages import CUTOUT_KINDS, AlertPosition
-from polaris_relay.model.manifest import DetectorTask
-from polaris_relay.runtime.tasks import TaskSet
 
 _ALERTS_PER_REQUEST = 128
 """A request decodes its detector once, and returns at most 10 MB."""
 _REQUESTS_IN_FLIGHT = 8
-_RETRY_INTERVAL_S = 1.0
+CUTOUT_TIMEOUT_S = 60.0
+"""Outlasts the restart of a relay. After it, alerts are worth more than their cutouts."""
 
-PacketFields = tuple[bytes, Sequence[bytes | None]]
-"""An alert's Avro record and its cutouts."""
+PacketFields = tuple[bytes, Sequence[bytes | None], PolarisError | None]
+"""An alert's Avro record, its cutouts, and why they are None."""
 
 
 def _list_positions(result: DetectorResult, indexes: list[int]) -> tuple[AlertPosition, ...]:
@@ -68,45 +69,66 @@ def _group_alerts(
         offset += result.alert_count
 
 
-async def _prefetch_cutouts(feed: Feed, task: DetectorTask, positions: tuple[AlertPosition, ...]) -> None:
-    with contextlib.suppress(NotFoundError, RetryableError):
-        await feed.backend.call_method(GatewayBackend.locate_cutouts, task, positions)
+class PacketProgress:
+    """The packets of one batch that a stream has sent. A stream can leave the batch and resume it later."""
 
+    def __init__(self) -> None:
+        self.sent_count = 0
+        self.failure_time: float | None = None
+        """Since when the next cutouts have been unavailable, on the monotonic clock."""
+        self._omitted_count = 0
+        self._omission_reason = ""
 
-async def _generate_cutouts(
-    feed: Feed, task: DetectorTask, positions: tuple[AlertPosition, ...]
-) -> AsyncGenerator[Sequence[bytes | None], None]:
-    """Yield the cutouts at each position. Waits while no relay can compute them, and outlasts an eviction."""
-    completed_count = 0
-    while completed_count < len(positions):
-        try:
-            alerts = await feed.backend.call_method(GatewayBackend.locate_cutouts, task, positions)
-            for spans in alerts[completed_count:]:
-                yield list(map(feed.cutout_ring.read_value, spans))
-                completed_count += 1
-        except NotFoundError:
-            for _ in positions[completed_count:]:
-                yield [None] * len(CUTOUT_KINDS)
-            return
-        except RetryableError:
-            await asyncio.sleep(_RETRY_INTERVAL_S)
+    def list_warnings(self) -> tuple[str, ...]:
+        text = f"{self._omitted_count} packets have null cutouts: {self._omission_reason}"
+        return (text,) if self._omitted_count else ()
+
+    def record_packet(self, error: PolarisError | None) -> None:
+        """`error` is why the packet has no cutouts."""
+        self.sent_count += 1
+        if error is not None:
+            self._omitted_count += 1
+            self._omission_reason = self._omission_reason or str(error)
+        elif not self._has_timed_out():
+            self.failure_time = None
+
+    def check_failure(self, error: PolarisError) -> None:
+        """Raise `error` unless the packet should go without its cutouts."""
+        if isinstance(error, RetryableError) and not self._has_timed_out():
+            self.failure_time = self.failure_time or time.monotonic()
+            raise error
+
+    def _has_timed_out(self) -> bool:
+        return self.failure_time is not None and time.monotonic() - self.failure_time > CUTOUT_TIMEOUT_S
 
 
 async def generate_packets(
-    feed: Feed, batch: EncodedBatch, indexes: NDArray[np.intp], records: list[bytes]
+    feed: Feed, batch: EncodedBatch, indexes: NDArray[np.intp], records: list[bytes], progress: PacketProgress
 ) -> AsyncGenerator[PacketFields, None]:
-    """Yield the `records` of the alerts at `indexes` with their cutouts, in batch order."""
+    """Yield the unsent `records` of the alerts at `indexes` with their cutouts, in batch order.
+
+    Raises RetryableError while cutouts are unavailable, and omits them after CUTOUT_TIMEOUT_S.
+    """
     tasks = await feed.backend.call_method(GatewayBackend.get_tasks, batch.served.sequence)
-    groups = list(_group_alerts(batch, indexes, records))
-    unrequested_groups, prefetches = iter(groups), TaskSet()
+    groups = list(_group_alerts(batch, indexes[progress.sent_count :], records[progress.sent_count :]))
+    unstarted = (
+        asyncio.create_task(feed.backend.call_method(GatewayBackend.locate_cutouts, tasks[name], positions))
+        for name, positions, _ in groups
+    )
+    requests: deque[asyncio.Task[list[CutoutSpans]]] = deque()
     try:
-        for index, (detector, positions, group_records) in enumerate(groups):
-            for next_detector, next_positions, _ in itertools.islice(
-                unrequested_groups, 1 if index else _REQUESTS_IN_FLIGHT
-            ):
-                prefetches.start_task(_prefetch_cutouts(feed, tasks[next_detector], next_positions))
-            async with contextlib.aclosing(_generate_cutouts(feed, tasks[detector], positions)) as cutouts:
-                for record in group_records:
-                    yield record, await anext(cutouts)
+        for _, _, group_records in groups:
+            requests += itertools.islice(unstarted, _REQUESTS_IN_FLIGHT - len(requests))
+            for index, record in enumerate(group_records):
+                try:
+                    cutouts = list(map(feed.cutout_ring.read_value, (await requests[0])[index]))
+                except (NotFoundError, RetryableError) as error:
+                    progress.check_failure(error)
+                    yield record, [None] * len(CUTOUT_KINDS), error
+                else:
+                    yield record, cutouts, None
+            requests.popleft()
     finally:
-        await prefetches.close()
+        for request in requests:
+            if not request.cancel() and not request.cancelled():
+                request.exception()  # Marks it as retrieved.

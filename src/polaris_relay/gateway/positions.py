@@ -19,6 +19,7 @@ class Backlog(msgspec.Struct, frozen=True):
     """Includes batches that the gateway has yet to fetch, because a client may stop at 0."""
     is_replay: bool = False
     """Whether a held one is past its deadline."""
+    fresh: tuple[SequenceNumber, ...] = ()
 
 
 class Position(msgspec.Struct, eq=False, weakref=True):
@@ -62,7 +63,7 @@ class PositionTable:
             fresh = [sequence for sequence in self._state.fresh if sequence in pending]
             batch_count = len(self._state.known - position.cursor.received)
             position.backlog = Backlog(
-                next(iter(fresh or pending), None), batch_count, len(pending) > len(fresh)
+                next(iter(fresh or pending), None), batch_count, len(pending) > len(fresh), tuple(fresh)
             )
             position.backlog_version = self._version
         return position.backlog

@@ -27,7 +27,7 @@ from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.subscription import Subscription
 from polaris_relay.model import stream
-from polaris_relay.model.alert_fields import EXTRAS_SCHEMA_VERSION, LEGACY_SCHEMA_VERSION, SCHEMA_VERSION
+from polaris_relay.model.alert_fields import SCHEMA_VERSION
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.cursor import Cursor
 from polaris_relay.model.errors import (
@@ -41,6 +41,7 @@ from polaris_relay.model.gateway_messages import CUTOUT_KINDS
 from polaris_relay.model.http_errors import get_error_status
 from polaris_relay.model.image_selection import parse_selection
 from polaris_relay.model.sky_selections import SelectionKind
+from polaris_relay.model.stream_codec import StreamSchema
 from polaris_relay.model.times import parse_time
 from polaris_relay.model.tokens import REVOCATION_AUDIENCE, TokenClaims, verify_claims
 from polaris_relay.pipeline.cutout_format import render_png
@@ -108,15 +109,16 @@ def _check_choice(name: str, value: str, choices: Collection[str]) -> str:
     return value
 
 
-def _parse_count(name: str, text: str, maximum: int) -> int:
-    if not (text.isdecimal() and len(text) < 10 and 1 <= int(text) <= maximum):
-        raise InvalidInputError(f"invalid {name} {text[:80]!r}: expected 1 to {maximum}")
+def _parse_count(name: str, text: str, maximum: int, minimum: int = 1) -> int:
+    if not (text.isdecimal() and len(text) < 10 and minimum <= int(text) <= maximum):
+        raise InvalidInputError(f"invalid {name} {text[:80]!r}: expected {minimum} to {maximum}")
     return int(text)
 
 
-def _get_schema_version(request: web.Request, default: int = SCHEMA_VERSION) -> int:
-    text = request.headers.get(stream.SCHEMA_VERSION_HEADER, str(default))
-    return min(_parse_count(stream.SCHEMA_VERSION_HEADER, text, _MAX_REQUESTED_VERSION), SCHEMA_VERSION)
+def _choose_schema(request: web.Request) -> StreamSchema:
+    text = request.headers.get(stream.SCHEMA_VERSION_HEADER, str(stream.STREAM_VERSION))
+    version = _parse_count(stream.SCHEMA_VERSION_HEADER, text, _MAX_REQUESTED_VERSION, minimum=SCHEMA_VERSION)
+    return StreamSchema(min(version, stream.STREAM_VERSION), has_extras="extras" in request.query)
 
 
 async def _create_selector(admission: _Admission) -> AlertSelector:
@@ -153,22 +155,18 @@ async def _find_start_position(request: web.Request, admission: _Admission) -> P
 
 
 def _choose_avro_format(request: web.Request, query: dict[str, str]) -> AvroFormat:
-    """The client of release 0.3.0 asks for Zstandard, names no version, and ignores the stream's schema."""
-    codec = Codec(query["codec"])
-    if "extras" in query:
-        return get_avro_format(codec, EXTRAS_SCHEMA_VERSION)
-    default = LEGACY_SCHEMA_VERSION if codec is Codec.ZSTANDARD else SCHEMA_VERSION
-    return get_avro_format(codec, _get_schema_version(request, default))
+    return get_avro_format(Codec(query["codec"]), _choose_schema(request))
 
 
 @_routes.get(stream.STREAM_PATH, allow_head=False)
 async def _handle_batch_stream(request: web.Request) -> web.StreamResponse:
     admission = await _admit_request(request, stream.STREAM_PATH)
+    avro_format = _choose_avro_format(request, admission.query)
     if admission.query["format"] == "avro":
-        return await _serve_stream(request, admission, _choose_avro_format(request, admission.query), None)
+        return await _serve_stream(request, admission, avro_format, None)
     codings = request.headers.get("Accept-Encoding", "").lower().replace(" ", "").split(",")
     is_multiline = admission.query["format"] == "sse-multiline"
-    stream_format = get_event_stream_format("gzip" in codings, _get_schema_version(request), is_multiline)
+    stream_format = get_event_stream_format("gzip" in codings, is_multiline)
     return await _serve_stream(request, admission, stream_format, None)
 
 
@@ -178,16 +176,16 @@ async def _handle_packet_stream(request: web.Request) -> web.StreamResponse:
     if not admission.claims.is_broker:
         raise web.HTTPForbidden(text=f"token {admission.claims.token_id} is not a broker token")
     avro_format = _choose_avro_format(request, admission.query)
-    return await _serve_stream(request, admission, avro_format, avro_format.codec)
+    return await _serve_stream(request, admission, avro_format, avro_format)
 
 
 async def _serve_stream(
-    request: web.Request, admission: _Admission, stream_format: StreamFormat, packet_codec: Codec | None
+    request: web.Request, admission: _Admission, stream_format: StreamFormat, packet_format: AvroFormat | None
 ) -> web.StreamResponse:
     feed, claims, _ = admission
     position = await _find_start_position(request, admission)
     selector = await _create_selector(admission)
-    subscription = Subscription(feed, request, claims, position, selector, stream_format, packet_codec)
+    subscription = Subscription(feed, request, claims, position, selector, stream_format, packet_format)
     response = web.StreamResponse(headers=stream_format.headers | _STREAM_HEADERS)
     try:
         await feed.backend.call_method(GatewayBackend.open_stream, os.getpid(), id(request), claims)
@@ -225,7 +223,7 @@ async def _handle_batch(request: web.Request) -> web.Response:
         columns = await account.run_call(lambda: batch.columns)
         selected = await account.run_steps(selector.select_alerts(columns))
         if query["format"] == "json":
-            steps = batch.encode_json(selected, feed.is_late(batch), _get_schema_version(request))
+            steps = batch.encode_json(selected, feed.is_late(batch))
             return web.json_response(body=await account.run_steps(steps))
         avro_format = _choose_avro_format(request, query)
         payload = await account.run_steps(avro_format.encode_batch(batch, selected, feed.is_late(batch)))
@@ -270,8 +268,7 @@ async def _handle_status(request: web.Request) -> web.Response:
 @_routes.get(stream.SCHEMA_PATH)
 async def _handle_schema(request: web.Request) -> web.Response:
     define_schema = SCHEMAS[_check_choice("schema name", request.match_info["name"], SCHEMAS)]
-    schema_version = EXTRAS_SCHEMA_VERSION if "extras" in request.query else _get_schema_version(request)
-    return create_json_response(define_schema(schema_version))
+    return create_json_response(define_schema(_choose_schema(request)))
 
 
 @_routes.get(stream.OPENAPI_PATH)

@@ -18,6 +18,9 @@ class ServedBatch(msgspec.Struct, frozen=True):
     sequence: SequenceNumber
     data: bytes
     digest: str
+    reference_id: str | None
+    pipeline_id: str | None
+    field: str | None
     processing_site: str
     publication_time: float
     readout_time: float
@@ -30,9 +33,10 @@ class ServedBatch(msgspec.Struct, frozen=True):
     def from_batch(cls, batch: CommittedBatch, readout_monotonic: float | None) -> Self:
         manifest = batch.manifest
         times = batch.publication_time, manifest.exposure.readout_time, readout_monotonic
-        return cls(
-            manifest.sequence, batch.data, batch.digest, batch.processing_site, *times, time.monotonic()
-        )
+        is_subtracted = any(entry.reference for entry in manifest.batch_entries)
+        inputs = (manifest.reference_id, manifest.pipeline_id) if is_subtracted else (None, None)
+        origin = *inputs, manifest.exposure.field, batch.processing_site
+        return cls(manifest.sequence, batch.data, batch.digest, *origin, *times, time.monotonic())
 
     @property
     def age_s(self) -> float:

@@ -6,6 +6,8 @@ Invariants:
   can be encoded again, and at most one unsent slice.
 - A fresh batch never waits for bulk work: it cancels the preparation of a replayed batch, and makes the rest
   of one that is partly sent urgent.
+- A packet stream leaves a batch between two packets, and resumes it later, if the batch is a replay or its
+  cutouts are unavailable and a fresh batch is pending.
 - A heartbeat never interrupts a batch.
 """
 
@@ -18,15 +20,14 @@ from typing import NamedTuple, TypeVar
 
 from aiohttp import HttpVersion11, web
 
-from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat, encode_checkpoint
+from polaris_relay.gateway.encoding import AvroFormat, EncodedBatch, StreamFormat, encode_checkpoint
 from polaris_relay.gateway.feed import Feed, PayloadKey
-from polaris_relay.gateway.packets import generate_packets
+from polaris_relay.gateway.packets import PacketProgress, generate_packets
 from polaris_relay.gateway.positions import Position
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S
 from polaris_relay.gateway.tls_transport import TlsTransport
-from polaris_relay.model.avro import Codec
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.stream import HEARTBEAT_INTERVAL_S, OVERLOAD_DELAY_S, Checkpoint, StreamFailure
@@ -37,6 +38,7 @@ _SLICE_BYTES = 32_760
 """With its 8 bytes of chunk framing, a slice fills two TLS records."""
 _STALL_TIMEOUT_S = 2.0
 """Time without progress after which a stream releases its payload."""
+_CUTOUT_RETRY_INTERVAL_S = 1.0
 _MAX_WRITE_INTERVAL_S = 0.005
 """Time in writes after which a stream yields to the scheduler. A fast reader never blocks a write."""
 
@@ -59,9 +61,9 @@ class Subscription:
         position: Position,
         selector: AlertSelector,
         stream_format: StreamFormat,
-        packet_codec: Codec | None,
+        packet_format: AvroFormat | None,
     ) -> None:
-        """`packet_codec` is set for the full-packet stream."""
+        """`packet_format` is set for the full-packet stream."""
         if not isinstance(request.transport, TlsTransport):
             raise RetryableError("the connection is closed")
         self._feed = feed
@@ -71,7 +73,10 @@ class Subscription:
         self._position = position
         self._selector = selector
         self._format = stream_format
-        self._packet_codec = packet_codec
+        self._packet_format = packet_format
+        self._packet_progress: dict[SequenceNumber, PacketProgress] = {}
+        self._sequence: SequenceNumber | None = None
+        """The batch in delivery."""
         self._urgent_account = feed.scheduler.get_account(claims, is_bulk=False)
         self._bulk_account = feed.scheduler.get_account(claims, is_bulk=True)
         self._payload = b""
@@ -106,6 +111,9 @@ class Subscription:
 
     def handle_change(self) -> None:
         self._has_change.set()
+        self._preempt_bulk_work()
+
+    def _preempt_bulk_work(self) -> None:
         if self._preemption is not None and not self._preemption.expired() and self._has_fresh_batch():
             self._preemption.reschedule(0)
 
@@ -135,13 +143,22 @@ class Subscription:
         self._transport.write(b"%x\r\n%b\r\n" % (len(data), data) if self._is_chunked else data)
         self._write_time = time.monotonic()
 
+    def _find_fresh_batch(self) -> SequenceNumber | None:
+        """Return the oldest pending fresh batch that does not wait for its cutouts."""
+        for sequence in self._feed.positions.get_backlog(self._position).fresh:
+            if (progress := self._packet_progress.get(sequence)) is None or progress.failure_time is None:
+                return sequence
+        return None
+
     def _has_fresh_batch(self) -> bool:
-        return self._feed.positions.get_backlog(self._position).next_sequence in self._feed.state.fresh
+        """Return whether a fresh batch waits for the one in delivery."""
+        return self._find_fresh_batch() not in (None, self._sequence)
 
     async def _run_bulk_work(self, work: Awaitable[T]) -> T | None:
         """Return the result of `work`, or cancel it and return None when a fresh batch arrives."""
         try:
             async with asyncio.timeout(None) as self._preemption:
+                self._preempt_bulk_work()
                 return await work
         except TimeoutError:
             return None
@@ -150,7 +167,8 @@ class Subscription:
 
     async def _send_next_batch(self) -> None:
         backlog = self._feed.positions.get_backlog(self._position)
-        if (sequence := backlog.next_sequence) is None:
+        sequence = self._sequence = self._find_fresh_batch() or backlog.next_sequence
+        if sequence is None:
             await self._has_change.wait()
             return
         try:
@@ -164,8 +182,12 @@ class Subscription:
         if delivery is None:
             return
         delay_s = self._measure_delay(delivery)
-        if self._packet_codec is not None:
-            delivery = await self._write_packets(sequence, self._packet_codec, delivery.account)
+        if self._packet_format is not None:
+            delivery = await self._run_bulk_work(
+                self._write_packets(sequence, self._packet_format, delivery.account)
+            )
+            if delivery is None:
+                return
         await self._write_batch(delivery)
         if delay_s >= OVERLOAD_DELAY_S:
             self._feed.counters["delayed_deliveries"] += 1
@@ -198,9 +220,13 @@ class Subscription:
             return None
         return await self._load_payload(batch, account)
 
-    async def _load_payload(self, batch: EncodedBatch, account: Account) -> _Delivery:
+    async def _load_payload(
+        self, batch: EncodedBatch, account: Account, warnings: tuple[str, ...] = ()
+    ) -> _Delivery:
         feed = self._feed
-        key = PayloadKey(batch.served.sequence, self._format, self._selector.key, feed.is_late(batch))
+        key = PayloadKey(
+            batch.served.sequence, self._format, self._selector.key, feed.is_late(batch), warnings
+        )
         self._payload = await feed.get_payload(key, self._selector, account)
         if feed.is_late(batch) and not key.is_late:  # The deadline has passed during the encoding.
             key = key._replace(is_late=True)
@@ -209,21 +235,30 @@ class Subscription:
         deadline = round(time.monotonic() + feed.get_remaining_s(batch), 2)
         return _Delivery(key, deadline, account, batch.served.load_monotonic)
 
-    async def _write_packets(self, sequence: SequenceNumber, codec: Codec, account: Account) -> _Delivery:
-        """Return the delivery of the batch, with the late flag as of the last packet."""
-        batch, self._payload = await self._feed.get_batch(sequence), b""
-        selected = await account.run_steps(self._selector.select_alerts(batch.columns))
-        records = await account.run_steps(batch.list_records(selected, self._format.schema_version))
-        packets = generate_packets(self._feed, batch, selected.indexes, records)
-        async with contextlib.aclosing(packets):
-            async for record, cutouts in packets:
-                self._feed.check_claims(self._claims)
-                self._write_chunk(
-                    await self._bulk_account.run_call(partial(encode_packet, record, cutouts, codec))
-                )
-                self._feed.counters["delivered_packets"] += 1
-                await self._transport.drain()
-        return await self._load_payload(batch, account)
+    async def _write_packets(
+        self, sequence: SequenceNumber, avro_format: AvroFormat, account: Account
+    ) -> _Delivery | None:
+        """Return the batch's delivery with the late flag as of the last packet, or None to retry later."""
+        progress, self._payload = self._packet_progress.setdefault(sequence, PacketProgress()), b""
+        try:
+            batch = await self._feed.get_batch(sequence)
+            selected = await account.run_steps(self._selector.select_alerts(batch.columns))
+            records = await account.run_steps(batch.list_records(selected, avro_format.schema.alert_version))
+            packets = generate_packets(self._feed, batch, selected.indexes, records, progress)
+            async with contextlib.aclosing(packets):
+                async for record, cutouts, error in packets:
+                    self._feed.check_claims(self._claims)
+                    encode = partial(encode_packet, record, cutouts, avro_format.codec)
+                    self._write_chunk(await self._bulk_account.run_call(encode))
+                    progress.record_packet(error)
+                    self._feed.counters["delivered_packets"] += 1
+                    self._feed.counters["packets_without_cutouts"] += error is not None
+                    await self._transport.drain()
+        except RetryableError:
+            self._preempt_bulk_work()
+            await asyncio.sleep(_CUTOUT_RETRY_INTERVAL_S)
+            return None
+        return await self._load_payload(batch, account, progress.list_warnings())
 
     async def _write_batch(self, delivery: _Delivery) -> None:
         positions = self._feed.positions
@@ -239,6 +274,7 @@ class Subscription:
             await self._write_payload(delivery, b"", checkpoint)
         self._is_inside_batch, self._payload = False, b""
         self._position = self._reported_position = position
+        self._packet_progress.pop(delivery.key.sequence, None)
         self._feed.counters["delivered_batches"] += 1
         self._feed.counters["late_deliveries"] += delivery.key.is_late
 
@@ -248,7 +284,7 @@ class Subscription:
             if self._transport.get_write_buffer_size() and not await self._drain_before_stall():
                 await self._wait_for_reader(delivery.key)
             elif uninterrupted_s > _MAX_WRITE_INTERVAL_S:
-                if account.is_bulk and not self._has_fresh_batch():
+                if account.is_bulk and self._find_fresh_batch() is None:
                     await self._run_bulk_work(account.run_call(lambda: None))
                 else:
                     await self._urgent_account.run_call(lambda: None)
@@ -270,7 +306,7 @@ class Subscription:
         self._payload = b""
         self._feed.counters["stalled_deliveries"] += 1
         await self._transport.drain()
-        if not self._has_fresh_batch():
+        if self._find_fresh_batch() is None:
             await self._run_bulk_work(self._restore_replay_payload(key))
         self._payload = self._payload or await self._feed.get_payload(
             key, self._selector, self._urgent_account

@@ -5,6 +5,7 @@ encrypts only what the kernel accepts, and an idle connection holds no buffer. S
 """
 
 import asyncio
+import contextlib
 import logging
 import select
 import socket
@@ -181,17 +182,21 @@ async def accept_connections(
     handshakes: HandshakeQueue,
 ) -> None:
     """Serve each connection to `listener` with a TlsTransport, until cancelled."""
+
+    def serve_connection(connection: socket.socket) -> None:
+        with contextlib.suppress(OSError):  # The client has reset the connection.
+            TlsTransport(_wrap_socket(connection, context), create_protocol(), handshakes)
+
     listener.setblocking(False)
     while True:
         try:
-            connection, _ = await asyncio.get_running_loop().sock_accept(listener)
-            TlsTransport(_wrap_socket(connection, context), create_protocol(), handshakes)
+            serve_connection((await asyncio.get_running_loop().sock_accept(listener))[0])
             for _ in range(_ACCEPTS_PER_ITERATION):  # One iteration of a busy event loop can be long.
-                TlsTransport(_wrap_socket(listener.accept()[0], context), create_protocol(), handshakes)
+                serve_connection(listener.accept()[0])
             await asyncio.sleep(0)
         except (BlockingIOError, ConnectionError):
             pass
-        except OSError as error:
+        except OSError as error:  # The process has no descriptor or memory left.
             logger.warning("cannot accept a connection: %s", error)
             await asyncio.sleep(0.1)
 

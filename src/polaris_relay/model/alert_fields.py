@@ -8,12 +8,12 @@ import msgspec
 from polaris_relay.model import extra_fields
 
 LEGACY_SCHEMA_VERSION = 1
-"""The records of release 0.3.0, whose client decodes them without reading the schema of the stream."""
+"""The records of release 0.3.0. In JSON, the `alerts_digest` of a batch that it committed covers these."""
 SCHEMA_VERSION = 2
 """A version only appends nullable fields, so the reader of an earlier one can decode a prefix of a record."""
 EXTRAS_SCHEMA_VERSION = 3
 """Appends the map `extras`. Only a request for extra fields gets it."""
-SCHEMA_VERSIONS = range(LEGACY_SCHEMA_VERSION, EXTRAS_SCHEMA_VERSION + 1)
+SCHEMA_VERSIONS = (SCHEMA_VERSION, EXTRAS_SCHEMA_VERSION)
 
 
 class FieldType(enum.StrEnum):

@@ -10,15 +10,13 @@ import fastavro
 import msgspec
 
 from polaris_relay.model.alert_fields import (
-    ALERT_FIELDS,
     EXTRAS_SCHEMA_VERSION,
     SCHEMA_VERSION,
     SCHEMA_VERSIONS,
     define_avro_fields,
-    list_fields,
 )
 from polaris_relay.model.alert_fields import Alert as Alert
-from polaris_relay.model.avro import encode_long, encode_optional_bytes
+from polaris_relay.model.avro import encode_long
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.extra_fields import ExtraValues
 
@@ -83,7 +81,7 @@ def parse_alert_id(alert_id: str) -> tuple[str, str, int]:
 
 
 def decode_alerts(records: bytes, alert_count: int, schema_version: int = SCHEMA_VERSION) -> list[Alert]:
-    """Decode `alert_count` concatenated Avro records. Fields that `schema_version` lacks are None."""
+    """Decode `alert_count` concatenated Avro records."""
     array = io.BytesIO(encode_long(alert_count) + records + encode_long(0))
     alerts: list[Alert] = msgspec.convert(
         fastavro.schemaless_reader(array, _ARRAY_SCHEMAS[schema_version], None),
@@ -93,12 +91,11 @@ def decode_alerts(records: bytes, alert_count: int, schema_version: int = SCHEMA
 
 
 def split_records(records: bytes, alert_count: int, schema_version: int) -> list[tuple[str, bytes]]:
-    """Return the alert ID and the record of each of `records`, raised to at least SCHEMA_VERSION."""
+    """Return the alert ID and the record of each of `records`."""
     source, pairs = io.BytesIO(records), []
-    nulls = encode_optional_bytes(None) * (len(ALERT_FIELDS) - len(list_fields(schema_version)))
     for _ in range(alert_count):
         offset = source.tell()
         fields = fastavro.schemaless_reader(source, _PARSED_SCHEMAS[schema_version], None)
         assert isinstance(fields, dict)
-        pairs.append((fields["alertId"], records[offset : source.tell()] + nulls))
+        pairs.append((fields["alertId"], records[offset : source.tell()]))
     return pairs

@@ -8,6 +8,7 @@ another also has a generation qualifier: see `model.generations`.
 
 import enum
 import ssl
+import time
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -69,6 +70,7 @@ def create_server_context(
     """Return a TLS 1.3 server context. A client certificate is verified even when it is not required."""
     context = _create_context(ssl.PROTOCOL_TLS_SERVER, config, name)
     context.verify_mode = ssl.CERT_REQUIRED if require_client_certificate else ssl.CERT_OPTIONAL
+    context.num_tickets = 0  # OpenSSL does not verify the client certificate of a resumed session.
     return context
 
 
@@ -99,7 +101,7 @@ def _create_context(protocol: int, config: ClusterConfig, name: str) -> ssl.SSLC
 def get_peer_identity(peer: ssl.SSLObject | ssl.SSLSocket | Mapping[str, Any] | None) -> Identity:
     """Return the verified identity of `peer`: a TLS connection, or the result of its `getpeercert()`.
 
-    Raises ProtocolError if the peer presented no certificate, or one without a name and a known role.
+    Raises ProtocolError unless the peer presented an unexpired certificate with a name and a known role.
     """
     subject = _get_peer_subject(peer)
     try:
@@ -116,4 +118,6 @@ def _get_peer_subject(peer: ssl.SSLObject | ssl.SSLSocket | Mapping[str, Any] | 
     certificate: Any = peer.getpeercert() if isinstance(peer, ssl.SSLObject | ssl.SSLSocket) else peer
     if not certificate:
         raise ProtocolError("the peer presented no certificate")
+    if time.time() > ssl.cert_time_to_seconds(certificate["notAfter"]):  # A session can outlive it.
+        raise ProtocolError(f"the peer's certificate has expired: notAfter={certificate['notAfter']}")
     return dict(attribute for attributes in certificate["subject"] for attribute in attributes)

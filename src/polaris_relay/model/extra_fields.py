@@ -48,3 +48,11 @@ def parse_field_names(text: str) -> tuple[str, ...]:
             f"invalid extras {text[:80]!r}: expected {ALL_FIELDS}, or 1 to {MAX_FIELD_COUNT} names and commas"
         )
     return tuple(dict.fromkeys(names))
+
+
+def convert_to_json(extras: ExtraValues) -> ExtraValues:
+    """Return `extras` with text for each integer that a double may round (RFC 7493, section 2.2)."""
+    return {
+        name: str(value) if isinstance(value, int) and abs(value) >= 2**53 else value
+        for name, value in extras.items()
+    }

@@ -40,6 +40,8 @@ CURSOR_HEADER = "Last-Event-ID"
 """Resumes either form of the stream, and overrides `start`. A cursor is opaque ASCII."""
 SCHEMA_VERSION_HEADER = "Polaris-Schema-Version"
 """The latest schema version that the client reads. It is a header because gateways ignore unknown headers."""
+STREAM_VERSION = 4
+"""The latest value of that header. Versions 2 and 3 lack the fields that `model.stream_codec` lists."""
 BINARY_QUERY = {"format": "avro", "codec": "zstandard"}
 """Selects the form that model.stream_codec.StreamDecoder reads."""
 MAX_FILTER_LENGTH = 4096
@@ -86,6 +88,12 @@ class BatchEnvelope(msgspec.Struct, frozen=True):
     """READOUT if the time of any detector did not come from its header. None if the batch does not say."""
     matches: list[WatchlistMatch] | None = None
     """In the order of the alerts, and nearest first for each. None without a watch list."""
+    reference_id: str | None = None
+    """The reference that was subtracted. None if there was none."""
+    pipeline_id: str | None = None
+    """The pipeline that produced the alerts. None if it did not run."""
+    field: str | None = None
+    """The sky field that the camera reported."""
 
 
 class Checkpoint(msgspec.Struct, frozen=True):

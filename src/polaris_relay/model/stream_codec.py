@@ -1,19 +1,19 @@
-"""The binary form of the stream: an unbounded Avro container of STREAM_SCHEMA records."""
+"""The binary form of the stream: an unbounded Avro container of the records of `define_stream_schema`."""
 
 import functools
 import io
 import struct
 from collections.abc import Callable, Iterable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import fastavro
 import msgspec
 import zstandard
 from blake3 import blake3
+from fastavro.schema import SchemaParseException
 
 from polaris_relay.model.alert_fields import (
     EXTRAS_SCHEMA_VERSION,
-    LEGACY_SCHEMA_VERSION,
     SCHEMA_VERSION,
     SCHEMA_VERSIONS,
 )
@@ -37,39 +37,63 @@ from polaris_relay.model.avro import (
 )
 from polaris_relay.model.errors import CorruptDataError, ProtocolError
 from polaris_relay.model.sky_selections import WatchlistMatch
-from polaris_relay.model.stream import BatchDelivery, BatchEnvelope, Checkpoint, Heartbeat, StreamFailure
+from polaris_relay.model.stream import (
+    STREAM_VERSION,
+    BatchDelivery,
+    BatchEnvelope,
+    Checkpoint,
+    Heartbeat,
+    StreamFailure,
+)
 
 _MAGIC = b"Obj\x01"
 _METADATA_SCHEMA = {"type": "map", "values": "bytes"}
 _VERSION_KEY = "polaris.schema_version"
-"""A key of the container's metadata. Gateways of release 0.3.0 omit it."""
+"""A key of the container's metadata. Its value is the version of the alert records."""
 _MATCH_FIELDS = {"alert_id": "string", "name": "string", "separation_arcsec": "double"}
 _MATCH_SCHEMA = {
     "type": "record",
     "name": f"{SCHEMA_NAMESPACE}.WatchlistMatch",
     "fields": [{"name": name, "type": field_type} for name, field_type in _MATCH_FIELDS.items()],
 }
+_NULL = _ARRAY_END = encode_long(0)
 _DOUBLE = struct.Struct("<d")
-_ADDED_FIELDS: dict[str, dict[str, object]] = {
-    "BatchEnvelope": {
-        "parent_image_id": "string",
-        "time_source": "string",
-        "matches": {"type": "array", "items": _MATCH_SCHEMA},
+_OPTIONAL_FIELDS: dict[int, dict[str, dict[str, object]]] = {
+    2: {
+        "BatchEnvelope": {
+            "parent_image_id": "string",
+            "time_source": "string",
+            "matches": {"type": "array", "items": _MATCH_SCHEMA},
+        },
+        "DetectorProblem": {"extension": "string"},
+        "Checkpoint": {"deadline_monotonic": "double"},
+        "Heartbeat": {"monotonic_time": "double", "delivery_delay_s": "double"},
     },
-    "DetectorProblem": {"extension": "string"},
-    "Checkpoint": {"deadline_monotonic": "double"},
-    "Heartbeat": {"monotonic_time": "double", "delivery_delay_s": "double"},
+    4: {"BatchEnvelope": {"reference_id": "string", "pipeline_id": "string", "field": "string"}},
 }
-"""By record name, the nullable fields that LEGACY_SCHEMA_VERSION lacks."""
+"""By stream version and record name, the nullable fields that the version appends."""
 
 
-def _define_record(schema_version: int, name: str, **field_types: object) -> dict[str, Any]:
+class StreamSchema(NamedTuple):
+    version: int = STREAM_VERSION
+    has_extras: bool = False
+
+    @property
+    def alert_version(self) -> int:
+        return EXTRAS_SCHEMA_VERSION if self.has_extras else SCHEMA_VERSION
+
+
+LATEST_SCHEMA = StreamSchema()
+
+
+def _define_record(stream_version: int, name: str, **field_types: object) -> dict[str, Any]:
     fields = [{"name": field_name, "type": field_type} for field_name, field_type in field_types.items()]
-    if schema_version > LEGACY_SCHEMA_VERSION:
-        fields += [
-            {"name": field_name, "type": ["null", field_type], "default": None}
-            for field_name, field_type in _ADDED_FIELDS.get(name, {}).items()
-        ]
+    fields += [
+        {"name": field_name, "type": ["null", field_type], "default": None}
+        for version, records in _OPTIONAL_FIELDS.items()
+        if version <= stream_version
+        for field_name, field_type in records.get(name, {}).items()
+    ]
     return {"type": "record", "name": f"{SCHEMA_NAMESPACE}.{name}", "fields": fields}
 
 
@@ -77,9 +101,9 @@ def _define_array(item_type: object) -> dict[str, Any]:
     return {"type": "array", "items": item_type}
 
 
-def define_stream_schema(schema_version: int) -> list[dict[str, Any]]:
+def define_stream_schema(schema: StreamSchema) -> list[dict[str, Any]]:
     """Return a union of the records of _EVENT_TYPES and of Batch."""
-    define_record = functools.partial(_define_record, schema_version)
+    define_record = functools.partial(_define_record, schema.version)
     envelope = define_record(
         "BatchEnvelope",
         image_id="string",
@@ -108,19 +132,13 @@ def define_stream_schema(schema_version: int) -> list[dict[str, Any]]:
             standby_urls=_define_array("string"),
         ),
         define_record("StreamFailure", status="int", error="string"),
-        define_packet_schema(schema_version),
-        define_record("Batch", envelope=envelope, alerts=_define_array(define_alert_schema(schema_version))),
+        define_packet_schema(schema.alert_version),
+        define_record(
+            "Batch", envelope=envelope, alerts=_define_array(define_alert_schema(schema.alert_version))
+        ),
     ]
 
 
-@functools.cache
-def _parse_branch_schema(branch: int, schema_version: int) -> Any:
-    """Of a Batch, only the envelope passes through fastavro."""
-    schema = define_stream_schema(schema_version)[branch]
-    return fastavro.parse_schema(schema["fields"][0]["type"] if branch == _BATCH_BRANCH else schema)
-
-
-STREAM_SCHEMA = define_stream_schema(SCHEMA_VERSION)
 _EVENT_TYPES: list[type[Checkpoint | Heartbeat | StreamFailure | Packet]] = [
     Checkpoint,
     Heartbeat,
@@ -133,41 +151,48 @@ StreamEvent = BatchDelivery | Heartbeat | StreamFailure | Packet
 StreamRecord = tuple[BatchEnvelope, bytes] | Checkpoint | Heartbeat | StreamFailure | Packet
 
 
-def encode_header(codec: Codec, schema_version: int = SCHEMA_VERSION) -> bytes:
+def _get_envelope_fields(schema: list[dict[str, Any]]) -> list[dict[str, Any]]:
+    fields: list[dict[str, Any]] = schema[_BATCH_BRANCH]["fields"][0]["type"]["fields"]
+    return fields
+
+
+def _parse_fields(fields: list[dict[str, Any]]) -> Any:
+    return fastavro.parse_schema({"type": "record", "name": "Fields", "fields": fields})
+
+
+def _write_value(parsed_schema: Any, value: object) -> bytes:
     output = io.BytesIO()
+    fastavro.schemaless_writer(output, parsed_schema, msgspec.to_builtins(value, builtin_types=[bytes]))
+    return output.getvalue()
+
+
+def encode_header(codec: Codec, schema: StreamSchema = LATEST_SCHEMA) -> bytes:
     metadata = {
-        "avro.schema": msgspec.json.encode(define_stream_schema(schema_version)),
+        "avro.schema": msgspec.json.encode(define_stream_schema(schema)),
         "avro.codec": codec.encode(),
-        _VERSION_KEY: b"%d" % schema_version,
+        _VERSION_KEY: b"%d" % schema.alert_version,
     }
-    fastavro.schemaless_writer(output, _METADATA_SCHEMA, metadata)
-    return _MAGIC + output.getvalue() + SYNC_MARKER
+    return _MAGIC + _write_value(_METADATA_SCHEMA, metadata) + SYNC_MARKER
 
 
-def _decode_schema_version(header: bytes) -> int:
-    try:
-        metadata = fastavro.schemaless_reader(io.BytesIO(header[len(_MAGIC) :]), _METADATA_SCHEMA, None)
-        assert isinstance(metadata, dict)
-        schema_version = int(metadata.get(_VERSION_KEY, LEGACY_SCHEMA_VERSION))
-    except (EOFError, IndexError, ValueError) as error:
-        raise ProtocolError(f"undecodable Avro header: size={len(header)}: {error}") from error
-    if schema_version not in SCHEMA_VERSIONS:
-        raise ProtocolError(f"unsupported stream: {schema_version=} latest_version={SCHEMA_VERSION}")
-    return schema_version
+@functools.cache
+def _parse_event_schema(branch: int, schema: StreamSchema) -> Any:
+    return fastavro.parse_schema(define_stream_schema(schema)[branch])
 
 
-def _encode_branch(branch: int, value: msgspec.Struct, schema_version: int) -> bytes:
-    output = io.BytesIO()
-    fastavro.schemaless_writer(
-        output, _parse_branch_schema(branch, schema_version), msgspec.to_builtins(value)
-    )
-    return encode_long(branch) + output.getvalue()
+@functools.cache
+def _parse_envelope_parts(schema: StreamSchema) -> tuple[Any, Any]:
+    """Return the schemas of the fields before and after `matches`."""
+    fields = _get_envelope_fields(define_stream_schema(schema))
+    index = [field["name"] for field in fields].index("matches")
+    return _parse_fields(fields[:index]), _parse_fields(fields[index + 1 :])
 
 
 def encode_event(
-    event: Checkpoint | Heartbeat | StreamFailure, codec: Codec, schema_version: int = SCHEMA_VERSION
+    event: Checkpoint | Heartbeat | StreamFailure, codec: Codec, schema: StreamSchema = LATEST_SCHEMA
 ) -> bytes:
-    return encode_block(_encode_branch(_EVENT_TYPES.index(type(event)), event, schema_version), codec)
+    branch = _EVENT_TYPES.index(type(event))
+    return encode_block(encode_long(branch) + _write_value(_parse_event_schema(branch, schema), event), codec)
 
 
 def encode_packet(alert_record: bytes, cutouts: Iterable[bytes | None], codec: Codec) -> bytes:
@@ -176,11 +201,9 @@ def encode_packet(alert_record: bytes, cutouts: Iterable[bytes | None], codec: C
     return encode_block(b"".join(fields), codec, deflate_level=0)
 
 
-def encode_batch(
-    envelope: BatchEnvelope, records: bytes, codec: Codec, schema_version: int = SCHEMA_VERSION
-) -> bytes:
+def encode_batch(envelope: BatchEnvelope, records: bytes, codec: Codec) -> bytes:
     """Return the block of a Batch whose alerts are the concatenated Avro `records`."""
-    return encode_block(encode_batch_record(envelope, records, schema_version), codec)
+    return encode_block(encode_batch_record(envelope, records, LATEST_SCHEMA), codec)
 
 
 def encode_matches(matches: Sequence[WatchlistMatch]) -> bytes:
@@ -192,63 +215,84 @@ def encode_matches(matches: Sequence[WatchlistMatch]) -> bytes:
 
 
 def encode_batch_record(
-    envelope: BatchEnvelope, records: bytes, schema_version: int, match_blocks: Sequence[bytes] | None = None
+    envelope: BatchEnvelope, records: bytes, schema: StreamSchema, match_blocks: Sequence[bytes] | None = None
 ) -> bytes:
-    """`match_blocks`, from `encode_matches`, replace `envelope.matches`, which is the last field and null."""
-    parts = [_encode_branch(_BATCH_BRANCH, envelope, schema_version)]
-    if match_blocks is not None and schema_version > LEGACY_SCHEMA_VERSION:
-        parts = [parts[0].removesuffix(encode_long(0)), encode_long(1), *match_blocks, encode_long(0)]
+    """`match_blocks`, from `encode_matches`, replace `envelope.matches`."""
+    head, tail = (_write_value(part, envelope) for part in _parse_envelope_parts(schema))
+    matches = [_NULL] if match_blocks is None else [encode_long(1), *match_blocks, _ARRAY_END]
     count = encode_long(envelope.alert_count) if records else b""
-    return b"".join((*parts, count, records, encode_long(0)))
+    return b"".join((encode_long(_BATCH_BRANCH), head, *matches, tail, count, records, _ARRAY_END))
 
 
-def _decode_record(data: bytes, schema_version: int) -> StreamRecord:
-    branch, offset = decode_long(data, 0)
-    source = io.BytesIO(data)
-    source.seek(offset)
-    fields = fastavro.schemaless_reader(source, _parse_branch_schema(branch, schema_version), None)
-    if branch != _BATCH_BRANCH:
-        has_extras = _EVENT_TYPES[branch] is Packet and schema_version == EXTRAS_SCHEMA_VERSION
-        event: StreamRecord = msgspec.convert(fields, ExtendedPacket if has_extras else _EVENT_TYPES[branch])
-        return event
-    envelope = msgspec.convert(fields, BatchEnvelope)
-    alert_count, offset = decode_long(data, source.tell())
-    records = data[offset:-1]
-    digest = blake3(records).hexdigest()
-    if (digest, alert_count) != (envelope.alerts_digest, envelope.alert_count):
-        raise CorruptDataError(
-            f"alerts digest mismatch: image_id={envelope.image_id} alert_count={alert_count} "
-            f"expected={envelope.alerts_digest} actual={digest}"
-        )
-    return envelope, records
+class BlockDecoder:
+    """Decodes by the schema in a stream's header, and ignores the fields that a later version appends."""
+
+    def __init__(self, header: bytes) -> None:
+        try:
+            metadata: Any = fastavro.schemaless_reader(
+                io.BytesIO(header[len(_MAGIC) :]), _METADATA_SCHEMA, None
+            )
+            self.alert_version = int(metadata[_VERSION_KEY])
+            schema = msgspec.json.decode(metadata["avro.schema"])
+            self._schemas = [*map(fastavro.parse_schema, schema[:_BATCH_BRANCH])]
+            self._schemas.append(_parse_fields(_get_envelope_fields(schema)))
+        except (EOFError, LookupError, TypeError, ValueError, SchemaParseException) as error:
+            raise ProtocolError(f"undecodable Avro header: size={len(header)}: {error!r}") from error
+        if self.alert_version not in SCHEMA_VERSIONS:
+            raise ProtocolError(f"unsupported stream: schema_version={self.alert_version}")
+
+    def decode_block(self, body: bytes) -> StreamRecord:
+        """Decode a Zstandard block. Raises CorruptDataError if it is damaged."""
+        try:
+            if not 0 <= (size := zstandard.frame_content_size(body)) <= MAX_BLOCK_BYTES:
+                raise ProtocolError(f"invalid decompressed block size: size={size} limit={MAX_BLOCK_BYTES}")
+            return self._decode_record(zstandard.decompress(body))
+        except (zstandard.ZstdError, msgspec.ValidationError, EOFError, IndexError, ValueError) as error:
+            raise CorruptDataError(f"undecodable stream block: size={len(body)}: {error}") from error
+
+    def _decode_record(self, data: bytes) -> StreamRecord:
+        branch, offset = decode_long(data, 0)
+        source = io.BytesIO(data)
+        source.seek(offset)
+        fields = fastavro.schemaless_reader(source, self._schemas[branch], None)
+        if branch != _BATCH_BRANCH:
+            has_extras = _EVENT_TYPES[branch] is Packet and self.alert_version == EXTRAS_SCHEMA_VERSION
+            event: StreamRecord = msgspec.convert(
+                fields, ExtendedPacket if has_extras else _EVENT_TYPES[branch]
+            )
+            return event
+        envelope = msgspec.convert(fields, BatchEnvelope)
+        alert_count, offset = decode_long(data, source.tell())
+        records = data[offset:-1]
+        digest = blake3(records).hexdigest()
+        if (digest, alert_count) != (envelope.alerts_digest, envelope.alert_count):
+            raise CorruptDataError(
+                f"alerts digest mismatch: image_id={envelope.image_id} alert_count={alert_count} "
+                f"expected={envelope.alerts_digest} actual={digest}"
+            )
+        return envelope, records
 
 
-def decode_block(body: bytes, schema_version: int) -> StreamRecord:
-    """Decode a Zstandard block. Raises CorruptDataError if it is damaged."""
-    try:
-        if not 0 <= (size := zstandard.frame_content_size(body)) <= MAX_BLOCK_BYTES:
-            raise ProtocolError(f"invalid decompressed block size: size={size} limit={MAX_BLOCK_BYTES}")
-        return _decode_record(zstandard.decompress(body), schema_version)
-    except (zstandard.ZstdError, msgspec.ValidationError, EOFError, IndexError, ValueError) as error:
-        raise CorruptDataError(f"undecodable stream block: size={len(body)}: {error}") from error
+_get_block_decoder = functools.lru_cache(maxsize=8)(BlockDecoder)
 
 
 class StreamDecoder:
     """Turns the body of one response to a request with BINARY_QUERY into verified events."""
 
-    def __init__(self, decode: Callable[[bytes, int], StreamRecord] = decode_block) -> None:
-        """A process with many streams can pass a caching wrapper of `decode_block` as `decode`."""
+    def __init__(
+        self, decode: Callable[[BlockDecoder, bytes], StreamRecord] = BlockDecoder.decode_block
+    ) -> None:
+        """A process with many streams can pass a caching wrapper of the default as `decode`."""
         self._decode_block = decode
         self._splitter = BlockSplitter()
-        self._schema_version = 0
         self._batch: tuple[BatchEnvelope, bytes] | None = None
 
     def decode_events(self, data: bytes) -> list[StreamEvent]:
         """Return the events that `data` completes. After ProtocolError or CorruptDataError, reconnect."""
         events: list[StreamEvent] = []
         for block in self._splitter.split_blocks(data):
-            self._schema_version = self._schema_version or _decode_schema_version(self._splitter.header)
-            record = self._decode_block(block, self._schema_version)
+            decoder = _get_block_decoder(self._splitter.header)
+            record = self._decode_block(decoder, block)
             if isinstance(record, Checkpoint) and self._batch is not None:
                 events.append(
                     BatchDelivery(
@@ -256,7 +300,7 @@ class StreamDecoder:
                         record.cursor,
                         record.pending_count,
                         record.deadline_monotonic,
-                        self._schema_version,
+                        decoder.alert_version,
                     )
                 )
                 self._batch = None

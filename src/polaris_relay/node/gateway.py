@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import socket
 import time
+from pathlib import Path
 
 import msgspec
 
 from polaris_relay.custody.senders import filter_senders
 from polaris_relay.gateway.backend import GatewayBackend
+from polaris_relay.gateway.sky_selections.files import MemoryDirectory
 from polaris_relay.gateway.state import GatewayState
 from polaris_relay.model.config import ClusterConfig, NodeConfig
 from polaris_relay.node.gateway_fork_server import ForkServer
@@ -31,6 +33,7 @@ async def run_gateway(config: ClusterConfig, node_name: str) -> None:
     node = config.nodes[node_name]
     async with contextlib.AsyncExitStack() as stack:
         _create_listener(node, reuse_port=False).close()  # Fails if another gateway has the port.
+        stack.callback(MemoryDirectory(Path(node.data_directory)).delete_files)
         fork_server = ForkServer(config, node_name)
         stack.push_async_callback(fork_server.close)
         supervisors = [

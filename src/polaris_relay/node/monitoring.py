@@ -7,6 +7,8 @@ from aiohttp import web
 
 from polaris_relay.health.problems import HealthProblem
 from polaris_relay.model.api import NodeStatus, SiteStatus
+from polaris_relay.model.credentials import get_peer_identity
+from polaris_relay.model.errors import ProtocolError
 from polaris_relay.node.metrics import render_metrics
 from polaris_relay.transport.channel_table import ChannelStatus
 
@@ -38,8 +40,12 @@ def add_monitoring_routes(
         return web.json_response({"status": "ready"})
 
     async def handle_metrics(request: web.Request) -> web.Response:
-        if not request.get_extra_info("peercert"):
-            return web.json_response({"error": "/metrics requires a client certificate"}, status=403)
+        try:
+            get_peer_identity(request.get_extra_info("peercert"))
+        except ProtocolError as error:
+            return web.json_response(
+                {"error": f"/metrics requires a client certificate: {error}"}, status=403
+            )
         status = await collect()
         return web.Response(
             body=render_metrics(status, list_channels(), find_problems(status)),

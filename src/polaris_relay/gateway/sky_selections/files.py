@@ -9,12 +9,15 @@ Invariants:
 """
 
 import contextlib
+import errno
 import fcntl
 import mmap
 import os
 import secrets
 import shutil
-from collections.abc import Iterable
+import stat
+import tempfile
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from blake3 import blake3
@@ -29,6 +32,7 @@ MIN_CHARGED_BYTES = 256 * 1024
 _MAX_DISK_SHARE = 0.1
 _SWEEP_INTERVAL_BYTES = 64 * 1024**2
 """A worker checks the total of all tokens each time it has stored this much."""
+_RAM_DISK_PATH = Path("/dev/shm")
 _FORMAT = b"polaris-relay sky selection v1"
 _LENGTH_BYTES = 8
 _CHECKSUM_BYTES = 32
@@ -42,21 +46,32 @@ class PartialFile:
         self.path = directory / f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}"
         self.size_bytes = 0
         self._checksum = blake3(_FORMAT)
-        self._stream = self.path.open("xb")
+        self._segment_sizes: list[int] = []
+        self._stream = self.path.open("xb+", buffering=0)
         fcntl.flock(self._stream, fcntl.LOCK_SH)
 
     def append_segment(self, segment: bytes) -> None:
-        for data in (len(segment).to_bytes(_LENGTH_BYTES), segment):
-            self._checksum.update(data)
-            self.size_bytes += self._stream.write(data)
+        """After an error, `copy_segments` still has the earlier segments."""
+        self._write_bytes(data := len(segment).to_bytes(_LENGTH_BYTES) + segment)
+        self._checksum.update(data)
+        self.size_bytes += len(data)
+        self._segment_sizes.append(len(segment))
+
+    def copy_segments(self, destination: "PartialFile") -> None:
+        self._stream.seek(0)
+        for size in self._segment_sizes:
+            destination.append_segment(self._stream.read(_LENGTH_BYTES + size)[_LENGTH_BYTES:])
 
     def write_checksum(self, name: str) -> None:
-        self._stream.write(self._checksum.update(name.encode()).digest())
-        self._stream.flush()
+        self._write_bytes(self._checksum.update(name.encode()).digest())
 
     def close(self) -> None:
-        self.path.unlink(missing_ok=True)
-        self._stream.close()
+        with self._stream, contextlib.suppress(OSError):
+            self.path.unlink()
+
+    def _write_bytes(self, data: bytes) -> None:
+        while data:
+            data = data[self._stream.write(data) :]
 
 
 class SelectionDirectory:
@@ -110,6 +125,70 @@ class SelectionDirectory:
             segments.append(data[_LENGTH_BYTES:stop])
             data = data[stop:]
         return segments
+
+
+class MemoryDirectory(SelectionDirectory):
+    """A directory on the host's RAM disk, for the time in which the gateway's own disk takes no file."""
+
+    def __init__(self, data_directory: Path) -> None:
+        parent = _RAM_DISK_PATH if _RAM_DISK_PATH.is_dir() else Path(tempfile.gettempdir())
+        super().__init__(parent / f"polaris-selections-{blake3(bytes(data_directory)).hexdigest(8)}")
+
+    def create_file(self, claims: TokenClaims) -> PartialFile:
+        self._path.mkdir(0o700, exist_ok=True)
+        if not self._is_private():
+            raise PermissionError(errno.EACCES, "the directory is not private", str(self._path))
+        return super().create_file(claims)
+
+    def map_segments(self, claims: TokenClaims, name: str) -> list[memoryview] | None:
+        return super().map_segments(claims, name) if self._is_private() else None
+
+    def delete_files(self) -> None:
+        shutil.rmtree(self._path, ignore_errors=True)
+
+    def _is_private(self) -> bool:
+        """Every user can create a name in the parent directory."""
+        try:
+            status = self._path.lstat()
+        except FileNotFoundError:
+            return False
+        return (status.st_uid, status.st_mode & ~stat.S_ISGID) == (os.geteuid(), stat.S_IFDIR | 0o700)
+
+
+class SelectionWriter:
+    """Writes to `directory`, and continues in `fallback` after the first error there."""
+
+    def __init__(
+        self, claims: TokenClaims, directory: SelectionDirectory, fallback: SelectionDirectory
+    ) -> None:
+        self._claims = claims
+        self._directory = directory
+        self._fallback = fallback
+        self._file: PartialFile | None = None
+
+    def append_segment(self, segment: bytes) -> None:
+        self._write_file(lambda file: file.append_segment(segment))
+
+    def commit_file(self, name: str) -> None:
+        self._write_file(lambda file: self._directory.commit_file(self._claims, file, name))
+
+    def close(self) -> None:
+        if self._file is not None:
+            self._file.close()
+
+    def _write_file(self, write: Callable[[PartialFile], None]) -> None:
+        try:
+            self._file = self._file or self._directory.create_file(self._claims)
+            write(self._file)
+        except (OSError, StorageFullError):
+            if self._directory is self._fallback:
+                raise
+            previous_file, self._directory = self._file, self._fallback
+            self._file = self._directory.create_file(self._claims)
+            if previous_file is not None:
+                with contextlib.closing(previous_file):
+                    previous_file.copy_segments(self._file)
+            write(self._file)
 
 
 def _evict_files(paths: Iterable[Path], capacity_bytes: int) -> bool:

@@ -2,6 +2,7 @@
 
 Invariants:
 - A token can use only the selections that it has uploaded.
+- An upload that the disk does not take goes to the RAM disk, so a full disk refuses no subscriber.
 - All work is charged to the token. Decoding runs in the scheduler's slices, and disk access in threads.
 - A token has one upload and one opening in progress in a worker, and an upload holds one segment in memory.
 """
@@ -22,7 +23,7 @@ from blake3 import blake3
 
 from polaris_relay.gateway.limits import check_queue_length
 from polaris_relay.gateway.scheduler import Account, WorkScheduler
-from polaris_relay.gateway.sky_selections.files import PartialFile, SelectionDirectory
+from polaris_relay.gateway.sky_selections.files import MemoryDirectory, SelectionDirectory, SelectionWriter
 from polaris_relay.gateway.sky_selections.segments import RegionSegment, WatchlistSegment, encode_segment
 from polaris_relay.model.durable import convert_os_error
 from polaris_relay.model.errors import InvalidInputError, MissingSelectionError, RetryableError
@@ -48,8 +49,9 @@ class OpenSelection:
 
 
 class SelectionStore:
-    def __init__(self, directory: Path, scheduler: WorkScheduler) -> None:
-        self._directory = SelectionDirectory(directory)
+    def __init__(self, data_directory: Path, scheduler: WorkScheduler) -> None:
+        self._disk = SelectionDirectory(data_directory / "sky-selections")
+        self._memory = MemoryDirectory(data_directory)
         self._scheduler = scheduler
         self._selections: WeakValueDictionary[tuple[str, str], OpenSelection] = WeakValueDictionary()
         self._locks: defaultdict[Account, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -65,7 +67,7 @@ class SelectionStore:
         async with self._acquire_account(claims, is_bulk=False) as account:
             if (selection := self._selections.get((claims.token_id, name))) is not None:
                 return selection
-            segments = await _run_in_thread(account, partial(self._directory.map_segments, claims, name))
+            segments = await _run_in_thread(account, partial(self._map_segments, claims, name))
             if segments is None:
                 raise MissingSelectionError(
                     f"this gateway lacks {kind} {digest}: upload it with POST {kind.upload_path}"
@@ -78,14 +80,19 @@ class SelectionStore:
         self, claims: TokenClaims, kind: SelectionKind, body: StreamReader
     ) -> UploadReply:
         async with self._acquire_account(claims, is_bulk=True) as account:
-            file = await _run_in_thread(account, partial(self._directory.create_file, claims))
+            writer = SelectionWriter(claims, self._disk, self._memory)
             try:
-                reply = await _write_segments(kind, body, file, account)
-                name = f"{reply.digest}.{kind}"
-                await _run_in_thread(account, partial(self._directory.commit_file, claims, file, name))
+                reply = await _write_segments(kind, body, writer, account)
+                await _run_in_thread(account, partial(writer.commit_file, f"{reply.digest}.{kind}"))
             finally:
-                await asyncio.shield(asyncio.to_thread(_close_file, file))
+                await asyncio.shield(asyncio.to_thread(writer.close))
         return reply
+
+    def _map_segments(self, claims: TokenClaims, name: str) -> list[memoryview] | None:
+        with contextlib.suppress(OSError):
+            if segments := self._disk.map_segments(claims, name):
+                return segments
+        return self._memory.map_segments(claims, name)
 
     @contextlib.asynccontextmanager
     async def _acquire_account(self, claims: TokenClaims, *, is_bulk: bool) -> AsyncIterator[Account]:
@@ -97,11 +104,6 @@ class SelectionStore:
                 yield account
         finally:
             self._waiting_counts[account] -= 1
-
-
-def _close_file(file: PartialFile) -> None:
-    with contextlib.suppress(OSError):  # Only the file of a failed upload has bytes left to flush.
-        file.close()
 
 
 async def _run_in_thread(account: Account, function: Callable[[], T]) -> T:
@@ -136,7 +138,7 @@ async def _read_chunk(body: StreamReader) -> bytes:
 
 
 async def _write_segments(
-    kind: SelectionKind, body: StreamReader, file: PartialFile, account: Account
+    kind: SelectionKind, body: StreamReader, file: SelectionWriter, account: Account
 ) -> UploadReply:
     digest, remainder = blake3(), b""
     lines: list[bytes] = []

@@ -45,7 +45,8 @@ class LoadFilter(msgspec.Struct, frozen=True):
         values = (
             np.abs(columns["psfFlux"]) / columns["psfFluxErr"] if self.kind == "ratio" else columns["snr"]
         )
-        is_inside = (self.values[0] <= values) & (values <= self.values[1])
+        low, high = self.values if self.kind == "ratio" else np.array(self.values, np.float32)  # As `snr` is.
+        is_inside: NDArray[np.bool_] = (low <= values) & (values <= high)
         return is_inside & (columns["psfFlux"] >= 0) if self.kind == "polarity" else is_inside
 
 

@@ -25,7 +25,7 @@ from polaris_relay.client.tls_sessions import TlsContexts
 from polaris_relay.model.alerts import Packet
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.stream import BINARY_QUERY, BatchDelivery
-from polaris_relay.model.stream_codec import StreamDecoder, StreamRecord, decode_block
+from polaris_relay.model.stream_codec import BlockDecoder, StreamDecoder, StreamRecord
 from polaris_relay.runtime.host import raise_open_file_limit
 from polaris_relay.runtime.rpc import RpcChannel
 from polaris_relay.runtime.tasks import TaskSet
@@ -105,11 +105,11 @@ class LoadWorker:
     async def get_logs(self) -> list[SubscriberLog]:
         return self._logs
 
-    def _decode_block(self, body: bytes, schema_version: int) -> StreamRecord:
+    def _decode_block(self, decoder: BlockDecoder, body: bytes) -> StreamRecord:
         key = len(body), body[-16:]  # A Zstandard frame ends with the checksum of its content.
         entry = self._blocks.get(key)
         if entry is None or entry[0] != body:
-            entry = self._blocks[key] = body, decode_block(body, schema_version)
+            entry = self._blocks[key] = body, decoder.decode_block(body)
         return entry[1]
 
     async def _run_subscriber(self, gateways: GatewayPool, stream: EventStream, log: SubscriberLog) -> None:
