@@ -139,6 +139,7 @@ class SimulatedCamera:
                 ],
                 camera_id=self._scheduler.rng.randbytes(8).hex(),
                 is_single_host=submission.is_single_host,
+                total_bytes=sum(file.size for file in submission.files.values()),
                 adds_files=submission.adds_files,
             )
         return replace(submission.declaration, token=submission.token)
