@@ -166,10 +166,11 @@ class SimulatedCamera:
     def _start_uploads(self, plan: UploadPlan, submission: Submission) -> None:
         for upload in (upload for upload in plan.uploads if upload.is_needed):
             submission.is_finished = False
-            relay = next(
-                (self._relays[name] for name in upload.relays if self._relays[name].is_responsive), None
-            )
+            file = submission.files[upload.name]
+            relays = [self._relays[name] for name in upload.relays if self._relays[name].is_responsive]
+            # Like the client, it passes a full relay over for the next.
+            relay = min(relays, key=lambda relay: not relay.has_space(file), default=None)
             if relay is not None and upload.name not in submission.stalled_names | self.stalled_names:
                 upload_s = self._scheduler.rng.uniform(0, _MAX_UPLOAD_S)
-                file, ticket = submission.files[upload.name], decode_ticket(upload.ticket)
+                ticket = decode_ticket(upload.ticket)
                 self._scheduler.call_later(upload_s, relay.create_callback(relay.store_upload), file, ticket)

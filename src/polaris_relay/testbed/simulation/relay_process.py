@@ -57,6 +57,9 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
         self.disk.corrupt_files.add(file)
         self._checker.record_destruction(self.name, file)
 
+    def has_space(self, file: FileKey) -> bool:
+        return file in self.disk.blocks or file.size <= self._store.free_bytes
+
     def store_upload(self, file: FileKey, ticket: Ticket) -> None:
         now = self._scheduler.now
         if self._store.write_blocks(file, file.all_blocks, Urgency.FRESH):
