@@ -72,3 +72,9 @@ def test_grant_ends_only_if_its_camera_leaves_free_space_unused(summit, free_byt
     assert summit.list_granted([0, 1], free_bytes) == [0]
     assert summit.list_granted([1], free_bytes, now=REQUEST_TIMEOUT_S) == []
     assert summit.list_granted([0, 1], free_bytes, now=REQUEST_TIMEOUT_S + 1) == expected
+
+
+def test_image_whose_files_fit_no_relay_does_not_block_smaller_ones(summit):
+    assert summit.list_granted([0], 5000, total_bytes=10**12) + summit.list_granted([1], 5000) == [0]
+    assert summit.list_granted([1], 5000, now=REQUEST_TIMEOUT_S) == []
+    assert summit.list_granted([1], 5000, now=REQUEST_TIMEOUT_S + 1) == [1]

@@ -63,11 +63,11 @@ class SpaceGrants:
         self._entries: dict[ObjectKey, _Entry] = {}
         self._recent_writes: deque[tuple[float, float]] = deque()
         """The time and the size in bytes of the uploads of the last REPORT_DELAY_S."""
-        self._file_bytes = 0.0
+        self.file_bytes = 0.0
         """The latest known mean size of a file. It applies to a request without `total_bytes`."""
 
     def record_file_size(self, file_bytes: float) -> None:
-        self._file_bytes = file_bytes
+        self.file_bytes = file_bytes
 
     def request_grant(self, request: SpaceRequest, relay_free_bytes: Collection[int], now: float) -> None:
         """Return if the object may upload its missing files. Raises StorageFullError if it must wait."""
@@ -77,10 +77,10 @@ class SpaceGrants:
         self._update_entries(max(relay_free_bytes, default=math.inf), now)
         if request.total_bytes is not None:
             self.record_file_size(request.total_bytes / request.file_count)
-        entry = self._entries.setdefault(key, _Entry(request, self._file_bytes, now))
+        entry = self._entries.setdefault(key, _Entry(request, self.file_bytes, now))
         if entry.is_granted:
             return
-        entry.request, entry.file_bytes, entry.activity_time = request, self._file_bytes, now
+        entry.request, entry.file_bytes, entry.activity_time = request, self.file_bytes, now
         order = entry.queue_order
         preceding = [other for other in self._entries.values() if other.queue_order < order]
         reserved_bytes = sum(other.missing_bytes for other in preceding)
@@ -97,21 +97,23 @@ class SpaceGrants:
     def _update_entries(self, max_free_bytes: float, now: float) -> None:
         while self._recent_writes and self._recent_writes[0][0] < now - REPORT_DELAY_S:
             self._recent_writes.popleft()
+        is_full = all(max_free_bytes < entry.file_bytes for entry in self._entries.values())
         for key, entry in list(self._entries.items()):
             if entry.is_granted:
-                self._update_grant(entry, max_free_bytes, now)
+                self._update_grant(entry, max_free_bytes, now, is_full=is_full)
             if not entry.request.missing_count or (
                 not entry.is_granted and now > entry.activity_time + REQUEST_TIMEOUT_S
             ):
                 del self._entries[key]
 
-    def _update_grant(self, entry: _Entry, max_free_bytes: float, now: float) -> None:
+    def _update_grant(self, entry: _Entry, max_free_bytes: float, now: float, *, is_full: bool) -> None:
         request = entry.request
+        upload_s = entry.file_bytes / _MIN_UPLOAD_BYTES_PER_S if entry.file_bytes <= max_free_bytes else 0.0
         missing_count = self._count_missing_files(request.object_key)
         if missing_count < request.missing_count:
             self._recent_writes.append((now, (request.missing_count - missing_count) * entry.file_bytes))
             request.missing_count, entry.activity_time = missing_count, now
-        elif max_free_bytes < entry.file_bytes:
+        elif is_full:
             entry.activity_time = now
-        elif now > entry.activity_time + REQUEST_TIMEOUT_S + entry.file_bytes / _MIN_UPLOAD_BYTES_PER_S:
+        elif now > entry.activity_time + REQUEST_TIMEOUT_S + upload_s:
             entry.is_granted, entry.expiry_time, entry.activity_time = False, now, now
