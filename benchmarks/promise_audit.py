@@ -99,6 +99,12 @@ def main() -> None:
         default=[],
         help="phases to run after the random faults, in this order",
     )
+    parser.add_argument(
+        "--loss-after-death",
+        dest="allows_loss_after_death",
+        action="store_true",
+        help="let ledgers lose their disks also after a host has died",
+    )
     arguments = vars(parser.parse_args())
     if arguments["standin_interval"] < 1:
         parser.error(f"--standin-interval must be at least 1, got {arguments['standin_interval']}")

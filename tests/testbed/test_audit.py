@@ -183,7 +183,8 @@ def test_workload_disturbs_every_method_and_has_a_new_field_in_the_outage():
         *itertools.product(IngestMethod, disturbances)
     }
     assert {plan.disturbance for plan in plan_images(1, 200, 1.0, 100)} == set(Disturbance) - {
-        Disturbance.SUBSETS
+        Disturbance.LATE_FILE,
+        Disturbance.SUBSETS,
     }
     start_s, duration_s = get_outage_period(100)
     named_indexes = [index for index, plan in enumerate(plans) if plan.reference_id]

@@ -261,6 +261,7 @@ class Cameras:
         name = "watcher" if plan.disturbance is Disturbance.NONE else f"watcher-{image_id}"
         directory = self._get_watched_directory(name) / image_id
         late_count = len(paths) * _LATE_HOST_COUNTS.get(plan.disturbance, 0) // _HOST_COUNT
+        late_count += plan.disturbance is Disturbance.LATE_FILE
         await asyncio.to_thread(_write_files, paths[late_count:], directory)
 
         async def write_late_files() -> None:

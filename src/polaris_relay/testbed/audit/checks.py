@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterator
 from msgspec.structs import replace
 
 from polaris_relay.model.batch import DetectorStatus
-from polaris_relay.model.config import Settings
 from polaris_relay.testbed.audit.paths import compute_uptime_s
 from polaris_relay.testbed.audit.record import AuditRecord, BatchRecord
 from polaris_relay.testbed.audit.schedule import FaultKind
@@ -15,9 +14,11 @@ from polaris_relay.testbed.audit.workload import Disturbance
 from polaris_relay.testbed.scenario import checker
 from polaris_relay.testbed.scenario.record import ImageRecord, RunRecord
 
+DEADLINE_S = 60.0
+"""The limit of P4. No setting or default of the product changes it."""
 _DATABASE_FAULTS = (FaultKind.CORRUPT_CATALOG, FaultKind.DELETED_CATALOG, FaultKind.CORRUPT_VOTES)
 _DISK_LOSSES = (FaultKind.EMPTY_DISK, FaultKind.ROLLED_BACK_DISK, FaultKind.HOST_DEATH)
-_MINORITY_DISTURBANCES = (Disturbance.STRAGGLER, Disturbance.DEAD_READOUT_HOST)
+_MINORITY_DISTURBANCES = (Disturbance.STRAGGLER, Disturbance.LATE_FILE, Disturbance.DEAD_READOUT_HOST)
 """Most files are on time, so the image's own batch must be too."""
 
 
@@ -110,9 +111,9 @@ def compute_delays_s(record: AuditRecord) -> dict[str, float]:
 
 
 def check_deadline(record: AuditRecord) -> Iterator[str]:
-    """P4, with the default deadline. The run's shorter `deadline_s` only exercises the late flag."""
+    """P4. The run's shorter `deadline_s` only exercises the late flag."""
     delays_s = compute_delays_s(record)
-    late_ids = [image_id for image_id, delay_s in delays_s.items() if delay_s > Settings().deadline_s]
+    late_ids = [image_id for image_id, delay_s in delays_s.items() if delay_s > DEADLINE_S]
     if len(delays_s) - len(late_ids) < checker.MIN_ON_TIME_SHARE * len(delays_s):
         yield from (f"{image_id} waited {delays_s[image_id]:.0f} s with a path up" for image_id in late_ids)
 

@@ -3,7 +3,7 @@
 Invariants:
 - The state of a node or link follows from the set of active faults, so the end of one never undoes another.
 - A disk loss starts only when the site of the previous one has recovered, as the fault model requires.
-- A host's death is a disk loss that may never end, so no ledger loses its disk after it.
+- No ledger loses its disk after a host's death, unless `allows_loss_after_death` is set.
 """
 
 import asyncio
@@ -47,6 +47,7 @@ class FaultInjector:
         clock: RunClock,
         on_progress: Callable[[str], None],
     ) -> None:
+        self.allows_loss_after_death = False
         self._cluster = cluster
         self._config = cluster.config
         self._hosts = hosts
@@ -127,7 +128,8 @@ class FaultInjector:
 
     def _may_lose_disk(self, node_name: str) -> bool:
         is_ledger = self._config.nodes[node_name].role is NodeRole.LEDGER
-        return node_name not in self._inspector.dead_nodes and not (is_ledger and self._has_host_died)
+        is_spared = is_ledger and self._has_host_died and not self.allows_loss_after_death
+        return node_name not in self._inspector.dead_nodes and not is_spared
 
     async def _replace_host(self, fault: Fault) -> None:
         await asyncio.sleep(fault.duration_s)

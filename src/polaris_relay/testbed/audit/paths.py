@@ -5,7 +5,6 @@ from collections.abc import Collection
 
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.testbed.scenario.record import PathChange
-from polaris_relay.transport.routing import find_tree_path
 
 
 def list_sites_with_path(
@@ -33,12 +32,14 @@ def list_sites_with_path(
         if config.links[name].role == "relay"
         and all(count_nodes(site, NodeRole.RELAY) for site in config.links[name].sites)
     ]
+    reachable_sites = {"summit"}
+    for link in [config.links[name] for name in live_links] * len(config.sites):
+        if reachable_sites.intersection(link.sites):
+            reachable_sites.update(link.sites)
     return [
         site
         for site in config.processing_sites
-        if has_majority(site)
-        and count_nodes(site, NodeRole.GATEWAY)
-        and find_tree_path(config, live_links, "summit", site)
+        if has_majority(site) and count_nodes(site, NodeRole.GATEWAY) and site in reachable_sites
     ]
 
 

@@ -35,8 +35,8 @@ _LATE_FILE_DELAY_S = 30.0
 _LEDGER_LOSS_LEAD_S = 4.0
 """Time between the loss of the summit's ledgers and the late files."""
 _SUBSET_OUTAGE_S = 30.0
-_SUMMIT_IMAGE_COUNT = 5
-_BACKLOG_IMAGE_COUNT = 20
+_SUMMIT_IMAGE_COUNT = 4
+_BACKLOG_IMAGE_COUNT = 24
 _BACKLOG_CADENCE_S = 1.0
 _EVICTION_TIME_S = 20.0
 _BACKLOG_OUTAGE_S = 40.0
@@ -183,11 +183,14 @@ class PhaseRunner:
                     await asyncio.sleep(_SUBSET_OUTAGE_S)
 
     async def _submit_renamed_files(self) -> None:
-        """Submit files that only their headers pair with the reference, at once and with late files."""
+        """Submit files that only their headers pair with the reference, at once and with late files.
+
+        The summit's ledgers restart before the late files, so they know only what they have stored.
+        """
         await self._cameras.submit_reference(await asyncio.to_thread(self._workload.add_mosaic_reference), 0)
         cases = (
             *((method, Disturbance.NONE) for method in IngestMethod),
-            (IngestMethod.WATCHER, Disturbance.STRAGGLER),
+            (IngestMethod.WATCHER, Disturbance.LATE_FILE),
             (IngestMethod.SEVERAL_HOSTS, Disturbance.STRAGGLER),
             (IngestMethod.PYTHON, Disturbance.SUBSETS),
         )
@@ -195,11 +198,18 @@ class PhaseRunner:
             await self._add_image(field_index, *case, _LATE_FILE_DELAY_S, is_renamed=True)
             for field_index, case in itertools.product((TINY_FIELD, MOSAIC_FIELD), cases)
         ]
-        await self._submit_images(plans, self._rng.uniform(0.5, 1.5))
+        start_s = self._clock.elapsed_s + _LATE_FILE_DELAY_S - _LEDGER_LOSS_LEAD_S
+        restart = Fault(FaultKind.KILL, start_s, 1.0, 0, tuple(self._config.list_ledgers("summit")))
+        await asyncio.gather(self._submit_images(plans), self._injector.inject_fault(restart))
 
     async def _fill_summit(self) -> None:
-        """Read out four times as many images as the isolated summit has space for, and then reconnect it."""
-        plans = [await self._add_image(MANY_FILES_FIELD) for _ in range(_BACKLOG_IMAGE_COUNT)]
+        """Read out six times as many images as the isolated summit has space for, and then reconnect it.
+
+        Each image has a command of its own, because one Python client uploads its images in order.
+        """
+        plans = [
+            await self._add_image(MANY_FILES_FIELD, IngestMethod.COMMAND) for _ in range(_BACKLOG_IMAGE_COUNT)
+        ]
         originals, relays = self._workload.originals, self._config.list_nodes("summit", NodeRole.RELAY)
         image_bytes = sum(path.stat().st_size for path in originals[plans[0].key])
         references = [key for key in originals if key.kind is ObjectKind.REFERENCE]

@@ -73,6 +73,12 @@ class AuditOptions(NamedTuple):
     """The interpreter of the nodes, the client libraries and the commands."""
     extra_faults: Sequence[ExtraFault] = ()
     """The phases that follow the random faults, in order."""
+    allows_loss_after_death: bool = False
+    """Whether ledgers still lose disks after a host has died, as the fault model allows.
+
+    It changes the faults of a seed, so it is off to keep earlier results comparable. Set it for every new
+    seed. See journal/extra-faults.md.
+    """
 
 
 def _create_cluster_options(options: AuditOptions) -> ClusterOptions:
@@ -146,6 +152,7 @@ class _AuditRun:
         self._injector = FaultInjector(cluster, hosts, operator, *observers, self._report_progress)
 
     async def record_run(self, options: AuditOptions) -> AuditRecord:
+        self._injector.allows_loss_after_death = options.allows_loss_after_death
         async with self._cameras.start_clients(), asyncio.TaskGroup() as tasks:
             observers = [
                 tasks.create_task(self._monitor_paths()),

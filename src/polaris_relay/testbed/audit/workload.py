@@ -59,6 +59,8 @@ class Disturbance(enum.StrEnum):
     """A third of the files never comes, and the camera abandons it."""
     SECOND_CAMERA = enum.auto()
     """Another camera submits other bytes under the same image ID and file names."""
+    LATE_FILE = enum.auto()
+    """One watched file is late."""
     SUBSETS = enum.auto()
     """The camera declares every file and uploads most. Later calls each submit only some of the others."""
 

@@ -134,12 +134,9 @@ class ExtraFaultRunner:
         self._advance_clock(rng.choice((0.5, 2.0, cluster.config.cluster.seal_timeout_s + 5)))
         if has_outage := rng.random() < 0.5:
             self._injector.isolate_sites(["summit"])
-        ledgers = [ledger for ledger in cluster.ledgers.values() if ledger.site == "summit"]
-        if not any(process.is_destroyed for process in cluster.ledgers.values()):
-            for ledger in ledgers:
-                ledger.replace_disk(None)
-                ledger.start_process()
-            self._injector.counts["subset_after_ledger_loss"] += 1
+        for name in cluster.config.list_ledgers("summit"):
+            cluster.ledgers[name].replace_disk(None)
+            cluster.ledgers[name].start_process()
         submission.files[late_name] = late_file
         submission.stalled_names.clear()
         cluster.camera.submit_subset(submission, {late_name}, adds_files=not is_late_file_declared)
