@@ -9,10 +9,16 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.credentials import CredentialRole, create_server_context, get_peer_identity
+from polaris_relay.model.credentials import (
+    CredentialRole,
+    create_server_context,
+    get_peer_generation,
+    get_peer_identity,
+)
 from polaris_relay.model.errors import (
     InvalidInputError,
 )
+from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.runtime.http import create_error_middleware, serve_requests
 
@@ -68,8 +74,17 @@ def create_application() -> web.Application:
 
 
 def serve_application(
-    app: web.Application, config: ClusterConfig, node_name: str
+    app: web.Application, config: ClusterConfig, node_name: str, generations: GenerationTable
 ) -> contextlib.AbstractAsyncContextManager[None]:
+    @web.middleware
+    async def refuse_replaced_nodes(request: web.Request, handler: Handler) -> web.StreamResponse:
+        certificate = request.get_extra_info("peercert")
+        name, generation = get_peer_identity(certificate).name, get_peer_generation(certificate)
+        if not generations.accept_generation(name, generation):
+            raise web.HTTPForbidden(text=f"the certificate has been replaced: {name=} {generation=}")
+        return await handler(request)
+
+    app.middlewares.append(refuse_replaced_nodes)
     node = config.nodes[node_name]
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1, read_bufsize=READ_BUFFER_BYTES)
     return serve_requests(runner, node.listen_host, node.http_port, create_server_context(config, node_name))
