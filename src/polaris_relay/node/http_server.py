@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+from collections.abc import Callable
 from typing import TypeVar
 
 import msgspec
@@ -73,18 +74,24 @@ def create_application() -> web.Application:
     )
 
 
+def refuse_replaced_nodes(app: web.Application, get_generations: Callable[[], GenerationTable]) -> None:
+    """Make `app` answer 403 to the certificate of a node whose host has been replaced."""
+
+    @web.middleware
+    async def check_generation(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if certificate := request.get_extra_info("peercert"):
+            name, generation = get_peer_identity(certificate).name, get_peer_generation(certificate)
+            if not get_generations().accept_generation(name, generation):
+                raise web.HTTPForbidden(text=f"the certificate has been replaced: {name=} {generation=}")
+        return await handler(request)
+
+    app.middlewares.append(check_generation)
+
+
 def serve_application(
     app: web.Application, config: ClusterConfig, node_name: str, generations: GenerationTable
 ) -> contextlib.AbstractAsyncContextManager[None]:
-    @web.middleware
-    async def refuse_replaced_nodes(request: web.Request, handler: Handler) -> web.StreamResponse:
-        certificate = request.get_extra_info("peercert")
-        name, generation = get_peer_identity(certificate).name, get_peer_generation(certificate)
-        if not generations.accept_generation(name, generation):
-            raise web.HTTPForbidden(text=f"the certificate has been replaced: {name=} {generation=}")
-        return await handler(request)
-
-    app.middlewares.append(refuse_replaced_nodes)
+    refuse_replaced_nodes(app, lambda: generations)
     node = config.nodes[node_name]
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1, read_bufsize=READ_BUFFER_BYTES)
     return serve_requests(runner, node.listen_host, node.http_port, create_server_context(config, node_name))
