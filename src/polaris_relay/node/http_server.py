@@ -16,9 +16,7 @@ from polaris_relay.model.credentials import (
     get_peer_generation,
     get_peer_identity,
 )
-from polaris_relay.model.errors import (
-    InvalidInputError,
-)
+from polaris_relay.model.errors import InvalidInputError, ProtocolError
 from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.runtime.http import create_error_middleware, serve_requests
@@ -75,12 +73,15 @@ def create_application() -> web.Application:
 
 
 def refuse_replaced_nodes(app: web.Application, get_generations: Callable[[], GenerationTable]) -> None:
-    """Make `app` answer 403 to the certificate of a node whose host has been replaced."""
+    """Make `app` answer 403 to an expired certificate, and to that of a node whose host has been replaced."""
 
     @web.middleware
     async def check_generation(request: web.Request, handler: Handler) -> web.StreamResponse:
         if certificate := request.get_extra_info("peercert"):
-            name, generation = get_peer_identity(certificate).name, get_peer_generation(certificate)
+            try:
+                name, generation = get_peer_identity(certificate).name, get_peer_generation(certificate)
+            except ProtocolError as error:
+                raise web.HTTPForbidden(text=str(error)) from error
             if not get_generations().accept_generation(name, generation):
                 raise web.HTTPForbidden(text=f"the certificate has been replaced: {name=} {generation=}")
         return await handler(request)
