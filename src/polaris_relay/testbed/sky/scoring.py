@@ -5,7 +5,6 @@ from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.spatial import KDTree
 
 from polaris_relay.model.batch import DETECTION_FIELDS, DetectorResult
 
@@ -28,7 +27,14 @@ def _get_points(records: NDArray[np.void], flux_field: str) -> NDArray[np.float6
 
 
 def _flag_matched(points: NDArray[np.float64], candidates: NDArray[np.float64]) -> list[bool]:
-    return list(KDTree(candidates).query(points)[0] <= _MATCH_RADIUS_PIXELS)
+    """Flag each row of `points` that has a row of `candidates` within the match radius."""
+    candidates = candidates[np.argsort(candidates[:, 0])]
+    starts = np.searchsorted(candidates[:, 0], points[:, 0] - _MATCH_RADIUS_PIXELS, "left")
+    stops = np.searchsorted(candidates[:, 0], points[:, 0] + _MATCH_RADIUS_PIXELS, "right")
+    return [
+        bool((np.linalg.norm(candidates[start:stop] - point, axis=1) <= _MATCH_RADIUS_PIXELS).any())
+        for point, start, stop in zip(points, starts, stops, strict=True)
+    ]
 
 
 def score_results(
