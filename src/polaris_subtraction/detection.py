@@ -21,6 +21,7 @@ from polaris_subtraction.difference import Difference, subtract_images
 from polaris_subtraction.masked_sources import fit_masked_sources
 from polaris_subtraction.matching import Match, Vector
 from polaris_subtraction.peaks import find_peaks
+from polaris_subtraction.profile_check import describe_profile_bias
 from polaris_subtraction.registration import register_and_match
 from polaris_subtraction.registration.transforms import measure_scale
 from polaris_subtraction.reliability import rate_peaks
@@ -215,8 +216,9 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
         warning = f"the reference shows no source, so all {is_change.sum()} sources are reported as changes"
     is_near_limit = ~is_change & (2 * np.abs(scores) > residuals[: len(x)])
     near_peaks = np.array([x, y, scores, threshold * noise])[:, is_near_limit]
+    flux_warning = describe_profile_bias(difference, match, np.array([x, y, scores, noise])[:, is_change])
     if is_change.any() and not _MIN_APERTURE_CORRECTION < aperture_correction < _MAX_APERTURE_CORRECTION:
-        warning = warning or (
+        flux_warning = (
             "psfFlux and magnitude may be wrong: the stars' profile is far from a Gaussian, and "
             f"aperture_correction={aperture_correction:g} is at its limit"
         )
@@ -228,7 +230,7 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     detections = replace(
         _create_detections(difference, match, *columns),
         reliability=reliability,
-        warning=warning,
+        warning="; ".join(filter(None, (warning, flux_warning))) or None,
     )
     # Zero points refer to total fluxes, whose ratio differs from the Gaussian one if the wings differ.
     match = replace(match, flux_scale=match.flux_scale * aperture_correction / reference_correction)

@@ -42,6 +42,8 @@ _MIN_OFFSET_VOTES = 5
 _MAX_POINT_SOURCE_RATIO = 1.6
 """Second moments of a point source over those of the narrowest sources."""
 _MIN_POINT_SOURCE_COUNT = 3
+_STAR_VARIANCE_TOLERANCE = 0.2
+"""Relative difference between the second moments of two stars of one image."""
 
 
 @dataclass(frozen=True)
@@ -74,6 +76,8 @@ class Match:
     """Resolved stars that agree on `flux_scale`."""
     point_source_positions: NDArray[np.float64] | None = None
     """Science (x, y) of the stars that gave `psf_variance`, brightest first."""
+    point_source_count: int = 0
+    """Sources that have the width `psf_variance`, as stars do. At least 1 unless that width is assumed."""
     resampling_transform: Surface | None = None
     """Maps a science point to the reference's stored pixels, if they were resampled."""
 
@@ -155,6 +159,11 @@ def _select_point_sources(after: Stars, before: Stars) -> NDArray[np.bool_]:
     return np.asarray(sizes <= _MAX_POINT_SOURCE_RATIO * narrow_size)
 
 
+def _count_point_sources(stars: Stars, psf_variance: Vector) -> int:
+    is_similar = np.abs(stars[:, VARIANCE] - psf_variance) <= _STAR_VARIANCE_TOLERANCE * psf_variance
+    return max(int(np.count_nonzero(is_similar.all(axis=1))), min(len(stars), 1))
+
+
 def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars) -> Match:
     star_count = int(
         np.count_nonzero(np.minimum(after, before)[:, VARIANCE].min(axis=1) > MIN_RESOLVED_VARIANCE)
@@ -165,16 +174,18 @@ def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars)
     after, before = after[:count], before[:count]
     change = compute_median((after - before).T)
     ratio_error = compute_median(_estimate_ratio_errors(skies, after, before))
+    psf_variance = compute_median(point_sources[:count, VARIANCE].T)
     return Match(
         *skies,
         flux_scale=float(compute_median(after[:, FLUX] / before[:, FLUX])),
         offset=change[POSITION],
-        psf_variance=compute_median(point_sources[:count, VARIANCE].T),
+        psf_variance=psf_variance,
         source_variance=compute_median(after[:, VARIANCE].T),
         excess_variance=change[VARIANCE],
         star_positions=after[:, POSITION],
         flux_scale_error=float(ratio_error / len(after) ** 0.5),
         point_source_positions=point_sources[:, POSITION],
+        point_source_count=_count_point_sources(point_sources, psf_variance),
         star_count=star_count,
         # A rotation displaces the corners twice as far as the median star.
         offset_variation=2 * float(compute_median(np.abs(get_points(after - before - change)))),
@@ -211,7 +222,8 @@ def match_images(science: Image, reference: Image) -> Match:
         if len(after) == 0:
             variances = science_stars[:, VARIANCE].T
             psf_variance = compute_median(variances) if variances.size else np.full(2, _DEFAULT_PSF_VARIANCE)
-            return _create_default_match(skies, psf_variance, np.zeros(2))
+            match = _create_default_match(skies, psf_variance, np.zeros(2))
+            return replace(match, point_source_count=_count_point_sources(science_stars, psf_variance))
     match = _create_match(skies, after, before)
     # Hot pixels are aligned wherever the telescope points.
     is_uniform = match.is_measured and _is_uniform(counterparts, reference_stars, match.offset)
@@ -233,12 +245,18 @@ def match_known_stars(
         before[:, FLUX] *= variation(get_points(after))
     constant_stars = _pair_constant_stars(after[:STAR_COUNT], before[:STAR_COUNT])
     if len(constant_stars[0]) == 0:
-        return _create_default_match(skies, previous.psf_variance, offset)
+        match = _create_default_match(skies, previous.psf_variance, offset)
+        return replace(match, point_source_count=previous.point_source_count)
     match = replace(_create_match(skies, *constant_stars), flux_variation=variation)
     # All of the brightest stars may bleed. The fainter ones then give the point sources.
     sizes = after[:, VARIANCE].max(axis=1)
     if match.psf_variance.max() > (size_limit := _MAX_POINT_SOURCE_RATIO * compute_median(sizes)):
         point_sources = after[sizes <= size_limit][:STAR_COUNT]
         psf_variance = compute_median(point_sources[:, VARIANCE].T)
-        return replace(match, psf_variance=psf_variance, point_source_positions=point_sources[:, POSITION])
+        return replace(
+            match,
+            psf_variance=psf_variance,
+            point_source_positions=point_sources[:, POSITION],
+            point_source_count=_count_point_sources(point_sources, psf_variance),
+        )
     return match

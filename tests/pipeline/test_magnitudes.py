@@ -6,7 +6,7 @@ from astropy.io import fits
 from astropy.modeling.models import Moffat2D
 
 from polaris_relay.model.alert_values import get_column
-from tests.pipeline.frames import get_detections, process_files
+from tests.pipeline.frames import TANGENT_WCS, get_detections, process_files, render_gaussians, write_pair
 
 SIDE, ZERO_POINT, MAGNITUDE = 320, 28.0, 16.0
 SOURCE = (160.3, 151.7, 10 ** (0.4 * (ZERO_POINT - MAGNITUDE)))
@@ -50,3 +50,53 @@ def test_magnitude_is_within_a_tenth(
     assert distances.min() < 0.5
     assert get_column(reply.result, "magnitude")[distances.argmin()] == pytest.approx(MAGNITUDE, abs=0.1)
     assert not [problem for problem in reply.result.problems if "zero point" in problem.reason]
+
+
+def process_field(directory, source_count, source_sigma, change):
+    """Return the reply for constant Gaussian sources of `source_sigma`, plus the pixels `change`."""
+    sources = [
+        (30 + 40 * (index % 6), 30 + 45 * (index // 6), (2500 + 600 * index) * source_sigma**2)
+        for index in range(source_count)
+    ]
+    science, reference = (
+        render_gaussians(SIDE, sources, source_sigma)
+        + np.random.default_rng(seed).normal(700, 9, change.shape)
+        for seed in (1, 2)
+    )
+    images = science + change.clip(min=0), reference - change.clip(max=0)
+    return process_files(*write_pair(directory, *images, TANGENT_WCS | {"MJD-AVG": 60000.5}))
+
+
+@pytest.mark.parametrize(
+    ("source_count", "source_sigma", "flux", "expected_reason"),
+    [
+        (10, 3.0, 8000, "narrower than the sources"),
+        (10, 3.0, -8000, "narrower than the sources"),
+        (10, 1.8, 8000, "narrower than the sources"),
+        (1, 3.0, 2500, "narrower than the sources"),
+        (2, 2.0, 800, "fewer than 3 sources"),
+        (10, 1.5, 1000, None),
+        (10, 1.5, 8000, None),
+        (1, 1.5, 8000, None),
+    ],
+)
+def test_flux_is_right_or_the_galaxy_profile_is_named(
+    tmp_path, source_count, source_sigma, flux, expected_reason
+):
+    reply = process_field(tmp_path, source_count, source_sigma, render_gaussians(SIDE, [(150.3, 200, flux)]))
+    (detection,) = get_detections(reply)
+    if expected_reason is None:
+        assert detection["psfFlux"] == pytest.approx(flux, rel=0.1) and not reply.result.problems
+    else:
+        (problem,) = reply.result.problems
+        assert "psfFlux" in problem.reason and expected_reason in problem.reason
+
+
+@pytest.mark.parametrize(
+    "track", [np.ones((1, 1)), np.ones((2, 2)), np.eye(4)], ids=("1x1", "2x2", "diagonal")
+)
+def test_cosmic_ray_does_not_discredit_the_profile(tmp_path, track):
+    change = np.zeros((SIDE, SIDE))
+    change[200 : 200 + len(track), 150 : 150 + len(track)] = 3000 * track
+    reply = process_field(tmp_path, 10, 2.0, change)
+    assert len(get_detections(reply)) == 1 and not reply.result.problems
