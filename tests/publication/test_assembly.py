@@ -18,6 +18,17 @@ def test_batch_does_not_depend_on_the_order_of_results():
     assert assemble_batch(manifest, results) == assemble_batch(manifest, dict(reversed(results.items())))
 
 
+def test_warning_about_the_reference_is_added_to_each_result_and_is_no_differing_result():
+    manifest = replace(create_manifest(detector_count=2), reference_problem="another band")
+    results = assembly.ImageResults(0.0)
+    for task, result in create_results(manifest).items():
+        results.add_result(task, result)
+    batch = assemble_batch(manifest, results.by_task)
+    assert [[problem.reason for problem in item.problems] for item in batch.results] == [["another band"]] * 2
+    assert not results.differs_from(batch)
+    assert results.differs_from(replace(batch, results=(replace(batch.results[0], detections=b""),)))
+
+
 def test_batch_names_missing_and_unpaired_files_and_omits_sidecars():
     manifest = create_manifest(detector_count=3)
     paired, unpaired, sidecar = manifest.entries

@@ -98,7 +98,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     reference_selection: ReferenceSelection | None = None
     """If set, `reference_id` and the pairing are a prediction, which the proposer checks and may replace."""
     reference_problem: str | None = None
-    """Why the proposer could not use `reference_id`."""
+    """Why the proposer could not use `reference_id` or, if files pair with it, a warning for each of them."""
     preceding_images: SequenceSet = EMPTY_SEQUENCES
     """For a reference, the images that had no batch yet when it was sealed. They keep their reference."""
     parent_image_id: str | None = None

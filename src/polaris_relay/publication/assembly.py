@@ -97,12 +97,15 @@ def assemble_batch(manifest: Manifest, results_by_task: Mapping[DetectorTask, De
         [_select_extensions(r, retried[r.detector]) if r.detector in retried else r for r in results]
     )
     results = _limit_extra_fields(results)
+    if manifest.reference_problem:
+        warning = Problem(DetectorStatus.OK, manifest.reference_problem)
+        results = [replace(result, problems=(*result.problems, warning)) for result in results]
     for name in manifest.missing_files:
         results.append(DetectorResult(name, DetectorStatus.MISSING, f"{name} did not arrive before sealing"))
     for entry in manifest.batch_entries:
         if manifest.reference_id is not None and entry.detector is not None and entry.reference is None:
             reason = f"no file of reference {manifest.reference_id} pairs with {entry.file.name}"
-            reason = manifest.reference_problem or reason
+            reason = reason if tasks else manifest.reference_problem or reason
             results.append(DetectorResult(entry.detector, DetectorStatus.NO_REFERENCE, reason))
     return Batch(
         image_id=manifest.object_id,
@@ -134,7 +137,11 @@ class ImageResults:
     def differs_from(self, batch: Batch) -> bool:
         """Return whether any result collected so far differs from that detector's result in `batch`."""
         committed = {result.detector: result for result in batch.results}
-        return any(committed.get(result.detector, result) != result for result in self.by_task.values())
+        pairs = ((committed.get(result.detector, result), result) for result in self.by_task.values())
+        # The assembly appends problems of its own.
+        return any(
+            replace(other, problems=other.problems[: len(own.problems)]) != own for other, own in pairs
+        )
 
 
 class EarlyResults:

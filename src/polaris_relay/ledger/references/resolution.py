@@ -37,6 +37,19 @@ def _apply_reference(manifest: Manifest, reference: Manifest | None) -> Manifest
     return replace(manifest, parent_entries=entries)
 
 
+def _check_band(manifest: Manifest, reference: Manifest | None) -> Manifest:
+    """Set `reference_problem` if files of `manifest` pair with a `reference` of another band."""
+    band, reference_band = manifest.exposure.band, reference and reference.exposure.band
+    is_paired = any(entry.reference for entry in manifest.batch_entries)
+    if not (is_paired and band and reference_band) or band == reference_band:
+        return manifest
+    problem = (
+        f"reference {manifest.reference_id} has the band {reference_band!r} and the image has {band!r}, "
+        "so a source's color may be reported as a change"
+    )
+    return replace(manifest, reference_problem=problem)
+
+
 @dataclasses.dataclass
 class _OpenImage:
     sealed: Manifest
@@ -131,7 +144,7 @@ class PinResolver:
             )
         if reference is not None and manifest.pipeline_id is None:
             manifest = replace(manifest, pipeline_id=get_active_pipeline(state))
-        return _apply_reference(manifest, reference)
+        return _check_band(_apply_reference(manifest, reference), reference)
 
     def _find_inputs(self, manifest: Manifest) -> SequenceSet:
         state = self._state
