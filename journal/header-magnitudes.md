@@ -47,3 +47,22 @@ Parsing both headers and computing positions, magnitudes and the time for the 18
 74 ms of CPU, against 47 to 73 ms for release 0.3.0, which computed no magnitudes (three alternating runs on a loaded
 machine). The whole pipeline took 1,400 ms. The first version took 90 ms; caching parsed cards, most of which the files
 of an image share, gave the rest.
+
+## Comments and contradictory cards
+
+Release 0.4.0 applied the duration if the card's comment said per second. A Dark Energy Survey coadd has
+`MAGZERO = 30 / zero point, magnitudes/s` for its pixel values, so magnitudes were 6.6 off. It also took the first card and
+never looked at `FLUXMAG0`, which gave 3.7 in the other direction.
+
+| Option | Outcome |
+| --- | --- |
+| Ignore comments | Right for that coadd, and silently wrong for a card whose comment is true, such as DECam's `MAGZPT`. |
+| Prefer `FLUXMAG0` to a zero point card | Another guess: either card may be the stale one. |
+| Each card gives one value or two. One with a single value decides, and all others must agree. | Chosen. A comment can only turn one value into two. |
+
+`ZP`, `ZPT`, `ZEROPT` and similar names have no common definition, and are now ambiguous like `MAGZPT`. Making `MAGZP`,
+`MAGZERO` and `PHOTZP` ambiguous too would have removed the right magnitudes of the ZTF, WISE and DECam headers that were
+tried. In those DECam headers, `MAGZERO` is `MAGZPT` plus the duration's term, so a `MAGZERO` that equals `MAGZPT` counts as
+ambiguous. `PHOTFLAM` was also applied to pixels in `erg/s/cm2/Angstrom`, whose `/s` passed for a count rate.
+
+A card that is wrong, with nothing in the header against it, shows only through the reference's zero point and the stars.

@@ -37,3 +37,11 @@ A science header often holds the telescope's pointing, and a reference is solved
 registration, the reference's WCS is therefore used: a pointing error of 20 arcseconds left 0.05, the centroid's error. A
 disagreement between the two is not reported, because every image of such a telescope would have one. The price is that a
 reference with a wrong WCS gives wrong positions even if the science header is right.
+
+## `TAN` with `PV` cards
+
+Any `PV2_m` card used to select TPV. With `PV2_1 = PV2_2 = 0`, which is a leftover of the `SIN` projection, that polynomial is
+zero and every alert was at `CRVAL`. Leaving the decision to astropy was tried on 11 combinations of cards. It selects TPV only
+from m = 5, so it reads SCAMP's first-order `PV1_2 = 0.002` as a native latitude and is 0.3 degrees off, and it also returns `CRVAL`
+for a zero `PV2_5`. The rule therefore looks at the values: a polynomial has linear terms on both axes, or a nonzero high term. A
+singular polynomial is refused.

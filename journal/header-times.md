@@ -23,3 +23,18 @@ used.
   with its own time. A time for each alert would need another column in the batch, and was not built.
 
 A missing time was not made null, because `midpointMjdTai` is a plain double in the released schema.
+
+## Comparing the start, middle and end
+
+Only cards of one instant were compared, so a `DATE-AVG` a day before `DATE-OBS` passed in silence. Every two instants are
+now compared with the duration. The standard's precedence still selects the value, unless that precedes the start: a stack
+with gaps cannot be told from a wrong `DATE-END`, and the mean of start and end is the better value for a stack.
+
+Comments used to select the unit and the phase. A list of words is never complete: the INT header among astropy's test data
+has `MJD-OBS / Modified Julian Date of midtime`, which the list missed, and its time was 59 s late. A comment now only
+makes a card ambiguous, and that header's `DATE-OBS` gives the right time. The price is that a DSS plate's
+`Exposure time minutes` needs `exposure_unit`, which the problem entry says.
+
+Headers of DECam, Mosaic-3, 90Prime, HSC, Suprime-Cam, MegaPrime, SDSS, ZTF, PTF, Pan-STARRS, HST, Spitzer, Chandra, TESS and JWST were
+read before and after. Two gained an entry, and both already had one for other contradictory cards. Three Mosaic-3 files with
+`TIMESYS = 'UTC approximate'` went from the readout time to the right time.

@@ -42,6 +42,24 @@ def test_several_filters_are_reported_and_match_only_their_combination(tmp_path,
     assert not caplog.records
 
 
+@pytest.mark.parametrize(
+    ("cards", "expected"),
+    [
+        ({"FILTER": "g DECam SDSS c0001 4720.0 1520.0"}, "g"),
+        ({"BAND": "g DECam SDSS c0001 4720.0 1520.0"}, "g"),
+        ({"FILTER": "r", "FILTER01": "W-S-R+"}, "r"),
+        ({"FILTER": "ND2", "FILTER2": "i"}, "i"),
+        ({"FILTER": "z"}, "z"),
+    ],
+    ids=str,
+)
+def test_band_names_map_a_filter_to_its_band(tmp_path, caplog, cards, expected):
+    keywords = KeywordMap(band_names={"g DECam SDSS c0001 4720.0 1520.0": "g", "W-S-R+": "r", "ND2+i": "i"})
+    declaration = create_declaration(KEY, [write_fits(tmp_path / "a.fits", **cards)], keywords=keywords)
+    assert declaration.exposure.band == expected
+    assert not caplog.records
+
+
 @pytest.mark.parametrize(("bands", "expected"), [("ggr", "g"), ("gr", None)])
 def test_files_that_disagree_need_a_majority(tmp_path, caplog, bands, expected):
     paths = [write_fits(tmp_path / f"{index}.fits", FILTER=band) for index, band in enumerate(bands)]
@@ -82,7 +100,14 @@ def test_bzip2_file_is_an_image_with_a_header(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "entries", [{"band": "FILTER1, FILTER2"}, {"field": ""}, {"time": ("A", "B", "C")}, {"time_marks": "end"}]
+    "entries",
+    [
+        {"band": "FILTER1, FILTER2"},
+        {"band_names": {"Sloan g": ""}},
+        {"field": ""},
+        {"time": ("A", "B", "C")},
+        {"time_marks": "end"},
+    ],
 )
 def test_invalid_mapping_names_its_key(entries):
     with pytest.raises(ConfigError, match=f"keywords.{next(iter(entries))}:"):

@@ -16,13 +16,15 @@ TOPOLOGY = """
 [keywords]
 field = "TILE"
 band = ["WHEELA", "WHEELB"]
+band_names = { "g SDSS c0001" = "g" }
 detector = "SENSOR"
 time = "SHUTCLOS"
 time_marks = "end"
 exposure = "ITIME"
 zero_point = "CALIB"
 """
-CARDS = {"TILE": 17, "WHEELA": "open", "WHEELB": "g", "SENSOR": "north", "OBJECT": "decoy", "FILTER": "decoy"}
+CARDS = {"TILE": 17, "WHEELA": "open", "WHEELB": "g SDSS c0001", "SENSOR": "north"}
+CARDS |= {"OBJECT": "decoy", "FILTER": "decoy"}
 TIME_CARDS = {"SHUTCLOS": "2024-12-20T03:10:00", "ITIME": 600}
 SOURCE, ZERO_POINT, TRANSPARENCY = (100.0, 28.0, 1e5), 28.0, 0.3
 
@@ -44,7 +46,7 @@ def test_mapped_keywords_select_the_reference_and_calibrate_the_alerts(tmp_path)
     with cli.start_command("cluster", "up", *options) as process:
         block_until(lambda: (cli.directory / "cluster.json").exists() or process.poll() is not None)
         for band in "gr":
-            cards = CARDS | TANGENT_WCS | {"WHEELB": band, "CALIB": ZERO_POINT}
+            cards = CARDS | TANGENT_WCS | {"WHEELB": band, "CALIB": ZERO_POINT, "PV2_1": 0.0, "PV2_2": 0.0}
             cli.read_output(
                 "reference", "add", write_frame(tmp_path / f"{band}.fits", cards), "--reference-id", band
             )
@@ -52,9 +54,10 @@ def test_mapped_keywords_select_the_reference_and_calibrate_the_alerts(tmp_path)
         # The science images have neither a WCS nor a zero point, and are taken through cloud.
         path = write_frame(tmp_path / "timed.fits", CARDS | TIME_CARDS, [SOURCE], TRANSPARENCY)
         assert cli.read_json("ingest", path, "--image-id", "timed")["pinned_reference_id"] == "g"
+        cli.read_output("ingest", path, "--image-id", "mismatched", "--reference-id", "r")
         write_frame(tmp_path / "watched" / "untimed.fits", CARDS, [SOURCE], TRANSPARENCY)
         with cli.start_command("ingest", "--watch", tmp_path / "watched", "--settle", 0):
-            timed, untimed = map(cli.wait_for_archive, ("timed", "untimed"))
+            timed, untimed, mismatched = map(cli.wait_for_archive, ("timed", "untimed", "mismatched"))
 
     for batch in (timed, untimed):
         (alert,) = batch["alerts"]
@@ -68,3 +71,6 @@ def test_mapped_keywords_select_the_reference_and_calibrate_the_alerts(tmp_path)
     assert (timed["time_source"], untimed["time_source"]) == ("header", "readout")
     (problem,) = untimed["detector_problems"]
     assert "SHUTCLOS" in problem["reason"] and "readout time" in problem["reason"]
+    (problem,) = mismatched["detector_problems"]
+    assert problem["status"] == "ok" and len(mismatched["alerts"]) == 1
+    assert "reference r has the band 'r' and the image has 'g'" in problem["reason"]

@@ -13,6 +13,7 @@ pytestmark = pytest.mark.filterwarnings("ignore::astropy.io.fits.verify.VerifyWa
 REFERENCE_PIXEL = np.array([[TANGENT_WCS["CRPIX1"] - 1, TANGENT_WCS["CRPIX2"] - 1]] * 2)
 FLUXES = np.array([1e4, -1e4])
 HST = {"PHOTFLAM": 7.0e-20, "PHOTPLAM": 8045.0, "EXPTIME": 100}
+RATE_COMMENT = {"MAGZERO": (25.0, "zero point, magnitudes/s"), "EXPTIME": 100}
 
 
 def calibrate_pair(science_cards, reference_cards, **measurements):
@@ -28,7 +29,16 @@ def calibrate_pair(science_cards, reference_cards, **measurements):
         ({"BUNIT": "-1 Jy"}, COMMON_KEYWORDS, None),
         ({"BUNIT": "mag(AB)"}, COMMON_KEYWORDS, None),
         ({"MAGZERO": 30.0, "MAGZPT": 25.0, "EXPTIME": 100}, COMMON_KEYWORDS, 30),
-        ({"ZP": (25.0, "magnitude of 1 ADU/s"), "EXPTIME": 100}, COMMON_KEYWORDS, 30),
+        (RATE_COMMENT, KeywordMap(zero_point_per_second=True), 30),
+        (RATE_COMMENT, KeywordMap(zero_point_per_second=False), 25),
+        (RATE_COMMENT | {"FLUXMAG0": 1e12}, COMMON_KEYWORDS, 30),
+        (RATE_COMMENT | {"FLUXMAG0": 1e10}, COMMON_KEYWORDS, 25),
+        (RATE_COMMENT | {"BUNIT": "counts/s"}, COMMON_KEYWORDS, 25),
+        ({"MAGZERO": 29.446, "MAGZPT": 24.61, "FLUXMAG0": 6.0034e11, "EXPTIME": 86}, COMMON_KEYWORDS, 29.446),
+        ({"MAGZERO": 25.0, "FLUXMAG0": 1e12}, KeywordMap(zero_point="FLUXMAG0"), 30),
+        ({"ZP": 25.0, "EXPTIME": 100}, KeywordMap(zero_point="ZP"), 25),
+        (HST | {"BUNIT": "erg/s/cm2/Angstrom"}, COMMON_KEYWORDS, None),
+        (HST | {"BUNIT": "nJy"}, COMMON_KEYWORDS, 31.4),
         ({"MAGZPT": 25.0, "EXPTIME": 100, "BUNIT": "electrons/s"}, COMMON_KEYWORDS, 25),
         ({"MAGZPT": 25.0, "EXPTIME": 100}, KeywordMap(zero_point_per_second=True), 30),
         ({"MAGZPT": 25.0, "EXPTIME": 100}, KeywordMap(zero_point_per_second=False), 25),
@@ -53,6 +63,13 @@ def test_zero_point_is_the_magnitude_of_one_count(cards, keywords, expected):
         ({"MAGZP": Verbatim("28,0")}, COMMON_KEYWORDS, "MAGZP"),
         ({"MAGZP": 28.0, "ZP": 24.0}, COMMON_KEYWORDS, "keywords.zero_point"),
         ({"MAGZPT": 25.0, "EXPTIME": 100}, COMMON_KEYWORDS, "zero_point_per_second"),
+        (RATE_COMMENT, COMMON_KEYWORDS, "MAGZERO=.*zero_point_per_second"),
+        (RATE_COMMENT | {"EXPTIME": None}, KeywordMap(zero_point="MAGZERO"), "zero_point_per_second"),
+        (RATE_COMMENT | {"FLUXMAG0": 1e11}, COMMON_KEYWORDS, "FLUXMAG0=.* and MAGZERO="),
+        ({"MAGZERO": 25.0, "FLUXMAG0": 1e12, "EXPTIME": 100}, COMMON_KEYWORDS, "MAGZERO=.* and FLUXMAG0="),
+        ({"MAGZP": 25.0, "BUNIT": "nJy"}, COMMON_KEYWORDS, "MAGZP=.* and BUNIT="),
+        ({"MAGZERO": 25.0, "MAGZPT": 25.0, "EXPTIME": 100}, COMMON_KEYWORDS, "zero_point_per_second"),
+        ({"ZP": 25.0, "EXPTIME": 100}, COMMON_KEYWORDS, "ZP=.*zero_point_per_second"),
         ({"MAGZP": 25.0}, KeywordMap(zero_point_per_second=True), "EXPTIME"),
         ({"MAGZP": 28.0}, KeywordMap(zero_point="CALIB"), "CALIB"),
     ],
@@ -116,3 +133,10 @@ def test_null_positions_name_the_card_of_each_image():
     assert np.isnan([calibration.ra, calibration.dec]).all()
     (problem,) = calibration.problems
     assert "CRVAL1='n/a'" in problem and "CRPIX2" in problem
+
+
+def test_sip_coefficients_that_ctype_does_not_declare_are_named():
+    calibration = calibrate_pair(TANGENT_WCS | {"A_ORDER": 2, "B_ORDER": 2, "A_2_0": 1e-5}, {})
+    assert calibration.dec == pytest.approx([-30, -30])
+    (problem,) = calibration.problems
+    assert "A_ORDER" in problem and "CTYPE1='RA---TAN'" in problem

@@ -14,6 +14,7 @@ pytestmark = pytest.mark.filterwarnings("ignore::erfa.ErfaWarning")
 
 START = Time("2024-12-20T03:00:00")
 MIDPOINT = START + 300 * units.s
+END = START + 600 * units.s
 READOUT = START + 5 * units.day
 DATE, DURATION = {"DATE-OBS": START.isot}, {"EXPTIME": 600}
 
@@ -43,7 +44,7 @@ def test_random_headers_agree_with_astropy():
             duration | {"DATE-OBS": start.isot},
             duration | {"DATE-OBS": date, "TIME-OBS": clock},
             duration | {"DATE-OBS": date, "MJD-OBS": start.mjd},
-            duration | {"JD": start.jd},
+            duration | {"OBSJD": start.jd},
             duration | {"DATE-END": end.isot},
             {"DATE-BEG": start.isot, "MJD-END": end.mjd},
             {"DATE-OBS": start.isot, "DATE-AVG": middle.isot},
@@ -69,7 +70,9 @@ def test_random_headers_agree_with_astropy():
         {"DATE-OBS": "2024-12-20T00:00:00.0", "TIME-OBS": "03:00:00"},
         {"MJD-OBS": Verbatim("6.0664125D+04")},
         {"MJD-OBS": 0.0, **DATE},
-        {"DATE-END": "2024-12-19T00:00:00", **DATE},
+        {"DATE-AVG": MIDPOINT.isot, "DATE-END": END.isot, **DATE},
+        {"DATE-END": END.isot, "EXPTIME": 400, "TELAPSE": 600, **DATE},
+        {"TIMESYS": "UTC approximate", **DATE},
         {"EXPSTART": START.mjd, "EXPEND": START.mjd + 600 / 86_400},
         {"MJDREFI": 60664, "MJDREFF": 0.0, "TSTART": 10_837.0, "TIMESYS": "TAI"},
         {"TIMEUNIT": "d", **DATE},
@@ -95,6 +98,18 @@ def test_time_of_an_extension_supersedes_the_primary_header():
         (DATE | {"EXPTIME": -1}, START, "EXPTIME"),
         (DURATION | {"DATE-OBS": "2024-12-21T03:00:00", "MJD-OBS": START.mjd}, MIDPOINT, "DATE-OBS"),
         ({"MJD-AVG": MIDPOINT.mjd, "MJD-BEG": START.mjd, "MJD-OBS": START.mjd - 8}, MIDPOINT, "MJD-OBS"),
+        (DURATION | DATE | {"DATE-END": "2024-12-19T00:00:00"}, MIDPOINT, "DATE-END"),
+        (DURATION | DATE | {"DATE-END": "2024-12-20T09:00:00"}, START + 3 * units.hour, "DATE-END"),
+        (DURATION | DATE | {"DATE-AVG": "2024-12-19T03:05:00"}, MIDPOINT, "DATE-AVG"),
+        (DURATION | DATE | {"DATE-AVG": "2024-12-21T03:05:00"}, MIDPOINT + 1 * units.day, "DATE-AVG"),
+        (DATE | {"DATE-AVG": MIDPOINT.isot, "DATE-END": "2024-12-20T03:01:00"}, MIDPOINT, "DATE-END"),
+        (DATE | {"EXPOSURE": (10, "Exposure time minutes")}, START, "keywords.exposure_unit"),
+        (DATE | {"EXPOSURE": (600_000, "Exposure time, msec")}, START, "keywords.exposure_unit"),
+        (DATE | {"EXPTIME": (600_000, "Exposure time (ms)")}, START, "keywords.exposure_unit"),
+        (DURATION | {"DATE-OBS": (START.isot, "UTC at mid-exposure")}, MIDPOINT, "keywords.time_marks"),
+        (DURATION | {"DATE-OBS": (START.isot, "Est. Frame End")}, MIDPOINT, "keywords.time_marks"),
+        (DURATION | {"JD": START.jd}, MIDPOINT, "keywords.time_marks"),
+        (DURATION | {"DATE-OBS": (START.isot, "Local time of the start")}, MIDPOINT, "DATE-OBS says 'Local'"),
         (DURATION | DATE | {"TIMESYS": "UT1"}, MIDPOINT, "TIMESYS"),
         (DURATION | DATE | {"TREFPOS": "BARYCENTER"}, MIDPOINT, "TREFPOS"),
         (DURATION | {"DATE-OBS": f"{START.tt.isot}Z", "TIMESYS": "TT"}, MIDPOINT, "DATE-OBS"),
@@ -168,22 +183,15 @@ def test_extension_with_another_time_is_named(tmp_path):
 @pytest.mark.parametrize(
     "cards",
     [
-        DATE | {"EXPOSURE": (10, "Exposure time minutes")},
-        DATE | {"EXPOSURE": (600_000, "Exposure time, msec")},
+        DATE | {"EXPOSURE": (10, "[min] Exposure time")},
+        DATE | {"EXPOSURE": (600, "Exposure time (sec)")},
         DATE | {"EXPTIME": (600, "min of the second shutter's times")},
-        DURATION | {"DATE-OBS": (MIDPOINT.isot, "UTC at mid-exposure")},
-        DURATION | {"JD": (MIDPOINT.jd, "Middle of the exposure")},
-        DURATION | {"DATE-OBS": ((START + 600 * units.s).isot, "Est. Frame End")},
+        DURATION | DATE | {"MJD-OBS": (MIDPOINT.mjd, "Modified Julian Date of midtime")},
         DURATION | {"DATE-OBS": (START.isot, "Start; see DATE-END for the end")},
     ],
     ids=str,
 )
-def test_comment_gives_the_unit_and_the_phase(cards):
+def test_comment_that_leaves_no_ambiguity_gives_no_problem(cards):
     exposure_time = read_exposure_time(read_header(cards), READOUT.unix)
     assert_midpoint(exposure_time, MIDPOINT)
     assert exposure_time.problem is None
-
-
-def test_local_time_is_named():
-    header = read_header(DURATION | {"DATE-OBS": (START.isot, "Local time of the start")})
-    assert "DATE-OBS says that it is local time" in read_exposure_time(header, READOUT.unix).problem

@@ -22,7 +22,6 @@ CardValue = bool | int | float | str
 
 _VALUE_PATTERN = re.compile(r"\s*(?:'((?:[^']|'')*)'|([^/]*))[^/]*/?(.*)", re.DOTALL)
 _NUMBER_PATTERN = re.compile(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)([ED][+-]?[0-9]+)?")
-_UNIT_PATTERN = re.compile(r"[\[(]\s*([^\])]*?)\s*[\])]")
 
 
 class CardError(InvalidInputError):
@@ -97,10 +96,6 @@ class Header:
     def get_comment(self, keyword: str) -> str:
         cards = self.list_cards(keyword)
         return _split_card(cards[0])[1] if cards else ""
-
-    def list_units(self, keyword: str) -> list[str]:
-        """Return the bracketed parts of the comment, which is where a card states its unit."""
-        return _UNIT_PATTERN.findall(self.get_comment(keyword))
 
     def get_number(self, keyword: str) -> float | None:
         """Return the value, or None unless it is a finite number."""

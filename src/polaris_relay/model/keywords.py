@@ -6,7 +6,7 @@ A key that the table sets replaces the common conventions for that quantity. See
 import enum
 import re
 import zlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -65,6 +65,8 @@ class KeywordMap(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     field: Keywords = ()
     band: Keywords = ()
     """Several keywords are filter wheels."""
+    band_names: dict[str, str] = {}
+    """The band of a filter name, or of several that are joined by "+". Any other name is its own band."""
     detector: Keywords = ()
     time: Keywords = ()
     """A date with a time of day, an MJD or a JD; or two keywords, the date and then the time of day."""
@@ -104,6 +106,12 @@ def validate_keyword_map(keywords: KeywordMap) -> None:
                     f"keywords.{key}: invalid FITS keyword {keyword!a}; expected letters, digits, "
                     "'-' and '_', and a list for several keywords"
                 )
+    for name, band in keywords.band_names.items():
+        if not (name and name == name.strip() and band.strip()):
+            raise ConfigError(
+                f"keywords.band_names: invalid entry {name!a} = {band!a}; expected a filter name "
+                "without surrounding spaces, and a band that is not empty"
+            )
     if len(list_keywords(keywords.time)) > 2:
         raise ConfigError("keywords.time: expected one keyword, or two for the date and the time of day")
     if keywords.time_marks is not ExposurePhase.START and not keywords.time:
@@ -144,9 +152,10 @@ def find_field(header: Header, keywords: KeywordMap) -> HeaderLabel:
     return HeaderLabel(_find_first_value(header, _FIELD_KEYWORDS))
 
 
-def _list_filters(header: Header, wheels: Sequence[str]) -> list[str]:
+def _list_filters(header: Header, wheels: Sequence[str], band_names: Mapping[str, str]) -> list[str]:
     """Return the distinct filters in the light path. If every wheel is empty, return the first's value."""
-    values = list(dict.fromkeys(filter(None, map(header.get_text, wheels))))
+    names = filter(None, map(header.get_text, wheels))
+    values = list(dict.fromkeys(band_names.get(name, name) for name in names))
     filters = [value for value in values if not _EMPTY_SLOT_PATTERN.fullmatch(value)] or values[:1]
     # A number beside a filter's name is the position of a wheel.
     filters = [value for value in filters if parse_number(value) is None] or filters
@@ -157,17 +166,19 @@ def _list_filters(header: Header, wheels: Sequence[str]) -> list[str]:
 
 def find_band(header: Header, keywords: KeywordMap) -> HeaderLabel:
     """Return the band. Several filters are joined by "+", so only that combination's reference matches."""
-    if mapped := list_keywords(keywords.band):
-        band = shorten_label("+".join(_list_filters(header, mapped))) or None
-        return HeaderLabel(band, None if band else describe_absent_keywords("band", mapped))
-    if band := _find_first_value(header, _BAND_KEYWORDS):
-        return HeaderLabel(band)
+    mapped = list_keywords(keywords.band)
     present = header.cards.keys() | (header.parent.cards if header.parent else ())
-    wheels = sorted(filter(_WHEEL_KEYWORD_PATTERN.fullmatch, present))
-    filters = _list_filters(header, wheels)
+    wheels = (
+        mapped
+        or list(filter(header.get_text, _BAND_KEYWORDS))[:1]
+        or sorted(filter(_WHEEL_KEYWORD_PATTERN.fullmatch, present))
+    )
+    filters = _list_filters(header, wheels, keywords.band_names)
+    if len(filters) > 1 and (combination := keywords.band_names.get("+".join(filters))):
+        filters = [combination]
     band = shorten_label("+".join(filters)) or None
-    if len(filters) < 2:
-        return HeaderLabel(band)
+    if mapped or len(filters) < 2:
+        return HeaderLabel(band, describe_absent_keywords("band", mapped) if mapped and not band else None)
     return HeaderLabel(
         band,
         f"{', '.join(map(header.describe_card, wheels))} name several filters, so the band is {band!r}; "

@@ -83,11 +83,14 @@ def _locate_sources(
         if pixels is None:
             continue
         try:
-            world = file.read_wcs(hdu).compute_icrs_positions(np.asarray(pixels, np.float64))
+            transform = file.read_wcs(hdu)
+            world = transform.compute_icrs_positions(np.asarray(pixels, np.float64))
         except CardError as error:
             errors[role] = str(error)
             continue
         if np.isfinite(world).all():
+            if transform.problem:
+                return world, f"ra and dec may be inexact: in the {role} image, {transform.problem}"
             if role == "science" or _is_declared_offset(science, reference, positions[0] - pixels[0]):
                 return world, None
             return world, _describe_pointing_error(science, reference, positions[:1], world[:1])

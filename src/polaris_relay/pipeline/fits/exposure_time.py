@@ -2,10 +2,11 @@
 
 import contextlib
 import functools
+import itertools
 import re
 import warnings
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from astropy.time import Time
@@ -35,7 +36,11 @@ _MAX_DURATION_S = 365 * _SECONDS_PER_DAY
 _MAX_DISAGREEMENT_S = 60
 _TAI_MINUS_GPS_S = 19
 
-_SCALE_SYNONYMS = {"GMT": "utc", "UT": "utc", "UT1": "utc", "IAT": "tai", "TDT": "tt", "ET": "tt"}
+_SCALE_SYNONYMS = {
+    **dict.fromkeys(("GMT", "UT", "UT1", "UTC APPROXIMATE"), "utc"),
+    **dict.fromkeys(("TDT", "ET"), "tt"),
+    "IAT": "tai",
+}
 _UNIT_SECONDS = {
     **dict.fromkeys(("us", "usec", "microseconds"), 1e-6),
     **dict.fromkeys(("ms", "msec", "millisec", "milliseconds"), 1e-3),
@@ -44,28 +49,12 @@ _UNIT_SECONDS = {
     **dict.fromkeys(("h", "hour", "hours"), 3600.0),
     **dict.fromkeys(("d", "day", "days"), float(_SECONDS_PER_DAY)),
 }
-_UNAMBIGUOUS_UNITS = {
-    "usec",
-    "microseconds",
-    "ms",
-    "msec",
-    "millisec",
-    "milliseconds",
-    "sec",
-    "secs",
-    "seconds",
-    "minutes",
-    "hours",
-    "days",
-}
-"""These name a unit anywhere in a comment. Others, such as "min" and "second", need brackets or "in"."""
-_COMMENT_WORD_PATTERN = re.compile(r"(\bin )?([a-z]+)")
-_PHASE_PATTERNS = {
-    ExposurePhase.START: re.compile(r"\b(start|beg|open)", re.IGNORECASE),
-    ExposurePhase.MIDDLE: re.compile(r"\bmid(dle|point|-?exp\w*)?\b", re.IGNORECASE),
-    ExposurePhase.END: re.compile(r"\bend\b", re.IGNORECASE),
-}
-_LOCAL_TIME_PATTERN = re.compile(r"\blocal\b", re.IGNORECASE)
+_STANDARD_UNIT_PATTERN = re.compile(r"\[\s*(\w+)\s*\]")
+"""At the start of a comment, this is the card's unit (section 4.3.2). Other text only makes it ambiguous."""
+_UNIT_MENTION_PATTERN = re.compile(r"(?:\bin |[\[(] ?|\b(?!(?:[a-z]|us|min|second|hour|day)\b))([a-z]+)")
+_START_PATTERN = re.compile(r"\b(start|beg|open)", re.IGNORECASE)
+_OTHER_PHASE_PATTERN = re.compile(r"\b(mid(?!night)|cent(er|re|ral)\b|end\b|clos)", re.IGNORECASE)
+_OTHER_CLOCK_PATTERN = re.compile(r"\b(local\b|heliocentric|barycentric)", re.IGNORECASE)
 _DURATION_KEYWORDS = ("EXPTIME", "XPOSURE", "EXPOSURE", "EXP_TIME", "EXP-TIME", "TELAPSE")
 _LOCAL_POSITIONS = ("TOP", "GEO", "LOC")
 
@@ -128,6 +117,8 @@ class _Instant:
     keyword: str
     has_time_of_day: bool = True
     problem: str | None = None
+    is_ambiguous: bool = False
+    """Whether the card may give another phase of the exposure."""
 
 
 @functools.lru_cache(maxsize=64)
@@ -152,20 +143,24 @@ def _read_scale(header: Header, keywords: KeywordMap) -> TimeScale:
     try:
         return keywords.time_scale or TimeScale(_SCALE_SYNONYMS.get(name, name.lower()))
     except ValueError:
-        raise CardError(f"{header.describe_card('TIMESYS')} is not a known time scale") from None
+        card = header.describe_card("TIMESYS")
+        raise CardError(f"{card} is not a known time scale and keywords.time_scale is not set") from None
 
 
 def _read_unit_seconds(header: Header, keyword: str) -> float:
     """Return the length of the unit of `keyword`. EXPTIME is older than TIMEUNIT, which does not cover it."""
-    for unit in header.list_units(keyword):
-        if unit.lower() in _UNIT_SECONDS:
-            return _UNIT_SECONDS[unit.lower()]
-    for preposition, word in _COMMENT_WORD_PATTERN.findall(header.get_comment(keyword).lower()):
-        if word in _UNIT_SECONDS and (preposition or word in _UNAMBIGUOUS_UNITS):
-            return _UNIT_SECONDS[word]
+    comment = header.get_comment(keyword).lower()
+    if (match := _STANDARD_UNIT_PATTERN.match(comment)) and match[1] in _UNIT_SECONDS:
+        return _UNIT_SECONDS[match[1]]
     unit = "s" if keyword == "EXPTIME" else (header.get_text("TIMEUNIT") or "s").lower()
     if unit not in _UNIT_SECONDS:
         raise CardError(f"{header.describe_card('TIMEUNIT')} is not a known unit of {keyword}")
+    for word in _UNIT_MENTION_PATTERN.findall(comment):
+        if _UNIT_SECONDS.get(word, _UNIT_SECONDS[unit]) != _UNIT_SECONDS[unit]:
+            raise CardError(
+                f"{header.describe_card(keyword)} may be in {unit!r} or, by its comment, in {word!r} "
+                "(set keywords.exposure_unit)"
+            )
     return _UNIT_SECONDS[unit]
 
 
@@ -247,7 +242,7 @@ def _read_relative_instant(header: Header, keyword: str, scale: TimeScale) -> _I
 
 
 def _list_instants(header: Header, cards: _TimeCards, scale: TimeScale, errors: list[str]) -> list[_Instant]:
-    """Return the valid instants, those with a time of day first. Append the other cards to `errors`."""
+    """Return the valid instants in order of precedence. Append the other cards to `errors`."""
     present = header.cards.keys() | (header.parent.cards if header.parent else ())
     clocks = [keyword for keyword in cards.times_of_day if keyword in present and header.get_text(keyword)]
     clock_keyword = min(clocks, key=lambda name: ":" not in (header.get_text(name) or ""), default=None)
@@ -263,7 +258,7 @@ def _list_instants(header: Header, cards: _TimeCards, scale: TimeScale, errors: 
             instants.append(instant)
     except CardError as error:
         errors.append(str(error))
-    return sorted(instants, key=lambda instant: not instant.has_time_of_day)
+    return instants
 
 
 def _describe_contradiction(instants: Sequence[_Instant], duration_days: float) -> str | None:
@@ -287,9 +282,9 @@ def _list_caveats(
     if (header.get_text("TIMESYS") or "").upper() == "UT1":
         caveats.append("TIMESYS='UT1' is read as UTC, which differs by up to 0.9 s")
     caveats += [
-        f"the comment of {items[0].keyword} says that it is local time, but it is read without a time zone"
+        f"the comment of {items[0].keyword} says {match[0]!r}, but the time is read without a correction"
         for items in instants.values()
-        if _LOCAL_TIME_PATTERN.search(header.get_comment(items[0].keyword))
+        if (match := _OTHER_CLOCK_PATTERN.search(header.get_comment(items[0].keyword)))
     ]
     for keyword in ("TREFPOS", "TIMEREF"):
         if not (header.get_text(keyword) or "TOP").upper().startswith(_LOCAL_POSITIONS):
@@ -297,12 +292,18 @@ def _list_caveats(
     return caveats
 
 
-def _find_commented_phase(header: Header, keyword: str) -> ExposurePhase:
-    """Return the phase that the comment of a start card names. Some cameras write the middle or the end."""
-    phases = (
-        phase for phase, pattern in _PHASE_PATTERNS.items() if pattern.search(header.get_comment(keyword))
+def _mark_ambiguous_start(header: Header, instant: _Instant) -> _Instant:
+    """Give `instant` a problem if its card may hold the middle or the end of the exposure instead."""
+    comment = header.get_comment(instant.keyword)
+    is_contradicted = _OTHER_PHASE_PATTERN.search(comment) and not _START_PATTERN.search(comment)
+    if not (is_contradicted or instant.keyword in ("MJD", "JD")):
+        return instant
+    problem = (
+        f"{instant.keyword} is read as the start of the exposure, but "
+        f"{f'its comment is {comment!r}' if is_contradicted else 'no standard defines it'} "
+        "(set keywords.time and keywords.time_marks)"
     )
-    return next(phases, ExposurePhase.START)
+    return replace(instant, problem=problem, is_ambiguous=True)
 
 
 def _collect_instants(
@@ -321,15 +322,48 @@ def _collect_instants(
     instants = {
         phase: _list_instants(header, cards, scale, errors) for phase, cards in cards_by_phase.items()
     }
-    if not mapped and (starts := instants[ExposurePhase.START]):
-        phase, instants[ExposurePhase.START] = _find_commented_phase(header, starts[0].keyword), []
-        instants[phase] = sorted(instants[phase] + starts, key=lambda instant: not instant.has_time_of_day)
+    if not mapped:
+        starts = instants[ExposurePhase.START]
+        instants[ExposurePhase.START] = [_mark_ambiguous_start(header, instant) for instant in starts]
+    for items in instants.values():
+        items.sort(key=lambda instant: (not instant.has_time_of_day, instant.is_ambiguous))
     own_instants = {
         phase: [instant for instant in items if instant.keyword in header.cards and instant.has_time_of_day]
         for phase, items in instants.items()
     }
     chosen = own_instants if any(own_instants.values()) else instants
     return {phase: items for phase, items in chosen.items() if items}
+
+
+def _compare_phases(header: Header, times: dict[ExposurePhase, _Instant], duration_days: float) -> str | None:
+    """Name two of the start, middle and end that are not as far apart as `duration_days` implies.
+
+    If `duration_days` is 0, which includes an unknown duration, only their order is checked.
+    """
+    phases = [(index, times[phase]) for index, phase in enumerate(ExposurePhase) if phase in times]
+    for (first_index, first), (second_index, second) in itertools.combinations(phases, 2):
+        interval_s = (second.mjd_tai - first.mjd_tai) * _SECONDS_PER_DAY
+        expected_s = (second_index - first_index) / 2 * duration_days * _SECONDS_PER_DAY
+        error_s = abs(interval_s - expected_s) if duration_days else -interval_s
+        if error_s > _MAX_DISAGREEMENT_S:
+            return (
+                f"{header.describe_card(second.keyword)} is {abs(interval_s):.0f} s "
+                f"{'before' if interval_s < 0 else 'after'} {header.describe_card(first.keyword)}"
+                + (
+                    f", but the exposure lasts {duration_days * _SECONDS_PER_DAY:g} s"
+                    if duration_days
+                    else ""
+                )
+            )
+    return None
+
+
+def _read_elapsed_days(header: Header, duration_days: float) -> float:
+    """Return TELAPSE, which includes the dead time between the start and the end, else `duration_days`."""
+    with contextlib.suppress(CardError):
+        if elapsed := header.get_checked_number("TELAPSE"):
+            return max(elapsed * _read_unit_seconds(header, "TELAPSE") / _SECONDS_PER_DAY, duration_days)
+    return duration_days
 
 
 def read_exposure_time(
@@ -342,9 +376,9 @@ def read_exposure_time(
         duration_days, duration_problem = read_duration_s(header, keywords) / _SECONDS_PER_DAY, None
     except CardError as error:
         duration_days, duration_problem = 0.0, f"{error}, so the time is not corrected to the midpoint"
-    times = {phase: items[0].mjd_tai for phase, items in instants.items() if items[0].has_time_of_day}
-    start, middle, end = (times.get(phase) for phase in ExposurePhase)
-    if middle is not None:
+    times = {phase: items[0] for phase, items in instants.items() if items[0].has_time_of_day}
+    start, middle, end = (times[phase].mjd_tai if phase in times else None for phase in ExposurePhase)
+    if middle is not None and (start is None or (start - middle) * _SECONDS_PER_DAY < _MAX_DISAGREEMENT_S):
         midpoint, duration_problem = middle, None
     elif start is not None and end is not None and end - start > duration_days - 1 / _SECONDS_PER_DAY:
         midpoint, duration_problem = (start + end) / 2, None
@@ -355,7 +389,10 @@ def read_exposure_time(
     else:
         date = next((items[0] for items in instants.values()), None)
         return _estimate_time(header, readout_time, duration_days, date, errors)
-    problems = filter(None, [duration_problem, *_list_caveats(header, instants, duration_days)])
+    phase_problem = _compare_phases(header, times, _read_elapsed_days(header, duration_days))
+    problems = filter(
+        None, [duration_problem, phase_problem, *_list_caveats(header, instants, duration_days)]
+    )
     return ExposureTime(midpoint, TimeSource.HEADER, "; ".join(problems) or None)
 
 

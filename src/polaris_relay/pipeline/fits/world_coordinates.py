@@ -24,6 +24,8 @@ Coordinates = NDArray[np.float64]
 _MAX_PIXEL_DEGREES = 0.9
 """Below the default scale of one degree, and above the pixel of an all-sky camera."""
 _MAX_SIP_ORDER = 20
+_MAX_LONGITUDE_PARAMETER = 4
+"""The highest m of the PVi_m cards that the standard defines on the longitude axis."""
 _AXIS_PAIRS = {("RA--", "DEC-"): "equatorial", ("GLON", "GLAT"): "galactic", ("ELON", "ELAT"): "ecliptic"}
 _SYSTEMS = {"ICRS": "icrs", "J2000": "icrs", "FK5": "fk5", "FK4": "fk4", "FK4-NO-E": "fk4noeterms"}
 _FIRST_JULIAN_EQUINOX = 1984
@@ -50,6 +52,8 @@ class CelestialWcs:
     """Maps pixels to coordinates in the order of the header's axes."""
     longitude_axis: int
     frame: Frame
+    problem: str | None = None
+    """Why the positions may be inexact."""
 
     def compute_icrs_positions(self, positions: Coordinates) -> Coordinates:
         """Return (ra, dec) rows, with NaN for a pixel outside the domain of the projection."""
@@ -136,6 +140,37 @@ def _read_cards(header: Header, has_sip: bool) -> tuple[dict[str, CardValue], li
     return numbers, verbatim_cards, is_linear
 
 
+def _resolve_tangent_parameters(
+    header: Header, cards: dict[str, CardValue], types: list[str], longitude_axis: int
+) -> list[str]:
+    """Return the axis types of a TAN header, and delete the PVi_m entries of `cards` that have no meaning.
+
+    TAN has no parameters on the latitude axis, but SCAMP writes the polynomial of TPV under its name.
+    """
+    longitude, latitude = f"PV{1 + longitude_axis}_", f"PV{2 - longitude_axis}_"
+    keywords = [keyword for keyword in cards if keyword.startswith("PV")]
+    is_polynomial = bool(cards.get(f"{longitude}1") and cards.get(f"{latitude}1")) or any(
+        cards[keyword] and int(keyword[4:]) > _MAX_LONGITUDE_PARAMETER for keyword in keywords
+    )
+    if is_polynomial and not types[0].endswith("-SIP"):
+        return [f"{name[:5]}TPV" for name in types]
+    for keyword in keywords:  # A polynomial beside SIP repeats that distortion.
+        if is_polynomial or keyword.startswith(latitude) or int(keyword[4:]) > _MAX_LONGITUDE_PARAMETER:
+            del cards[keyword]
+    if cards.get(f"{longitude}2", 90) != 90:
+        card = header.describe_card(f"{longitude}2")
+        raise CardError(f"{card} may be a native latitude of TAN, or a term of an incomplete TPV polynomial")
+    return types
+
+
+def _check_polynomial(header: Header, cards: dict[str, CardValue]) -> None:
+    """Raises CardError if the linear terms of a TPV polynomial map the image onto a line or a point."""
+    keywords = ("PV1_1", "PV2_1", "PV1_2", "PV2_2")
+    a, b, c, d = (float(cards.get(keyword, 0)) for keyword in keywords)
+    if a * b == c * d:
+        raise CardError(f"{', '.join(map(header.describe_card, keywords))} give TPV no pixel scale")
+
+
 def _check_parameters(parameters: Any, header: Header) -> None:
     """Raises CardError unless the astropy.wcs.Wcsprm `parameters` have one plausible scale."""
     matrix = parameters.get_cdelt()[:, None] * parameters.get_pc()
@@ -167,9 +202,10 @@ def read_celestial_wcs(header: Header, open_hdus: Callable[[], Any]) -> Celestia
     types, longitude_axis, kind = _read_axis_types(header)
     frame = _read_frame(header, kind)
     cards, verbatim_cards, is_linear = _read_cards(header, types[0].endswith("-SIP"))
-    if types[0][5:] == "TAN" and any(keyword.startswith(f"PV{2 - longitude_axis}_") for keyword in cards):
-        # TAN has no parameters of its own. SCAMP writes those of TPV under its name.
-        types = [f"{name[:5]}TPV" for name in types]
+    if types[0][5:8] == "TAN" and not is_linear:
+        types = _resolve_tangent_parameters(header, cards, types, longitude_axis)
+    if types[0][5:] == "TPV":
+        _check_polynomial(header, cards)
     units = {name: unit for name in ("CUNIT1", "CUNIT2") if (unit := header.get_text(name)) and unit != "deg"}
     if not units and abs(float(cards[f"CRVAL{2 - longitude_axis}"])) > 90:
         raise CardError(f"{header.describe_card(f'CRVAL{2 - longitude_axis}')} is not a latitude")
@@ -193,4 +229,6 @@ def read_celestial_wcs(header: Header, open_hdus: Callable[[], Any]) -> Celestia
         suspects = ", ".join(map(header.describe_card, ("CTYPE1", *units, *scale)))
         detail = str(error).strip().rpartition("\n")[2]
         raise CardError(f"the WCS with {suspects} is invalid: {detail:.120}") from error
-    return CelestialWcs(project_pixels, longitude_axis, frame)
+    has_unused_sip = header.get_number("A_ORDER") and types[0][5:] == "TAN"
+    problem = f"A_ORDER is present, but {header.describe_card('CTYPE1')} declares no SIP distortion"
+    return CelestialWcs(project_pixels, longitude_axis, frame, problem if has_unused_sip else None)

@@ -1,4 +1,8 @@
-"""The photometric zero point of an image: the magnitude of a source whose pixel values sum to 1."""
+"""The photometric zero point of an image: the magnitude of a source whose pixel values sum to 1.
+
+Each calibration card gives one value, or two if it may refer to one count or to one count per second. The
+zero point is the value of a card that has only one, provided that no other card contradicts it.
+"""
 
 import functools
 import math
@@ -10,47 +14,39 @@ from polaris_relay.model.fits_header import CardError, Header
 from polaris_relay.model.keywords import KeywordMap, describe_absent_keywords, list_keywords
 from polaris_relay.pipeline.fits.exposure_time import read_duration_s
 
-_COUNT_KEYWORDS = ("MAGZP", "MAGZERO", "PHOTZP", "ZEROPT", "ZEROPNT", "ZP", "ZPT", "ZPMAG", "MAG_ZP", "ZP_AB")
-_AMBIGUOUS_KEYWORD = "MAGZPT"
-"""Some surveys define it for one count, and others for one count per second."""
+_PIXEL_KEYWORDS = ("MAGZP", "MAGZERO", "PHOTZP")
+"""The archives that write these define them for the stored pixel values."""
+_UNDEFINED_KEYWORDS = ("ZEROPT", "ZEROPNT", "ZP", "ZPT", "ZPMAG", "MAG_ZP", "ZP_AB")
+"""These refer to one count in some files, and to one count per second in others."""
+_FLUX_KEYWORDS = ("BUNIT", "FLUXMAG0", "PHOTFLAM")
+_NOMINAL_KEYWORD = "MAGZPT"
+"""Like _UNDEFINED_KEYWORDS, and often for an airmass of 1, so it is read only without another card."""
 _MAX_ZERO_POINT = 50
 _MAX_DISAGREEMENT = 0.05
 _AB_MAGNITUDE_OF_JANSKY = 8.9
 _AB_MAGNITUDE_OF_FLAM = -2.408
 """Of 1 erg/s/cm2/Angstrom at a pivot wavelength of 1 Angstrom."""
-_RATE_PATTERN = re.compile(r"(/\s*|\bper\s+|\b1\s*)s(ec|econd)?\b|\bs\^?-1", re.IGNORECASE)
+_RATE_PATTERN = re.compile(r"(/\s*|\bper[\s-]+|\b(1|one)[\s-]*)s(ec|econd)?\b|\bs(ec)?\W{0,3}-1", re.I)
+_COUNT_UNIT_PATTERN = re.compile(r"(adu|dn|count|ct|electron|e-?)s?\b", re.IGNORECASE)
 _UNIT_SYNONYMS = {"nanomaggy": "3.631 uJy", "nanomaggies": "3.631 uJy", "nmgy": "3.631 uJy"}
-
-
-def _has_rate_pixels(header: Header) -> bool:
-    return _RATE_PATTERN.search(header.get_text("BUNIT") or "") is not None
 
 
 def _compute_rate_offset(header: Header, keywords: KeywordMap) -> float:
     """Return what a zero point for one count per second needs added, to apply to this image's pixels."""
-    if _has_rate_pixels(header):
+    if _RATE_PATTERN.search(header.get_text("BUNIT") or ""):
         return 0.0
     if (duration_s := read_duration_s(header, keywords)) == 0:
         raise CardError("the zero point is per second, and the exposure's duration is 0")
     return 2.5 * math.log10(duration_s)
 
 
-def _read_card(header: Header, keyword: str, keywords: KeywordMap) -> float | None:
-    if (zero_point := header.get_checked_number(keyword)) is None:
-        return None
-    # Pipelines write 0, 99 or -999 when the calibration fails.
-    if not 0 < zero_point < _MAX_ZERO_POINT:
-        raise CardError(f"{header.describe_card(keyword)} is not a zero point")
-    is_per_second = keywords.zero_point_per_second
-    if is_per_second is None:
-        is_per_second = _RATE_PATTERN.search(header.get_comment(keyword)) is not None
-        is_ambiguous = keyword == _AMBIGUOUS_KEYWORD and not keywords.zero_point and not is_per_second
-        if is_ambiguous and _compute_rate_offset(header, keywords) != 0:
-            raise CardError(
-                f"{keyword} may be the magnitude of one count or of one count per second; "
-                "set keywords.zero_point_per_second"
-            )
-    return zero_point + (_compute_rate_offset(header, keywords) if is_per_second else 0)
+def _list_alternatives(zero_point: float, header: Header, keywords: KeywordMap) -> list[float]:
+    """Return `zero_point` as that of one count and, if it differs, as that of one count per second."""
+    try:
+        offset = _compute_rate_offset(header, keywords)
+    except CardError:
+        offset = math.nan
+    return [zero_point] if offset == 0 else [zero_point, zero_point + offset]
 
 
 @functools.lru_cache(maxsize=16)
@@ -67,36 +63,72 @@ def _convert_to_jansky(unit_name: str, pixel_steradians: float | None) -> float 
     return jansky if 0 < jansky < math.inf else None
 
 
-def _derive_from_flux_calibration(header: Header, keywords: KeywordMap) -> float | None:
-    """Return the AB zero point that a flux unit or a conversion factor implies."""
+def _read_flux_card(header: Header, keyword: str, keywords: KeywordMap) -> list[float]:
+    """Return the possible AB zero points that `keyword`, one of _FLUX_KEYWORDS, implies."""
     unit_name = header.get_text("BUNIT")
-    if unit_name and (jansky := _convert_to_jansky(unit_name, header.get_number("PIXAR_SR"))):
-        return _AB_MAGNITUDE_OF_JANSKY - 2.5 * math.log10(jansky)
-    if (zero_magnitude_flux := header.get_checked_number("FLUXMAG0") or 0) > 0:
-        return 2.5 * math.log10(zero_magnitude_flux)
-    sensitivity, wavelength = (header.get_checked_number(name) or 0 for name in ("PHOTFLAM", "PHOTPLAM"))
-    if sensitivity > 0 and wavelength > 0:
-        if unit_name is None:
-            raise CardError("PHOTFLAM needs BUNIT, which says whether the pixels are counts or count rates")
-        zero_point = _AB_MAGNITUDE_OF_FLAM - 2.5 * math.log10(sensitivity) - 5 * math.log10(wavelength)
-        return zero_point + _compute_rate_offset(header, keywords)
-    return None
+    if keyword == "BUNIT":
+        jansky = unit_name and _convert_to_jansky(unit_name, header.get_number("PIXAR_SR"))
+        return [_AB_MAGNITUDE_OF_JANSKY - 2.5 * math.log10(jansky)] if jansky else []
+    if (value := header.get_checked_number(keyword) or 0) <= 0:
+        return []
+    if keyword == "FLUXMAG0":
+        return [2.5 * math.log10(value)]
+    # PHOTFLAM converts a count rate. An image that was converted to another unit often keeps the card.
+    wavelength = header.get_checked_number("PHOTPLAM") or 0
+    if wavelength <= 0 or (unit_name and not _COUNT_UNIT_PATTERN.match(unit_name)):
+        return []
+    zero_point = _AB_MAGNITUDE_OF_FLAM - 2.5 * math.log10(value) - 5 * math.log10(wavelength)
+    if unit_name is None:
+        return _list_alternatives(zero_point, header, keywords)
+    return [zero_point + _compute_rate_offset(header, keywords)]
+
+
+def _read_card(header: Header, keyword: str, keywords: KeywordMap) -> list[float]:
+    """Return the possible zero points by `keyword`: none if it is absent, and two if it is ambiguous."""
+    if keyword in _FLUX_KEYWORDS:
+        return _read_flux_card(header, keyword, keywords)
+    if (zero_point := header.get_checked_number(keyword)) is None:
+        return []
+    # Pipelines write 0, 99 or -999 when the calibration fails.
+    if not 0 < zero_point < _MAX_ZERO_POINT:
+        raise CardError(f"{header.describe_card(keyword)} is not a zero point")
+    if (is_per_second := keywords.zero_point_per_second) is not None:
+        return [zero_point + (_compute_rate_offset(header, keywords) if is_per_second else 0)]
+    is_ambiguous = (
+        not (keywords.zero_point or keyword in _PIXEL_KEYWORDS)
+        # This is MAGZPT itself, or a copy of it.
+        or abs(zero_point - (header.get_number(_NOMINAL_KEYWORD) or 0)) < _MAX_DISAGREEMENT
+        # Real comments say "per second" both rightly and wrongly, so one never selects a value.
+        or _RATE_PATTERN.search(header.get_comment(keyword))
+    )
+    return _list_alternatives(zero_point, header, keywords) if is_ambiguous else [zero_point]
 
 
 def read_zero_point(header: Header, keywords: KeywordMap) -> float | None:
     """Return the zero point, or None without one. Raises CardError for an invalid or ambiguous one."""
     mapped = list_keywords(keywords.zero_point)
-    values = {
-        keyword: value
-        for keyword in mapped or _COUNT_KEYWORDS
-        if (value := _read_card(header, keyword, keywords)) is not None
+    candidates = {
+        keyword: values
+        for keyword in mapped or (*_PIXEL_KEYWORDS, *_UNDEFINED_KEYWORDS, *_FLUX_KEYWORDS)
+        if (values := _read_card(header, keyword, keywords))
     }
-    if mapped and not values:
-        raise CardError(describe_absent_keywords("zero_point", mapped))
-    if not values:
-        derived = _derive_from_flux_calibration(header, keywords)
-        return _read_card(header, _AMBIGUOUS_KEYWORD, keywords) if derived is None else derived
-    if max(values.values()) - min(values.values()) > _MAX_DISAGREEMENT:
-        cards = " and ".join(map(header.describe_card, values))
-        raise CardError(f"{cards} are different zero points; set keywords.zero_point")
-    return next(iter(values.values()))
+    if not candidates:
+        if mapped:
+            raise CardError(describe_absent_keywords("zero_point", mapped))
+        if not (values := _read_card(header, _NOMINAL_KEYWORD, keywords)):
+            return None
+        candidates[_NOMINAL_KEYWORD] = values
+    source = min(candidates, key=lambda keyword: len(candidates[keyword]))
+    if len(candidates[source]) > 1:
+        remedy = "the header lacks BUNIT" if source == "PHOTFLAM" else "set keywords.zero_point_per_second"
+        raise CardError(
+            f"{header.describe_card(source)} may refer to one count or to one count per second; {remedy}"
+        )
+    (zero_point,) = candidates[source]
+    for keyword, values in candidates.items():
+        if not any(abs(value - zero_point) <= _MAX_DISAGREEMENT for value in values):
+            raise CardError(
+                f"{header.describe_card(source)} and {header.describe_card(keyword)} give the zero points "
+                f"{zero_point:.2f} and {values[0]:.2f}; set keywords.zero_point"
+            )
+    return zero_point
