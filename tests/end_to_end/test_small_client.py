@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import subprocess
 import sys
 import tomllib
@@ -20,18 +21,19 @@ main()
 """
 
 
-def read_project(path):
+def read_dependencies(path):
     project = tomllib.loads(path.read_text())
-    return project, {re.match(r"[\w-]+", item)[0].lower() for item in project["project"]["dependencies"]}
+    return {re.match(r"[\w-]+", item)[0].lower() for item in project["project"]["dependencies"]}
 
 
 def test_subscriber_commands_need_nothing_else(cluster, tmp_path):
-    client, client_dependencies = read_project(ROOT / "packaging/client/pyproject.toml")
-    _, product_dependencies = read_project(ROOT / "pyproject.toml")
+    client_dependencies = read_dependencies(ROOT / "packaging/client/pyproject.toml")
+    product_dependencies = read_dependencies(ROOT / "pyproject.toml")
     assert client_dependencies < product_dependencies
-    for source, target in client["tool"]["hatch"]["build"]["targets"]["wheel"]["force-include"].items():
-        (tmp_path / target).parent.mkdir(parents=True, exist_ok=True)
-        (tmp_path / target).symlink_to(ROOT / "packaging/client" / source)
+    # Without options, `build` makes the wheel from the source distribution.
+    build_command = [sys.executable, "-m", "build", "--no-isolation", "--outdir", tmp_path]
+    subprocess.run([*build_command, ROOT / "packaging/client"], check=True, timeout=TIMEOUT_S)
+    shutil.unpack_archive(next(tmp_path.glob("*.whl")), tmp_path, "zip")
     absent = product_dependencies - client_dependencies
     modules = [name for name, owners in packages_distributions().items() if owners[0].lower() in absent]
     assert "numpy" in modules

@@ -1,5 +1,6 @@
 """Watch lists and regions as users save them."""
 
+import gzip
 import json
 
 import numpy as np
@@ -8,8 +9,9 @@ from astropy import units
 from astropy.coordinates import SkyCoord
 from astropy.io import fits
 from astropy.table import Table
+from astropy.time import Time
 from cdshealpix import to_ring
-from mocpy import MOC
+from mocpy import MOC, STMOC, TimeMOC
 
 from polaris_relay.client import InvalidInputError, read_region, read_watchlist
 
@@ -83,7 +85,7 @@ def test_coordinate_column_and_explicit_columns():
         ("ra,dec\n1,2", "found no radius"),
         ("ra,dec,radius\n1,2,3", "'radius' has no unit"),
         ("RAJ2000,RA_ICRS,dec,radius_deg\n1,1,2,3", "'RAJ2000' and 'RA_ICRS' could each be the ra"),
-        ("1,2,3\n4,5,6", "found no columns ra and dec among '1', '2', '3'"),
+        ("1,2,3\n4,5,6", "found no columns ra and dec among 'col1', 'col2', 'col3'"),
         ("ra,dec,radius_deg\n1,2,3\n1,91,3", "row 2: expected a declination"),
         ("ra,dec,radius_deg\n1,2,", "row 1: expected a radius"),
         ("ra,dec,radius_deg\n1,2,11", "row 1: expected a radius"),
@@ -159,3 +161,47 @@ def test_credible_level_of_a_sky_map(tmp_path, layout):
     fits.setval(path, "COORDSYS", value="G", ext=1)
     with pytest.raises(InvalidInputError, match="expected equatorial"):
         read_region(path)
+
+
+@pytest.mark.filterwarnings("ignore:File may have been truncated")
+def test_region_from_bytes_and_from_32_bit_ranges(tmp_path):
+    cone = MOC.from_cone(150 * units.deg, -30 * units.deg, radius=5 * units.deg, max_depth=10)
+    ranges = (cone.to_depth29_ranges >> np.uint64(32)).astype(np.int32).ravel()
+    hdu = fits.BinTableHDU.from_columns([fits.Column("RANGE", "1J", array=ranges)])
+    hdu.header.update(MOCVERS="2.0", MOCDIM="SPACE", ORDERING="RANGE", COORDSYS="C", MOCORD_S=10)
+    hdu.writeto(path := tmp_path / "cone.fits")
+    assert MOC.load(path) == cone
+    content = path.read_bytes()
+    for source in (path, content, gzip.compress(content)):
+        assert read_region(source) == read_region(cone)
+    with pytest.raises(InvalidInputError, match="truncated"):
+        read_region(content[:6000])
+
+
+@pytest.mark.parametrize("format_name", ["fits", "ascii", "json"])
+def test_space_time_moc_gives_its_sky_coverage(tmp_path, format_name):
+    cells = [MOC.from_string("4/4"), MOC.from_string("4/100-110")]
+    starts = Time(["1999-01-01", "2020-01-01"])
+    moc = STMOC.from_spatial_coverages(starts, starts + 1 * units.day, cells)
+    moc.save(path := tmp_path / "coverage", format=format_name)
+    assert read_region(path) == read_region(cells[0] | cells[1])
+
+
+def test_time_moc_is_no_region(tmp_path):
+    TimeMOC.from_string("31/1-5").save(path := tmp_path / "times.fits")
+    with pytest.raises(InvalidInputError, match="MOCDIM='TIME'"):
+        read_region(path)
+
+
+@pytest.mark.parametrize(("inside", "outside"), [(1.0, 0.0), (True, False), (255, 0), (1.0, -1.6375e30)])
+def test_footprint_is_kept_whole(tmp_path, inside, outside):
+    table = Table({"T": np.where(np.arange(192) < 100, inside, outside)}, meta={"ORDERING": "NESTED"})
+    table.write(path := tmp_path / "footprint.fits")
+    assert list_cells(read_region(path), 2) == list(range(100))
+
+
+def test_map_of_counts_needs_a_level(tmp_path):
+    Table({"HITS": np.arange(192)}, meta={"ORDERING": "NESTED"}).write(path := tmp_path / "hits.fits")
+    with pytest.raises(InvalidInputError, match="'HITS' is neither a mask nor a probability"):
+        read_region(path)
+    assert list_cells(read_region(path, credible_level=1), 2) == list(range(1, 192))

@@ -172,7 +172,10 @@ def fetch_data(
             raise InvalidInputError("--reference needs an ID")
         access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
         images = image_selection.list_selected_images(access, (night, since, until), selection)
-        identifiers = [image.image_id for image in images if image.batch_digest or not is_batch]
+        if is_batch:
+            identifiers = [image.image_id for image in images if image.batch_digest]
+        else:
+            identifiers = image_selection.list_exposure_ids(images)
         if not identifiers:
             raise NotFoundError("no image matches the selection")
     if is_batch or ":" in identifiers[0]:

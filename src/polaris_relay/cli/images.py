@@ -76,6 +76,8 @@ def list_images(
             None if image.midpoint_mjd_tai is None else f"{image.midpoint_mjd_tai:.5f}",
             _format_state(image),
             image.alert_count,
+            image.reference_id,
+            image.pipeline_id,
             image.processing_site,
             _format_latency(image),
             _format_note(image),
@@ -83,4 +85,5 @@ def list_images(
         for image in images
     )
     exposure_columns = ["IMAGE", "READOUT", "FIELD", "BAND", "TYPE", "MJD"]
-    print_table([*exposure_columns, "BATCH", "ALERTS", "PROCESSED AT", "COMMITTED AFTER", "NOTES"], rows)
+    batch_columns = ["BATCH", "ALERTS", "REFERENCE", "PIPELINE", "PROCESSED AT", "COMMITTED AFTER"]
+    print_table([*exposure_columns, *batch_columns, "NOTES"], rows)

@@ -18,6 +18,7 @@ from polaris_relay.client.operator import AsyncOperatorClient, select_replies
 from polaris_relay.client.progress import ProgressCallback, run_with_progress
 from polaris_relay.model.api import CopyState, ObjectStatus
 from polaris_relay.model.config import NodeRole, SiteRole
+from polaris_relay.model.durable import TEMPORARY_SUFFIX, write_at_offset
 from polaris_relay.model.errors import (
     ConflictError,
     CorruptDataError,
@@ -118,28 +119,49 @@ async def _download_file(
 
 
 def _save_reply(reply: http.client.HTTPResponse, file: FileKey, path: Path) -> None:
-    temporary_path = path.with_name(f".{secrets.token_hex(8)}.tmp")
     hasher = blake3()
-    with _convert_write_errors(path):
-        output = temporary_path.open("xb")
-    try:
-        while block := reply.read(min(READ_BYTES, file.size + 1 - output.tell())):
+    with _create_file(path) as descriptor:
+        size = 0
+        while block := reply.read(min(READ_BYTES, file.size + 1 - size)):
             hasher.update(block)
             with _convert_write_errors(path):
-                output.write(block)
-                output.flush()
+                write_at_offset(descriptor, block, size)
+            size += len(block)
         if hasher.digest() != file.digest:
             raise CorruptDataError(
                 f"checksum mismatch: file={file} "
                 f"expected={file.digest.hex()[:16]} actual={hasher.hexdigest(8)}"
             )
-        with _convert_write_errors(path):
-            os.fsync(output.fileno())
-            temporary_path.replace(path)
+
+
+@contextlib.contextmanager
+def _create_file(path: Path) -> Iterator[int]:
+    """Yield the descriptor of a file that appears at `path` if the block succeeds.
+
+    Until then the file has no name, so a killed process leaves nothing. Where the file system has no
+    O_TMPFILE, it has a temporary name.
+    """
+    temporary_path = None
+    with _convert_write_errors(path):
+        try:
+            descriptor = os.open(path.parent, os.O_WRONLY | os.O_TMPFILE, 0o666)
+        except (AttributeError, OSError):
+            temporary_path = path.with_name(f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}")
+            descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
+    try:
+        yield descriptor
+        # A file that exists by now is the result of a concurrent download.
+        with _convert_write_errors(path), contextlib.suppress(FileExistsError):
+            os.fsync(descriptor)
+            if temporary_path is None:
+                # `src_dir_fd` is ignored for an absolute path. It selects linkat(), which follows the link.
+                os.link(f"/proc/self/fd/{descriptor}", path, src_dir_fd=descriptor)
+            else:
+                temporary_path.replace(path)
     finally:
-        temporary_path.unlink(missing_ok=True)
-        with contextlib.suppress(OSError):
-            output.close()
+        os.close(descriptor)
+        if temporary_path is not None:
+            temporary_path.unlink(missing_ok=True)
 
 
 @contextlib.contextmanager

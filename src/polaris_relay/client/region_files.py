@@ -1,6 +1,7 @@
-"""Reads a sky region from a MOC, or from a credible level of a HEALPix probability map."""
+"""Reads a sky region from a MOC, a HEALPix footprint, or a credible level of a HEALPix probability map."""
 
 import io
+import logging
 from pathlib import Path
 from typing import Any
 
@@ -9,30 +10,35 @@ import numpy as np
 from astropy.io import fits
 from astropy.utils.data import get_readable_fileobj
 from cdshealpix import from_ring
-from mocpy import MOC
+from mocpy import MOC, STMOC, TimeMOC
 from numpy.typing import NDArray
 
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.sky_selections import MAX_ORDER, MAX_ROW_COUNT
 
+logger = logging.getLogger(__name__)
+
 DEFAULT_CREDIBLE_LEVEL = 0.9
 _EQUATORIAL_FRAMES = ("C", "Q", "ICRS", "CELESTIAL", "EQUATORIAL")
 _PROBABILITY_COLUMNS = ("PROB", "PROBABILITY")
+_TOTAL_PROBABILITY_TOLERANCE = 0.01
 
 _Integers = NDArray[np.int64]
 
 
-def encode_region(source: Path | MOC, credible_level: float | None) -> bytes:
+def encode_region(source: Path | bytes | MOC, credible_level: float | None) -> bytes:
     """Return the document of `source`. The arguments are those of `sky_selections.read_region`."""
     if credible_level is not None and not 0 < credible_level <= 1:
         raise InvalidInputError(f"invalid credible level {credible_level:g}: expected above 0 and up to 1")
-    region = _read_file(source) if isinstance(source, Path) else source
+    region = _read_file(source) if isinstance(source, Path | bytes) else source
     if isinstance(region, fits.BinTableHDU):
-        region = _compute_credible_region(region, credible_level or DEFAULT_CREDIBLE_LEVEL)
-    elif not isinstance(region, MOC):
-        raise InvalidInputError(f"expected a path or a mocpy.MOC, found {type(region).__name__}")
+        region = _compute_credible_region(region, credible_level)
+    elif not isinstance(region, MOC | STMOC):
+        raise InvalidInputError(f"expected a path, bytes or a mocpy.MOC, found {type(region).__name__}")
     elif credible_level is not None:
         raise InvalidInputError("a MOC has no probabilities, so it takes no credible level")
+    if isinstance(region, STMOC):
+        region = region.query_by_time(TimeMOC.from_string("0/0-1"))  # The two cells cover all time.
     order = int(region.max_order)
     ranges = np.asarray(region.to_depth29_ranges, np.int64) >> 2 * (MAX_ORDER - order)
     if not 0 < len(ranges) <= MAX_ROW_COUNT:
@@ -40,30 +46,36 @@ def encode_region(source: Path | MOC, credible_level: float | None) -> bytes:
     return msgspec.json.Encoder().encode_lines((order, start, stop - 1) for start, stop in ranges.tolist())
 
 
-def _read_file(path: Path) -> Any:
-    """Return a MOC, or the table HDU of a probability map."""
-    with get_readable_fileobj(path, encoding="binary") as stream:
+def _read_file(source: Path | bytes) -> Any:
+    """Return a MOC, a space-time MOC, or the table HDU of a HEALPix map."""
+    file = io.BytesIO(source) if isinstance(source, bytes) else source
+    with get_readable_fileobj(file, encoding="binary") as stream:
         content = stream.read()
     if not content.startswith(b"SIMPLE"):
         text = content.decode("utf-8-sig").strip()
+        moc_class = STMOC if text.startswith(("t", "[")) else MOC
         try:
-            return MOC.from_string(text, "json" if text.startswith("{") else "ascii")
+            return moc_class.from_string(text, "json" if text.startswith(("{", "[")) else "ascii")
         except OSError as error:
             raise InvalidInputError(f"expected a FITS file, or a MOC as JSON or text: {error}") from error
     hdu = next((hdu for hdu in fits.open(io.BytesIO(content)) if isinstance(hdu, fits.BinTableHDU)), None)
     if hdu is None:
         raise InvalidInputError("expected a MOC or a HEALPix sky map, but the FITS file has no table")
-    if (frame := str(hdu.header.get("COORDSYS", "C")).upper()) not in _EQUATORIAL_FRAMES:
+    header = hdu.header
+    if len(content) < hdu.fileinfo()["datLoc"] + hdu.size:
+        raise InvalidInputError(f"the FITS file is truncated after {len(content):,} bytes")
+    if (frame := str(header.get("COORDSYS", "C")).upper()) not in _EQUATORIAL_FRAMES:
         raise InvalidInputError(f"expected equatorial coordinates, found COORDSYS={frame!r}")
-    if hdu.header.get("MOCDIM", "SPACE") != "SPACE":
-        raise InvalidInputError(f"expected a spatial MOC, found MOCDIM={hdu.header['MOCDIM']!r}")
-    ordering = hdu.header.get("ORDERING")
-    if len(hdu.columns) > 1 or ordering not in ("NUNIQ", "RANGE"):
+    if header["TFIELDS"] > 1 or header.get("ORDERING") not in ("NUNIQ", "RANGE", "RANGE29"):
         return hdu
-    values = np.asarray(hdu.data.field(0), np.int64)
-    if ordering == "RANGE":
-        return MOC.from_depth29_ranges(hdu.header["MOCORD_S"], values.reshape(-1, 2).astype(np.uint64))
-    return _create_moc(*_split_uniq(values))
+    # mocpy would return a MOC of any dimension as a spatial one. Before version 2.0, the card was MOC.
+    card = "MOCDIM" if "MOCDIM" in header or not isinstance(header.get("MOC"), str) else "MOC"
+    dimension = header.get(card, "SPACE")
+    if dimension in ("TIME.SPACE", "SPACETIME") or header["ORDERING"] == "RANGE29":
+        return STMOC.from_fits(io.BytesIO(content))
+    if dimension != "SPACE":
+        raise InvalidInputError(f"expected a spatial or space-time MOC, found {card}={dimension!r}")
+    return MOC.from_fits(io.BytesIO(content))
 
 
 def _split_uniq(uniq: _Integers) -> tuple[_Integers, _Integers]:
@@ -78,19 +90,20 @@ def _create_moc(orders: _Integers, cells: _Integers) -> Any:
     return MOC.from_healpix_cells(cells.astype(np.uint64), orders.astype(np.uint8), int(orders.max()))
 
 
-def _compute_credible_region(hdu: Any, credible_level: float) -> Any:
+def _compute_credible_region(hdu: Any, credible_level: float | None) -> Any:
     """Return the densest cells that together hold at least `credible_level` of the probability."""
-    names = {name.upper() for name in hdu.columns.names}
+    names = {str(name).upper() for name in hdu.columns.names}
     if {"UNIQ", "PROBDENSITY"} <= names:
         orders, cells = _split_uniq(np.asarray(hdu.data["UNIQ"], np.int64))
         rows = _select_densest(hdu.data["PROBDENSITY"], 0.25**orders, credible_level)
         return _create_moc(orders[rows], cells[rows])
-    column = next((name for name in _PROBABILITY_COLUMNS if name in names), None)
-    if column is None and len(names) > 1:
+    value_names = names.intersection(_PROBABILITY_COLUMNS) or names - {"PIXEL"}
+    if len(value_names) != 1:
         raise InvalidInputError(
-            f"expected the columns UNIQ and PROBDENSITY, or PROB, found {', '.join(hdu.columns.names)[:500]}"
+            f"expected the columns UNIQ and PROBDENSITY, or PROB, found {', '.join(sorted(names))[:500]}"
         )
-    probabilities = hdu.data.field(column or 0).ravel()
+    column = value_names.pop()
+    probabilities = hdu.data[column].ravel()
     is_explicit = "PIXEL" in names
     side_count = int(hdu.header["NSIDE"] if is_explicit else round((len(probabilities) / 12) ** 0.5))
     order = max(side_count.bit_length() - 1, 0)
@@ -100,13 +113,26 @@ def _compute_credible_region(hdu: Any, credible_level: float) -> Any:
         )
     if (ordering := hdu.header.get("ORDERING")) not in ("NESTED", "NEST", "RING"):
         raise InvalidInputError(f"expected ORDERING to be NESTED or RING, found {ordering!r}")
-    rows = _select_densest(probabilities, np.ones(1), credible_level)
+    if "COORDSYS" not in hdu.header:
+        logger.warning("the HEALPix map has no COORDSYS card, and is read as equatorial")
+    values = probabilities[rows := np.flatnonzero(probabilities > 0)]
+    is_footprint = len(rows) and values.min() == values.max()
+    if not is_footprint:
+        total = values.sum(dtype=np.float64)
+        is_probability = column in _PROBABILITY_COLUMNS or abs(total - 1) <= _TOTAL_PROBABILITY_TOLERANCE
+        if credible_level is None and not is_probability:
+            raise InvalidInputError(
+                f"column {column!r} is neither a mask nor a probability, because its total is {total:g}: "
+                "pass --credible-level 1 for every positive pixel, or a lower level for a share of the total"
+            )
+        rows = _select_densest(probabilities, np.ones(1), credible_level)
     cells = np.asarray(hdu.data["PIXEL"], np.int64).ravel()[rows] if is_explicit else rows
     return _create_moc(np.full(len(cells), order), from_ring(cells, order) if ordering == "RING" else cells)
 
 
-def _select_densest(densities: NDArray[Any], areas: NDArray[Any], credible_level: float) -> _Integers:
+def _select_densest(densities: NDArray[Any], areas: NDArray[Any], credible_level: float | None) -> _Integers:
     """NaN and negative `densities`, which mark unseen pixels, count as 0."""
+    credible_level = credible_level or DEFAULT_CREDIBLE_LEVEL
     rows = np.flatnonzero(densities > 0)
     rows = rows[np.argsort(-densities[rows], kind="stable")]
     totals = np.cumsum(densities[rows] * np.broadcast_to(areas, len(densities))[rows])

@@ -34,8 +34,11 @@ def read_watchlist(
     return SkySelection(SelectionKind.WATCHLIST, document)
 
 
-def read_region(source: "str | Path | MOC", *, credible_level: float | None = None) -> SkySelection:
-    """Return the region of a MOC, of a MOC file, or of a sky map file at `credible_level` (default 0.9)."""
+def read_region(source: "str | Path | bytes | MOC", *, credible_level: float | None = None) -> SkySelection:
+    """Return the region of a MOC, a footprint, or a sky map at `credible_level` (default 0.9).
+
+    `source` is a MOC, the path of a file, or the content of a file.
+    """
     with _convert_errors("region", source) as resolved_source:
         from polaris_relay.client.region_files import encode_region
 

@@ -1,34 +1,49 @@
-"""Reads a watch list from any table that astropy reads, and finds its columns and their units."""
+"""Finds the table and the columns of a watch list, and encodes its rows."""
 
+import functools
 import logging
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any
 
 import msgspec
 import numpy as np
-from astropy import units
 from astropy.coordinates import SkyCoord
-from astropy.io import ascii as ascii_tables
-from astropy.io import registry
 from astropy.table import Table
-from astropy.utils.data import get_readable_fileobj
 from numpy.typing import NDArray
 
+from polaris_relay.client.table_files import read_tables
+from polaris_relay.client.table_positions import (
+    EQUINOX_PATTERN,
+    FRAME_PATTERN,
+    UNIT_PATTERN,
+    Floats,
+    get_unit,
+    list_parts,
+    normalize_name,
+    read_degrees,
+    read_positions,
+    read_texts,
+)
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.sky_selections import MAX_NAME_BYTES, MAX_RADIUS_DEGREES, MAX_ROW_COUNT
 
 logger = logging.getLogger(__name__)
 
-_Floats = NDArray[np.float64]
-_UNIT_PATTERN = "deg|degrees?|rad|radians?|arcsec|arcmin|mas|hours?|hms|dms"
-_UNIT_ALIASES = {"degrees": "deg", "radians": "rad", "hours": "hour", "hms": "hour", "dms": "deg"}
-_FRAME_PATTERN = "j?2000|icrs|mean"
+
+def _list_angle_patterns(name: str, alias: str) -> list[str]:
+    frame, unit = f"({FRAME_PATTERN})?", f"({UNIT_PATTERN})?"
+    return [
+        f"({name}){frame}{unit}{frame}",
+        f"(({alias})({FRAME_PATTERN})|(coord|mean|s|target|obj)({name})){frame}{unit}",
+        f"({name}|{alias}){unit}({EQUINOX_PATTERN}){unit}",
+    ]
+
+
 _NAME_PATTERNS = {
-    "ra": ["ra|rightascension", f"(ra|alpha)({_FRAME_PATTERN})|(coord|mean|s|target|obj)ra"],
-    "dec": ["dec?|decl|declination", f"(dec?|delta)({_FRAME_PATTERN})|(coord|mean|s|target|obj)dec"],
-    "radius": ["(match|search)radius", "radius"],
+    "ra": _list_angle_patterns("ra|rightascension", "alpha"),
+    "dec": _list_angle_patterns("dec?|decl|declination", "delta"),
+    "radius": [f"(match|search)radius({UNIT_PATTERN})?", f"radius({UNIT_PATTERN})?"],
     "name": [
         "name",
         "(obj|object|source|target|iau)name|mainid|designation|identifier",
@@ -36,12 +51,13 @@ _NAME_PATTERNS = {
     ],
 }
 """By role, patterns for a column's lowercase letters and digits. The first that matches a column decides."""
-_MAIN_UCDS = {"ra": "pos.eq.ra;meta.main", "dec": "pos.eq.dec;meta.main", "name": "meta.id;meta.main"}
-_SEXAGESIMAL = re.compile(
-    r"""([+-]?)(\d+)[:hd°\s]\s*([0-5]?\d(?:\.\d*)?)(?:[:m'\s]\s*([0-5]?\d(?:\.\d*)?))?[ms'"]?"""
-)
-_ECSV_SIGNATURE = "# %ECSV"
-_MIN_ROWS_FOR_UNIT_CHECK = 10
+_MAIN_UCDS = {
+    "ra": ("pos.eq.ra;meta.main", "POS_EQ_RA_MAIN"),
+    "dec": ("pos.eq.dec;meta.main", "POS_EQ_DEC_MAIN"),
+    "radius": (),
+    "name": ("meta.id;meta.main", "ID_MAIN"),
+}
+_SIGN_COLUMN = re.compile(r"(?i)dec?\d*-")
 
 
 def encode_watchlist(source: Path | Table, radius_arcsec: float | None, columns: Mapping[str, str]) -> bytes:
@@ -80,38 +96,40 @@ def encode_watchlist(source: Path | Table, radius_arcsec: float | None, columns:
 
 
 def _read_table(path: Path, columns: Mapping[str, str]) -> Table:
-    with get_readable_fileobj(path, encoding="binary") as stream:
-        formats = registry.identify_format("read", Table, str(path), stream, [], {})
-    if formats and not formats[0].startswith("ascii."):
-        return Table.read(path, **({"use_names_over_ids": True} if formats == ["votable"] else {}))
-    with get_readable_fileobj(path, encoding="binary") as stream:
-        text = stream.read().decode("utf-8-sig") + "\n"
-    options: dict[str, Any] = {"format": formats[0].removeprefix("ascii.")} if formats else {}
-    if text.startswith(_ECSV_SIGNATURE):
-        return ascii_tables.read(text, format="ecsv")
-    if options.get("format") == "csv":
-        text = _remove_leading_comments(text)
-    if not text.isascii():
-        options["fast_reader"] = False
-    table = ascii_tables.read(text, **options)
-    name_column = _find_column(table, "name", columns)
-    if name_column and table[name_column].dtype.kind in "if":
-        # As numbers, the names 007 and 1.10 would lose digits.
-        options |= {"fast_reader": False, "converters": {name_column: str}}
-        table[name_column] = ascii_tables.read(text, **options)[name_column]
-    return table
+    """Return the one table of the file that has positions."""
+    has_positions = functools.partial(_has_position_names, columns=columns)
+    if not (tables := read_tables(path, has_positions)):
+        raise InvalidInputError("found no table: expected a header row with the columns ra and dec")
+    candidates = [
+        table
+        for table in tables
+        if len(table) and (has_positions(table.colnames) or _list_main_columns(table, "ra"))
+    ]
+    if len(candidates) > 1:
+        names = ", ".join(repr(table.meta.get("name") or _list_columns(table)[:40]) for table in candidates)
+        raise InvalidInputError(
+            f"{len(candidates)} tables have positions ({names[:500]}): save one of them in a file of its own"
+        )
+    return (candidates or tables)[0]
 
 
-def _remove_leading_comments(text: str) -> str:
-    """astropy's CSV reader knows no comments. The last one is the header if a row with numbers follows it."""
-    if (match := re.match(r"(?:#(.*\n))+(.*)", text)) is None:
-        return text
-    has_numbers = re.search(r"(^|,)\s*[-+]?\d", match[2])
-    return text[match.start(1 if has_numbers and "," in match[1] else 2) :]
+def _match_names(names: Sequence[str], role: str) -> list[str]:
+    names = [name for name in names if not _SIGN_COLUMN.fullmatch(name)]
+    groups = (
+        [name for name in names if re.fullmatch(pattern, normalize_name(name))]
+        for pattern in _NAME_PATTERNS[role]
+    )
+    return next(filter(None, groups), [])
 
 
-def _normalize_name(name: str) -> str:
-    return re.sub("[^a-z0-9]", "", name.lower())
+def _has_position_names(names: Sequence[str], columns: Mapping[str, str]) -> bool:
+    return all(
+        columns[role] in names if role in columns else _match_names(names, role) for role in ("ra", "dec")
+    )
+
+
+def _list_main_columns(table: Table, role: str) -> list[str]:
+    return [name for name in table.colnames if (table[name].info.meta or {}).get("ucd") in _MAIN_UCDS[role]]
 
 
 def _find_column(table: Table, role: str, columns: Mapping[str, str]) -> str | None:
@@ -119,14 +137,14 @@ def _find_column(table: Table, role: str, columns: Mapping[str, str]) -> str | N
         if columns[role] not in table.colnames:
             raise InvalidInputError(f"no column {columns[role]!r}: the columns are {_list_columns(table)}")
         return columns[role]
-    suffix = "" if role == "name" else f"({_FRAME_PATTERN})?({_UNIT_PATTERN})?"
-    ucds = {name: (table[name].info.meta or {}).get("ucd") for name in table.colnames}
-    groups = [[name for name, ucd in ucds.items() if ucd and ucd == _MAIN_UCDS.get(role)]]
-    groups += [
-        [name for name in table.colnames if re.fullmatch(f"({pattern}){suffix}", _normalize_name(name))]
-        for pattern in _NAME_PATTERNS[role]
-    ]
-    candidates = next(filter(None, groups), [])
+    parts = [part for name in table.colnames for part in list_parts(table, name) if role in ("ra", "dec")]
+    names = [name for name in table.colnames if name not in parts and not _SIGN_COLUMN.fullmatch(name)]
+    candidates = [name for name in _list_main_columns(table, role) if name in names]
+    candidates = candidates or _match_names(names, role)
+    if role in ("ra", "dec"):
+        # VizieR's computed columns begin with an underscore. They and split angles repeat another column.
+        originals = [name for name in candidates if name[0] != "_" and not list_parts(table, name)]
+        candidates = originals or [name for name in candidates if name[0] == "_"] or candidates
     if len(candidates) > 1:
         raise InvalidInputError(
             f"the columns {' and '.join(map(repr, candidates))} could each be the {role}: "
@@ -139,98 +157,43 @@ def _list_columns(table: Table) -> str:
     return ", ".join(map(repr, table.colnames))[:500]
 
 
-def _get_unit(table: Table, name: str) -> Any:
-    """Return the angular unit from the column's metadata or from the end of its name, or None."""
-    text = str(table[name].unit or "").strip('"')
-    if not text and (match := re.search(f".({_UNIT_PATTERN})$", _normalize_name(name))):
-        text = match[1]
-    text = {"h:m:s": "hour", "d:m:s": "deg"}.get(text, _UNIT_ALIASES.get(text.lower(), text))
-    if not text:
-        return None
-    unit = units.Unit("hourangle" if text in ("h", "hour") else text.lower(), parse_strict="silent")
-    if not unit.is_equivalent(units.deg):
-        raise InvalidInputError(f"column {name!r} has the unit {text!r}: expected an angle")
-    return unit
-
-
-def _read_texts(table: Table, name: str) -> list[str]:
-    """A masked value is empty."""
-    values = np.asarray(table[name]).tolist()
-    texts = [value.decode() if isinstance(value, bytes) else str(value) for value in values]
-    is_masked = np.ma.getmaskarray(table[name]).tolist()
-    return ["" if is_null else text.strip() for text, is_null in zip(texts, is_masked, strict=True)]
-
-
-def _read_degrees(table: Table, name: str, sexagesimal_unit: Any) -> _Floats:
-    """A null value is NaN. A number without a unit is in degrees."""
-    column, unit = table[name], _get_unit(table, name)
-    if column.ndim != 1:
-        raise InvalidInputError(f"column {name!r} has several values in each row")
-    scale = float((unit or units.deg).to(units.deg))
-    if column.dtype.kind in "iuf":
-        return np.where(np.ma.getmaskarray(column), np.nan, np.asarray(column, np.float64)) * scale
-    sexagesimal_scale = (unit or sexagesimal_unit).to(units.deg)
-    degrees = np.empty(len(column))
-    for row, text in enumerate(_read_texts(table, name)):
-        text = text.replace("\N{MINUS SIGN}", "-")
-        if match := _SEXAGESIMAL.fullmatch(text):
-            value = int(match[2]) + float(match[3]) / 60 + float(match[4] or 0) / 3600
-            row_scale = {"h": 15, "d": 1, "°": 1}.get(text[match.end(2)], sexagesimal_scale)
-            degrees[row] = (-value if match[1] == "-" else value) * row_scale
-            continue
-        try:
-            degrees[row] = float(text or "nan") * scale
-        except ValueError:
-            raise InvalidInputError(f"row {row + 1}: {text[:80]!r} in column {name!r} is no angle") from None
-    return degrees
-
-
-def _read_positions(table: Table, columns: Mapping[str, str]) -> tuple[_Floats, _Floats]:
+def _read_positions(table: Table, columns: Mapping[str, str]) -> tuple[Floats, Floats]:
     ra_name, dec_name = (_find_column(table, role, columns) for role in ("ra", "dec"))
-    if ra_name is None or dec_name is None:
-        coordinates = [column for column in table.itercols() if isinstance(column, SkyCoord)]
-        if len(coordinates) == 1:
-            return coordinates[0].icrs.ra.deg, coordinates[0].icrs.dec.deg
+    if ra_name is not None and dec_name is not None:
+        return read_positions(table, ra_name, dec_name)
+    coordinates = [column for column in table.itercols() if isinstance(column, SkyCoord)]
+    if len(coordinates) != 1:
         raise InvalidInputError(
             f"found no columns ra and dec among {_list_columns(table)}: add a header row, or name them with "
             "--watchlist-column ra=COLUMN --watchlist-column dec=COLUMN"
         )
-    ra, dec = _read_degrees(table, ra_name, units.hourangle), _read_degrees(table, dec_name, units.deg)
-    if table[ra_name].dtype.kind in "iuf" and _get_unit(table, ra_name) is None:
-        is_finite = np.isfinite(ra + dec)
-        _check_degrees(ra_name, ra[is_finite], dec[is_finite])
-    return ra, dec
+    return coordinates[0].icrs.ra.deg, coordinates[0].icrs.dec.deg
 
 
-def _check_degrees(ra_name: str, ra: _Floats, dec: _Floats) -> None:
-    """Refuse positions that cover the sky in hours or radians, and only a narrow strip in degrees."""
-    if len(ra) < _MIN_ROWS_FOR_UNIT_CHECK:
-        return
-    could_be_hours = ra.max() <= 24 and np.ptp(ra) > 12 and np.ptp(dec) > 30
-    could_be_radians = np.abs(ra).max() <= 2 * np.pi and np.ptp(ra) > np.pi and np.abs(dec).max() <= np.pi / 2
-    if could_be_hours or could_be_radians:
-        unit = "hour" if could_be_hours else "rad"
-        raise InvalidInputError(
-            f"column {ra_name!r} has no unit, and its values are at most {ra.max():g}: "
-            f"give the position columns units, or names such as ra_deg or ra_{unit}"
-        )
-
-
-def _read_radii(table: Table, columns: Mapping[str, str]) -> _Floats:
+def _read_radii(table: Table, columns: Mapping[str, str]) -> Floats:
     if (name := _find_column(table, "radius", columns)) is None:
         raise InvalidInputError(
             "found no radius: add a column radius_arcsec, or pass --watchlist-radius ARCSEC"
         )
-    if _get_unit(table, name) is None:
+    if get_unit(table, name) is None:
         raise InvalidInputError(
             f"column {name!r} has no unit: rename it to radius_arcsec, radius_arcmin or radius_deg"
         )
-    return _read_degrees(table, name, units.deg)
+    if table[name].dtype.kind not in "iuf" and (dec_name := _find_column(table, "dec", columns)):
+        # The declinations show the file's decimal separator. The other character can group thousands.
+        has_commas = any("," in text for text in read_texts(table[:100], dec_name))
+        pattern = re.compile(rf"[1-9]\d?[{'.' if has_commas else ','}]\d{{3}}")
+        for row, text in enumerate(read_texts(table, name)):
+            if pattern.fullmatch(text):
+                raise InvalidInputError(
+                    f"row {row + 1}: {text!r} in column {name!r} is ambiguous: remove thousands separators"
+                )
+    return read_degrees(table, name)
 
 
 def _read_names(table: Table, name_column: str | None) -> NDArray[np.object_]:
     """A row without a name gets its one-based number."""
-    texts = _read_texts(table, name_column) if name_column else [""] * len(table)
+    texts = read_texts(table, name_column) if name_column else [""] * len(table)
     for row, text in enumerate(texts):
         if len(text.encode()) > MAX_NAME_BYTES:
             raise InvalidInputError(f"row {row + 1}: the name exceeds {MAX_NAME_BYTES} bytes: {text[:100]!r}")

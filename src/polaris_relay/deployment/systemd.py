@@ -24,8 +24,7 @@ StartLimitIntervalSec=0
 [Service]
 Type=notify
 User=polaris
-# "+" makes /etc writable. Root is dropped first, because the service user controls this path.
-ExecStartPre=+setpriv --reuid=polaris --regid=polaris --clear-groups mkdir -p {_MEMBERSHIP_DIRECTORY}
+ExecStartPre=+install -d -o polaris -g polaris {data_directory.replace("$", "$$")} {_MEMBERSHIP_DIRECTORY}
 ExecStart={EXECUTABLE_PATH} node {node_name} --config {INSTALLED_CONFIG_PATH}
 Restart=always
 RestartSec=1

@@ -4,7 +4,7 @@ import aiohttp
 import msgspec
 
 from polaris_relay.gateway.replica import BatchReplica
-from polaris_relay.model.api import ObjectSummary
+from polaris_relay.model.api import BatchInputs, ObjectSummary
 from polaris_relay.model.batch_listing import create_listed_header
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.credentials import create_client_context
@@ -34,11 +34,11 @@ class ImageLister:
     ) -> tuple[list[ImageListing], bool]:
         """Return the newest `limit` selected images, and whether a ledger supplied the pending ones."""
         if selection == ImageSelection():
-            return await self._list_page(since, until, limit, is_detailed=False)
+            return await self._list_page(since, until, limit)
         selected: dict[str, ImageListing] = {}
         has_pending = True
         for _ in range(_MAX_PAGE_COUNT):
-            page, has_answer = await self._list_page(since, until, _PAGE_SIZE, is_detailed=True)
+            page, has_answer = await self._list_page(since, until, _PAGE_SIZE)
             selected |= {image.image_id: image for image in page if selection.matches(image)}
             has_pending &= has_answer
             if len(selected) >= limit or len(page) < _PAGE_SIZE:
@@ -50,19 +50,18 @@ class ImageLister:
         )
 
     async def _add_details(self, header: BatchHeader) -> BatchHeader:
-        """Read the batch if release 0.3.0 indexed it, which recorded neither its exposure nor its outcome."""
-        if header.summary.exposure is not None:
+        """Read the batch if an earlier release indexed it, which recorded fewer fields."""
+        if header.summary.inputs is not None:
             return header
         batch = await self._replica.query_store(lambda store: store.get_batch(header.sequence))
         return header if batch is None else create_listed_header(batch, header.summary.commit_time)
 
     async def _list_page(
-        self, since: float | None, until: float | None, limit: int, *, is_detailed: bool
+        self, since: float | None, until: float | None, limit: int
     ) -> tuple[list[ImageListing], bool]:
         summaries = await self._fetch_summaries({"since": since, "until": until, "limit": limit})
         headers = await self._replica.query_store(lambda store: store.list_headers(since, until, limit))
-        if is_detailed:
-            headers = [await self._add_details(header) for header in headers]
+        headers = [await self._add_details(header) for header in headers]
         # An index that was rebuilt from the batch files has no commit times.
         commit_times = {s.object_key.object_id: s.batch.commit_time for s in summaries or [] if s.batch}
         listings = list(map(_describe_pending, summaries or [])) + [
@@ -113,6 +112,7 @@ def _describe_published(header: BatchHeader, commit_time: float | None) -> Image
         outcome=header.summary.outcome,
         failover_reason=header.summary.failover_reason,
         midpoint_mjd_tai=header.summary.midpoint_mjd_tai,
+        **msgspec.structs.asdict(header.summary.inputs or BatchInputs()),
     )
     return _add_exposure(listing, header.summary.exposure) if header.summary.exposure else listing
 

@@ -6,6 +6,7 @@ from typing import Protocol, Self
 import msgspec
 
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.batch_listing import get_batch_inputs
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 
 UPDATE_INTERVAL_S = 0.25
@@ -33,9 +34,8 @@ class ServedBatch(msgspec.Struct, frozen=True):
     def from_batch(cls, batch: CommittedBatch, readout_monotonic: float | None) -> Self:
         manifest = batch.manifest
         times = batch.publication_time, manifest.exposure.readout_time, readout_monotonic
-        is_subtracted = any(entry.reference for entry in manifest.batch_entries)
-        inputs = (manifest.reference_id, manifest.pipeline_id) if is_subtracted else (None, None)
-        origin = *inputs, manifest.exposure.field, batch.processing_site
+        inputs = get_batch_inputs(manifest)
+        origin = inputs.reference_id, inputs.pipeline_id, manifest.exposure.field, batch.processing_site
         return cls(manifest.sequence, batch.data, batch.digest, *origin, *times, time.monotonic())
 
     @property

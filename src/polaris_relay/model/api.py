@@ -108,6 +108,14 @@ class CopyState(enum.StrEnum):
     """The site, or a relay with part of the object, is not answering."""
 
 
+class BatchInputs(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What a batch was computed from. The names are those of Manifest."""
+
+    reference_id: str | None = None
+    pipeline_id: str | None = None
+    parent_image_id: str | None = None
+
+
 class BatchSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     digest: str
     alert_count: int
@@ -123,6 +131,8 @@ class BatchSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     exposure: Exposure | None = None
     """In listings only, like `midpoint_mjd_tai`. None for a batch that release 0.3.0 indexed."""
     midpoint_mjd_tai: float | None = None
+    inputs: BatchInputs | None = None
+    """In listings only. None for a batch that release 0.4.0 or an earlier one indexed."""
 
     @property
     def availability_time(self) -> float:

@@ -2,23 +2,32 @@
 
 from msgspec.structs import replace
 
-from polaris_relay.model.api import BatchSummary
+from polaris_relay.model.api import BatchInputs, BatchSummary
 from polaris_relay.model.batch import CommittedBatch, TimeSource
 from polaris_relay.model.batch_outcome import summarize_outcome
+from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.publication_messages import BatchHeader
+
+
+def get_batch_inputs(manifest: Manifest) -> BatchInputs:
+    """The reference and the pipeline are None if nothing was subtracted."""
+    if any(entry.reference for entry in manifest.batch_entries):
+        return BatchInputs(manifest.reference_id, manifest.pipeline_id, manifest.parent_image_id)
+    return BatchInputs(parent_image_id=manifest.parent_image_id)
 
 
 def create_listed_header(batch: CommittedBatch, commit_time: float | None) -> BatchHeader:
     header = BatchHeader.from_batch(batch)
-    content = batch.decode_batch()
+    manifest, content = batch.manifest, batch.decode_batch()
     dated = (result for result in content.results if result.time_source is not TimeSource.READOUT)
     summary = replace(
         header.summary,
         commit_time=commit_time,
-        outcome=summarize_outcome(batch.manifest, content),
+        outcome=summarize_outcome(manifest, content),
         failover_reason=batch.failover_reason,
-        exposure=batch.manifest.exposure,
+        exposure=manifest.exposure,
         midpoint_mjd_tai=next(filter(None, (result.midpoint_mjd_tai for result in dated)), None),
+        inputs=get_batch_inputs(manifest),
     )
     return replace(header, summary=summary)
 

@@ -188,3 +188,8 @@ class ImageListing(msgspec.Struct, frozen=True):
     frame_type: FrameType | None = None
     midpoint_mjd_tai: float | None = None
     """The middle of the exposure by its headers. None until a detector with a time card is processed."""
+    reference_id: str | None = None
+    """The reference that was subtracted. Like the next two fields, it is None until there is a batch."""
+    pipeline_id: str | None = None
+    parent_image_id: str | None = None
+    """Set for a supplementary image, which has the files of that image."""

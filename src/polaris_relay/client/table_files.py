@@ -1,0 +1,179 @@
+"""Reads the tables of a file, and keeps what the file states about their coordinate frames.
+
+A frame is a pair of a reference system and an equinox, as the file spells them, and either can be None. A
+column's `meta[FRAME_KEY]` has the frame that the column refers to. A table's `meta[FRAME_KEY]` lists the
+frames that its file declares without naming a column.
+"""
+
+import contextlib
+import csv
+import io
+import itertools
+import re
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from astropy.io import ascii as ascii_tables
+from astropy.io import fits, registry, votable
+from astropy.table import Column, Table
+from astropy.utils.data import get_readable_fileobj
+
+from polaris_relay.model.errors import InvalidInputError
+
+FRAME_KEY = "stated_frame"
+UNIT_KEY = "stated_unit"
+"""In a column's `meta`, the entry of a text file's row of units."""
+
+HeaderTest = Callable[[Sequence[str]], bool]
+
+_DELIMITERS = ",;\t| "
+_MAX_HEADER_LINE = 2000
+_RULE = re.compile(r"[-=+|,;\s]*[-=][-=+|,;\s]*")
+_VIZIER_COLUMN = re.compile(r"#Column\t(.*?)\t.*?\t(.*)\t\[ucd=(.*)\]")
+
+
+def read_tables(path: Path, is_header: HeaderTest) -> list[Table]:
+    """`is_header` recognizes the column names of a text table, which can follow a title or comments."""
+    with get_readable_fileobj(path, encoding="binary") as stream:
+        content = stream.read()
+    formats = registry.identify_format("read", Table, str(path), io.BytesIO(content), [], {})
+    if "fits" in formats:
+        return _read_fits(content)
+    if "votable" in formats or b"<VOTABLE" in content[:4096]:
+        return _read_votable(content)
+    if formats and not formats[0].startswith("ascii."):
+        return [Table.read(path)]
+    try:
+        text = content.decode("utf-8-sig")
+    except UnicodeDecodeError as error:
+        line_number = content.count(b"\n", 0, error.start) + 1
+        raise InvalidInputError(f"line {line_number} is not UTF-8 text: save the table as UTF-8") from None
+    if text.startswith("# %ECSV"):
+        return [ascii_tables.read(text, format="ecsv")]
+    if re.search("(?im)^Byte-by-byte Description", text[:1_000_000]):
+        return [ascii_tables.read(text, format="cds")]
+    # VizieR introduces each table with such a line.
+    sections = text.split("\n#Table\t")
+    tables = [_read_text(section, is_header) for section in sections[1:] or sections]
+    return [table for table in tables if table is not None]
+
+
+def _read_fits(content: bytes) -> list[Table]:
+    hdus, tables = fits.open(io.BytesIO(content)), []
+    for hdu in hdus:
+        if isinstance(hdu, fits.BinTableHDU | fits.TableHDU):
+            tables.append(table := Table.read(hdu, unit_parse_strict="silent"))
+            table.meta["name"] = hdu.name
+            table.meta[FRAME_KEY] = list_header_frames(hdu.header) or list_header_frames(hdus[0].header)
+            for number, name in enumerate(hdu.columns.names, 1):
+                if isinstance(column := table.columns.get(name), Column):
+                    _annotate_fits_column(column, hdu.header, number)
+    return tables
+
+
+def _annotate_fits_column(column: Column, header: Any, number: int) -> None:
+    column.description = (
+        column.description or header.get(f"TCOMM{number}") or header.comments[f"TTYPE{number}"]
+    )
+    column.meta.setdefault("ucd", header.get(f"TUCD{number}"))
+    if any(frame := (header.get(f"RADE{number}"), header.get(f"EQUI{number}"))):
+        column.meta[FRAME_KEY] = frame
+
+
+def list_header_frames(header: Any) -> list[tuple[Any, Any]]:
+    """Return the frame that the FITS keywords in the mapping `header` declare, if any."""
+    frame = header.get("RADESYS", header.get("RADECSYS")), header.get("EQUINOX", header.get("EPOCH"))
+    return [frame] if any(frame) else []
+
+
+def _read_votable(content: bytes) -> list[Table]:
+    document, tables = votable.parse(io.BytesIO(content), verify="ignore"), []
+    frames = {system.ID: (system.system, system.equinox) for system in document.iter_coosys()}
+    for element in document.iter_tables():
+        tables.append(table := element.to_table(use_names_over_ids=True))
+        table.meta[FRAME_KEY] = list(frames.values())
+        for field, column in zip(element.fields, table.itercols(), strict=True):
+            column.meta[FRAME_KEY] = frames.get(field.ref)
+    return tables
+
+
+def _read_text(text: str, is_header: HeaderTest) -> Table | None:
+    """Every value is text, because the names 007 and 1.10 and the degrees -00 would change as numbers."""
+    lines, error = io.StringIO(text, newline=None).readlines(), None
+    if header := _find_header(lines, is_header):
+        try:
+            return _read_delimited(lines, *header)
+        except (InvalidInputError, csv.Error) as caught:
+            error = InvalidInputError(str(caught))
+    # astropy recognizes fixed-width, LaTeX, HTML and SExtractor tables, and IPAC ones, which declare types.
+    for converters in ({"*": str}, {}) if header is None or header[1] == " " else ():
+        with contextlib.suppress(ValueError):
+            table = ascii_tables.read(text + "\n", fast_reader=False, converters=converters)
+            cards = {name.upper(): card["value"] for name, card in table.meta.get("keywords", {}).items()}
+            table.meta[FRAME_KEY] = list_header_frames(cards)
+            if error is None or is_header(table.colnames):
+                return table
+    if error is not None:
+        raise error
+    return None
+
+
+def _split_header(line: str, delimiter: str) -> list[str]:
+    return [cell.strip() for cell in next(_split_lines([line.lstrip("#")], delimiter), [])]
+
+
+def _split_lines(lines: Sequence[str], delimiter: str) -> Any:
+    if delimiter == " ":
+        lines = [line.replace("\t", " ").strip() for line in lines]
+    return csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
+
+
+def _find_header(lines: list[str], is_header: HeaderTest) -> tuple[int, str] | None:
+    """Return the header's index and delimiter. A comment is the header only if no other line is."""
+    candidates = [
+        (index, delimiter)
+        for index, line in enumerate(lines[:_MAX_HEADER_LINE])
+        if re.search("(?i)[a-z]", line) and len(line) < csv.field_size_limit() and line[0] not in "|\\<"
+        for delimiter in _DELIMITERS
+        if delimiter in line and is_header(_split_header(line, delimiter))
+    ]
+    # A title or comment that mentions both coordinates precedes the header, and has spaces as delimiters.
+    return min(
+        candidates,
+        key=lambda item: (
+            (is_comment := lines[item[0]].startswith("#")),
+            item[1] == " ",
+            -item[0] if is_comment or item[1] == " " else item[0],
+        ),
+        default=None,
+    )
+
+
+def _read_delimited(lines: list[str], header_index: int, delimiter: str) -> Table:
+    names = _split_header(lines[header_index], delimiter)
+    preamble, body = lines[:header_index], lines[header_index + 1 :]
+    units: list[str] = []
+    if len(body) > 1 and _RULE.fullmatch(body[1]) and not re.search(r"(^|[,;|\s])[-+]?\d", body[0]):
+        units, body[0] = _split_header(body[0], delimiter), ""
+    reader = _split_lines(
+        ["" if line[:1] == "#" or _RULE.fullmatch(line) else line for line in body], delimiter
+    )
+    rows = []
+    for row in filter(any, reader):
+        if len(row) != len(names) and (delimiter == " " or any(row[len(names) :])):
+            raise InvalidInputError(
+                f"line {header_index + 1 + reader.line_num} has {len(row)} values, and the header has "
+                f"{len(names)}: put a value that contains {delimiter!r} in double quotes"
+            )
+        rows.append(row)
+    table = Table(meta={"comments": preamble})
+    annotations = {match[1]: match for match in map(_VIZIER_COLUMN.match, preamble) if match}
+    columns = itertools.zip_longest(names, units, *rows, fillvalue="")
+    for number, (name, unit, *values) in enumerate(itertools.islice(columns, len(names)), 1):
+        column = Column(np.array(values, object), meta={UNIT_KEY: unit})
+        if match := annotations.get(name):
+            column.description, column.meta["ucd"] = match[2], match[3]
+        table.add_column(column, name=name or f"col{number}", rename_duplicate=True, copy=False)
+    return table

@@ -1,0 +1,246 @@
+"""Converts the angles in a table's columns to degrees, and its positions to the ICRS."""
+
+import re
+import unicodedata
+from typing import Any
+
+import numpy as np
+from astropy import units
+from astropy.coordinates import FK4, FK5, FK4NoETerms, SkyCoord
+from astropy.table import Table
+from numpy.typing import NDArray
+
+from polaris_relay.client.table_files import FRAME_KEY, UNIT_KEY, list_header_frames
+from polaris_relay.model.errors import InvalidInputError
+
+Floats = NDArray[np.float64]
+
+_UNITS = {
+    "h+m+s*": "hms",
+    "d+m+s*": "dms",
+    "h|hh|hrs?|hours?": "hourangle",
+    "d|dd|degs?|degrees?": "deg",
+    "rad|radians?": "rad",
+    "arcmin|arcminutes?": "arcmin",
+    "arcsec|arcseconds?": "arcsec",
+    "mas": "mas",
+}
+"""By pattern for the lowercase letters of its spelling, a unit or one of _SEXAGESIMAL_UNITS."""
+_SEXAGESIMAL_UNITS = {"hms": "hourangle", "dms": "deg"}
+UNIT_PATTERN = "|".join(_UNITS)
+FRAME_PATTERN = "j?2000(?:0)?|icrs|mean"
+EQUINOX_PATTERN = r"[bj]?1[89]\d\d0?"
+_PART_PREFIX = f"(ra|dec?)?({FRAME_PATTERN}|{EQUINOX_PATTERN})?"
+_PART_SUFFIX = rf"({FRAME_PATTERN}|{EQUINOX_PATTERN}|\d)?"
+_MINUTES = re.compile(f"{_PART_PREFIX}(m|mm|(arc)?min(ute)?s?){_PART_SUFFIX}")
+_SECONDS = re.compile(f"{_PART_PREFIX}(s+|(arc)?sec(ond)?s?){_PART_SUFFIX}")
+_SIGN = re.compile(r"(?i)dec?\d*-|.*sign.*")
+_SIXTIETHS = r"([0-5]?\d(?:\.\d*)?|60(?:\.0*)?)"
+_SEXAGESIMAL = re.compile(
+    rf"""([+-]?)\s*(\d+)\s*([:hd°\s])\s*{_SIXTIETHS}(?:\s*[:m'\s]\s*{_SIXTIETHS})?[ms'"]*"""
+)
+_PUNCTUATION = str.maketrans("\N{MINUS SIGN}\N{EN DASH}\N{PRIME},", "--'.")
+_OLD_EQUINOX = re.compile(r"\b(?:B1[89]\d\d|1855|1875|1900|1950|1975)\b")
+_MIN_ROWS_FOR_UNIT_CHECK = 10
+
+
+def normalize_name(name: str) -> str:
+    return re.sub("[^a-z0-9]", "", name.lower())
+
+
+def read_texts(table: Table, name: str) -> list[str]:
+    """A masked value is empty."""
+    values = np.asarray(table[name]).tolist()
+    texts = [value.decode() if isinstance(value, bytes) else str(value) for value in values]
+    is_masked = np.ma.getmaskarray(table[name]).tolist()
+    return ["" if is_null else text.strip() for text, is_null in zip(texts, is_masked, strict=True)]
+
+
+def get_unit(table: Table, name: str) -> str | None:
+    """Return the name of the unit from the column's metadata or from the end of its name."""
+    column = table[name]
+    if column.unit is not None and column.unit.is_equivalent(units.deg):
+        return str(column.unit)
+    if stated := str(column.unit or (column.info.meta or {}).get(UNIT_KEY, "")).strip("-"):
+        text = normalize_name(stated)
+    else:
+        stem = re.sub(f"{FRAME_PATTERN}|{EQUINOX_PATTERN}", "", normalize_name(name))
+        if not (match := re.fullmatch(f"(?:ra|dec?|.*?(?=.{{3}}))({UNIT_PATTERN})", stem)):
+            return None
+        text = match[1]
+    for pattern, unit in _UNITS.items():
+        if re.fullmatch(pattern, text):
+            return unit
+    raise InvalidInputError(f"column {name!r} has the unit {stated!r}: expected an angle")
+
+
+def list_parts(table: Table, name: str) -> list[str]:
+    """Return the columns of minutes and seconds that directly follow the column `name`."""
+    following = table.colnames[table.colnames.index(name) + 1 :]
+    parts = []
+    for pattern, candidate in zip((_MINUTES, _SECONDS), following, strict=False):
+        if not pattern.fullmatch(normalize_name(candidate)):
+            break
+        parts.append(candidate)
+    return parts
+
+
+def _join_parts(table: Table, name: str, parts: list[str]) -> list[str]:
+    """Return the sexagesimal texts of an angle that is split over the column `name` and `parts`."""
+    signs, previous_name = [""] * len(table), table.colnames[max(table.colnames.index(name) - 1, 0)]
+    if _SIGN.fullmatch(previous_name):
+        signs = read_texts(table, previous_name)
+        for row in np.flatnonzero(~np.isin(signs, ["+", "-", ""]))[:1]:
+            raise InvalidInputError(f"row {row + 1}: expected + or - in column {previous_name!r}")
+    elif table[name].dtype.kind in "iu" and normalize_name(name).startswith("de"):
+        for row in np.flatnonzero(table[name] == 0)[:1]:
+            raise InvalidInputError(f"row {row + 1}: the integer 0 in column {name!r} has no sign")
+    columns = zip(signs, *(read_texts(table, part) for part in (name, *parts)), strict=True)
+    return [
+        sign + ":".join([whole.removesuffix(".0"), *rest]).rstrip(":") if whole else ""
+        for sign, whole, *rest in columns
+    ]
+
+
+def read_degrees(table: Table, name: str, sexagesimal_unit: str = "deg") -> Floats:
+    """A null value is NaN. A number without a unit is in degrees."""
+    column, unit, parts = table[name], get_unit(table, name), list_parts(table, name)
+    if column.ndim != 1:
+        raise InvalidInputError(f"column {name!r} has several values in each row")
+    if sexagesimal_unit == "deg" and not normalize_name(name).startswith("de"):
+        parts = []
+    scale, sexagesimal_scale = (
+        float(units.Unit(_SEXAGESIMAL_UNITS.get(text, text)).to(units.deg))
+        for text in (unit or "deg", unit or sexagesimal_unit)
+    )
+    takes_numbers = not parts and unit not in _SEXAGESIMAL_UNITS
+    if takes_numbers:
+        try:
+            return np.where(np.ma.getmaskarray(column), np.nan, np.asarray(column, np.float64)) * scale
+        except (TypeError, ValueError):
+            pass
+    degrees = np.empty(len(column))
+    for row, original in enumerate(_join_parts(table, name, parts) if parts else read_texts(table, name)):
+        text = unicodedata.normalize("NFKC", original).translate(_PUNCTUATION)
+        if match := _SEXAGESIMAL.fullmatch(text):
+            value = int(match[2]) + float(match[4]) / 60 + float(match[5] or 0) / 3600
+            row_scale = {"h": 15, "d": 1, "°": 1}.get(match[3], sexagesimal_scale)
+            degrees[row] = (-value if match[1] == "-" else value) * row_scale
+            continue
+        try:
+            degrees[row] = float(text or "nan") * scale
+            if takes_numbers or not text:
+                continue
+        except ValueError:
+            pass
+        kind = "angle" if takes_numbers else "sexagesimal angle"
+        raise InvalidInputError(f"row {row + 1}: {original[:80]!r} in column {name!r} is no {kind}")
+    return degrees
+
+
+def read_positions(table: Table, ra_name: str, dec_name: str) -> tuple[Floats, Floats]:
+    """Return the ICRS right ascensions and declinations in degrees. A row without a position has NaN."""
+    ra, dec = read_degrees(table, ra_name, "hourangle"), read_degrees(table, dec_name)
+    is_valid = np.isfinite(ra) & (np.abs(dec) <= 90)
+    if is_valid.any() and not list_parts(table, ra_name):
+        _check_unnamed_parts(table, ra_name, dec_name, is_valid.argmax())
+        first_text = read_texts(table[is_valid.argmax() :][:1], ra_name)[0]
+        if get_unit(table, ra_name) is None and not _SEXAGESIMAL.fullmatch(first_text):
+            _check_degrees(ra_name, ra[is_valid], dec[is_valid])
+    frame, dec_frame = (_find_column_frame(table, name) for name in (ra_name, dec_name))
+    if frame and dec_frame and frame != dec_frame:
+        raise InvalidInputError(f"column {ra_name!r} is in {frame}, and column {dec_name!r} in {dec_frame}")
+    frame = frame or dec_frame or _find_table_frame(table, ra_name)
+    if frame != "ICRS":
+        system, _, equinox = frame.partition(" ")
+        frame_class = {"FK4": FK4, "FK4-NO-E": FK4NoETerms, "FK5": FK5}.get(system)
+        if frame_class is None:
+            raise InvalidInputError(f"column {ra_name!r} is in {frame}: expected ICRS, FK5 or FK4")
+        is_valid &= np.abs(ra) <= 360
+        icrs = SkyCoord(ra[is_valid], dec[is_valid], unit="deg", frame=frame_class(equinox=equinox)).icrs
+        ra[is_valid], dec[is_valid] = icrs.ra.deg, icrs.dec.deg
+    return ra, dec
+
+
+def _check_unnamed_parts(table: Table, ra_name: str, dec_name: str, row: Any) -> None:
+    """Refuse whole hours and degrees that are each followed by a number that could be their minutes."""
+    ra_index, dec_index = map(table.colnames.index, (ra_name, dec_name))
+    if abs(ra_index - dec_index) < 2 or max(ra_index, dec_index) + 1 == len(table.colnames):
+        return
+    names = table.colnames[ra_index : ra_index + 2] + table.colnames[dec_index : dec_index + 2]
+    patterns = [r"[-+]?\d\d?(\.0)?", _SIXTIETHS] * 2
+    if all(
+        re.fullmatch(pattern, text.replace(",", ".") or "0")
+        for name, pattern in zip(names, patterns, strict=True)
+        for text in read_texts(table[row : row + 100], name)
+    ) and not re.search("(?i)err|^e_", names[1]):
+        raise InvalidInputError(
+            f"column {ra_name!r} has whole numbers, and column {names[1]!r} could be their minutes: "
+            "name the columns RAh, RAm, RAs, DEd, DEm and DEs, or put ra and dec side by side"
+        )
+
+
+def _check_degrees(ra_name: str, ra: Floats, dec: Floats) -> None:
+    """Refuse positions that cover the sky in hours or radians, and only a narrow strip in degrees."""
+    if len(ra) < _MIN_ROWS_FOR_UNIT_CHECK:
+        return
+    could_be_hours = ra.max() <= 24 and np.ptp(ra) > 12 and np.ptp(dec) > 30
+    could_be_radians = np.abs(ra).max() <= 2 * np.pi and np.ptp(ra) > np.pi and np.abs(dec).max() <= np.pi / 2
+    if could_be_hours or could_be_radians:
+        unit = "hour" if could_be_hours else "rad"
+        raise InvalidInputError(
+            f"column {ra_name!r} has no unit, and its values are at most {ra.max():g}: "
+            f"give the position columns units, or names such as ra_deg or ra_{unit}"
+        )
+
+
+def _format_frame(system: object, equinox: object) -> str:
+    """Return a text such as "FK4 B1950", with the defaults of the FITS standard.
+
+    FK5 at J2000 differs from the ICRS by less than 0.04 arcseconds, and is returned as "ICRS".
+    """
+    name = str(system or "").upper().removeprefix("EQ_")
+    if name not in ("", "FK4", "FK4-NO-E", "FK5"):
+        return name
+    text = str(equinox or (1950 if name.startswith("FK4") else 2000)).strip().upper()
+    if not (match := re.fullmatch(r"([BJ]?)(\d{4}(?:\.\d*)?)", text)):
+        raise InvalidInputError(f"invalid equinox {text[:80]!r}: expected a value such as J2000 or B1950")
+    year = float(match[2])
+    name = name or {"B": "FK4", "J": "FK5"}.get(match[1], "FK4" if year < 1984 else "FK5")
+    frame = f"{name} {'J' if name == 'FK5' else 'B'}{year:g}"
+    return "ICRS" if frame == "FK5 J2000" else frame
+
+
+def _find_column_frame(table: Table, name: str) -> str | None:
+    if stated := (table[name].info.meta or {}).get(FRAME_KEY):
+        return _format_frame(*stated)
+    if match := re.search(r"[bj]?(1[89]\d\d|2000)|(icrs)", normalize_name(name)):
+        return "ICRS" if match[2] else _format_frame(None, match[0])
+    return None
+
+
+def _find_table_frame(table: Table, ra_name: str) -> str:
+    """Return the frame of a column that states none itself. Only its table's keywords or description can."""
+    declared = table.meta.get(FRAME_KEY) or list_header_frames(table.meta)
+    frames = {_format_frame(*frame) for frame in declared}
+    frames = {frame for frame in frames if frame.startswith(("ICRS", "FK"))} or frames
+    if len(frames) != 1:
+        # The standard of the CDS puts the equinox into the description. An epoch is no equinox.
+        description = re.sub(r"(?i)\bEp(och)?\W*[BJ]?[\d.]+", "", table[ra_name].info.description or "")
+        described = {_format_frame(None, text) for text in _OLD_EQUINOX.findall(description)}
+        frames = described | ({"ICRS"} if re.search("J2000|ICRS", description) else set()) or frames
+    advice = "add the equinox to the names of the position columns, as in ra_j2000 or ra_b1950"
+    if len(frames) > 1:
+        raise InvalidInputError(f"column {ra_name!r} could be in {' or '.join(sorted(frames))}: {advice}")
+    if frames:
+        return frames.pop()
+    if match := _OLD_EQUINOX.search(" ".join(map(str, table.meta.get("comments", [])))):
+        raise InvalidInputError(
+            f"a comment mentions {match[0]}, and column {ra_name!r} has no frame: {advice}"
+        )
+    for name in table.colnames:
+        if normalize_name(name) in ("equinox", "epoch"):
+            for row, text in enumerate(read_texts(table, name)):
+                if _OLD_EQUINOX.match(text):
+                    raise InvalidInputError(f"row {row + 1}: column {name!r} has {text[:80]!r}: {advice}")
+    return "ICRS"

@@ -1,0 +1,1 @@
+"""A package, so that these tests have a cluster of their own."""

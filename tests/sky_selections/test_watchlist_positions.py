@@ -1,0 +1,166 @@
+"""The positions of watch lists in the layouts and frames of catalog services, compared with astropy's."""
+
+import json
+
+import pytest
+from astropy import units
+from astropy.coordinates import FK4, FK5, SkyCoord
+from astropy.table import Table
+
+from polaris_relay.client import InvalidInputError, read_watchlist
+
+TARGETS = SkyCoord(["00h42m44.3s", "11h05m30s"], ["+41d17m00s", "-00d30m09s"])
+(RA_1, RA_2), (DEC_1, DEC_2) = TARGETS.ra.deg, TARGETS.dec.deg
+VIZIER_TSV = f"""#
+#   VizieR Astronomical Server
+#Coosys\tJ2000:\teq_FK5 J2000
+#-out=Name, RAJ2000, DEJ2000
+#Table\tVII_1_catalog:
+#Column\t_RAJ2000\t(F8.4)\tRight ascension (FK5, Equinox=J2000.0)\t[ucd=pos.eq.ra]
+#Column\tRAJ2000\t(A10)\tRight ascension\t[ucd=pos.eq.ra;meta.main]
+#Column\tSeq\t(I3)\tNumber\t[ucd=meta.id;meta.main]
+_RAJ2000|_DEJ2000|Seq|RAJ2000|DEJ2000
+deg|deg| |"h:m:s"|"d:m:s"
+--------|--------|---|----------|---------
+{RA_1:.2f}|{DEC_1:.2f}|a|00 42 44.3|+41 17 00
+{RA_2:.2f}|{DEC_2:.2f}|b|11 05 30.0|-00 30 09
+
+"""
+MRT = f"""Title: Targets
+{"=" * 80}
+Byte-by-byte Description of file: table1.txt
+{"-" * 80}
+   Bytes Format Units  Label  Explanations
+{"-" * 80}
+       1 A1     ---    Name   Name
+   3-  4 I2     h      RAh    Hour of Right Ascension (J2000)
+   6-  7 I2     min    RAm    Minute of Right Ascension (J2000)
+   9- 12 F4.1   s      RAs    Second of Right Ascension (J2000)
+      14 A1     ---    DE-    Sign of the Declination (J2000)
+  15- 16 I2     deg    DEd    Degree of Declination (J2000)
+  18- 19 I2     arcmin DEm    Arcminute of Declination (J2000)
+  21- 22 I2     arcsec DEs    Arcsecond of Declination (J2000)
+{"-" * 80}
+a 00 42 44.3 +41 17 00
+b 11 05 30.0 -00 30 09
+"""
+TEXTS = {
+    "title": f'2027-01-08 00:00:00\n"id","name","ra","declination"\n1,a,{RA_1},{DEC_1}\n2,b,{RA_2},{DEC_2}',
+    "title with both names": f"Targets by ra and dec\n\nname ra dec\na {RA_1} {DEC_1}\nb {RA_2} {DEC_2}\n",
+    "decimal commas": f"name;ra;dec\r\na;{RA_1};{DEC_1}\r\n;;\r\nb;{RA_2};{DEC_2}\r\n".replace(".", ","),
+    "60 seconds": "Name,RA (hh:mm:ss),Dec (dd:mm:ss)\na,00:42:44.3,+41:16:60.0\nb,11:05:30,-00:30:09",
+    "split": "name,RA hours,RA min,RA sec,Dec deg,Dec min,Dec sec\na,0,42,44.3,41,17,0\nb,11,5,30,-00,30,9",
+    "split with sign": "name,ra,m,s,sign,dec,m,s\na,0,42,44.3,+,41,17,0\nb,11,5,30,-,0,30,9",
+    "VizieR": VIZIER_TSV.replace("|", "\t"),
+    "VizieR with bars": VIZIER_TSV,
+    "VizieR with semicolons": VIZIER_TSV.replace("|", ";"),
+    "MRT": MRT,
+}
+
+
+def assert_positions(path, expected=TARGETS):
+    lines = read_watchlist(path, radius_arcsec=1).document.splitlines()
+    names, ra, dec, _ = zip(*map(json.loads, lines), strict=True)
+    assert names == ("a", "b")
+    assert expected.icrs.separation(SkyCoord(list(ra), list(dec), unit="deg")).arcsec.max() < 0.01
+
+
+def create_table(frame, ra_name="RA", dec_name="DEC"):
+    positions = TARGETS.transform_to(frame)
+    columns = [["a", "b"], positions.ra.deg * units.deg, positions.dec.deg * units.deg]
+    return Table(columns, names=["name", ra_name, dec_name])
+
+
+def format_votable(systems, *tables):
+    return f'<VOTABLE version="1.4"><RESOURCE>{systems}{"".join(tables)}</RESOURCE></VOTABLE>'
+
+
+def format_votable_table(table, name="targets", attributes=""):
+    fields = '<FIELD name="name" datatype="char" arraysize="*"/>' + "".join(
+        f'<FIELD name="{column}" datatype="double" {attributes}/>' for column in table.colnames[1:]
+    )
+    rows = "".join("<TR>" + "".join(f"<TD>{value}</TD>" for value in row) + "</TR>" for row in table)
+    return f'<TABLE name="{name}">{fields}<DATA><TABLEDATA>{rows}</TABLEDATA></DATA></TABLE>'
+
+
+@pytest.mark.parametrize("layout", TEXTS)
+def test_text_layouts(tmp_path, layout):
+    (path := tmp_path / "list.txt").write_text(TEXTS[layout])
+    assert_positions(path)
+
+
+def test_mrt_states_its_equinox_in_the_description(tmp_path):
+    (path := tmp_path / "list.txt").write_text(MRT.replace("J2000", "B1950"))
+    assert_positions(path, SkyCoord(TARGETS.ra, TARGETS.dec, frame="fk4"))
+
+
+@pytest.mark.parametrize(
+    ("frame", "cards"),
+    [
+        (FK4(), {"RADESYS": "FK4"}),
+        (FK4(), {"EQUINOX": 1950.0}),
+        (FK4(equinox="B1900"), {"RADECSYS": "FK4", "EQUINOX": 1900.0}),
+        (FK5(equinox="J1975"), {"RADESYS": "FK5", "EQUINOX": 1975.0}),
+        ("icrs", {"RADESYS": "ICRS", "EQUINOX": 1950.0}),
+    ],
+)
+def test_fits_keywords_state_the_frame(tmp_path, frame, cards):
+    table = create_table(frame)
+    table.meta = cards
+    table.write(path := tmp_path / "list.fits")
+    assert_positions(path)
+
+
+def test_ipac_keyword_states_the_frame(tmp_path):
+    table = create_table(FK4())
+    table.meta["keywords"] = {"equinox": {"value": "B1950"}}
+    table.write(path := tmp_path / "list.tbl", format="ascii.ipac")
+    assert_positions(path)
+
+
+@pytest.mark.parametrize("names", [("RAB1900", "DEB1900"), ("RA (1900)", "Dec (1900)")])
+def test_column_names_state_the_frame(tmp_path, names):
+    create_table(FK4(equinox="B1900"), *names).write(path := tmp_path / "list.csv")
+    assert_positions(path)
+
+
+def test_votable_column_refers_to_its_frame(tmp_path):
+    old, new = '<COOSYS ID="old" system="eq_FK4" equinox="B1900"/>', '<COOSYS ID="new" system="ICRS"/>'
+    table, path = create_table(FK4(equinox="B1900")), tmp_path / "list.xml"
+    for systems, attributes in ((old + new, 'ref="old"'), (old, "")):
+        path.write_text(format_votable(systems, format_votable_table(table, attributes=attributes)))
+        assert_positions(path)
+    path.write_text(format_votable(old + new, format_votable_table(table)))
+    with pytest.raises(InvalidInputError, match="'RA' could be in FK4 B1900 or ICRS"):
+        read_watchlist(path, radius_arcsec=1)
+
+
+def test_one_of_several_tables_must_have_positions(tmp_path):
+    targets, path = format_votable_table(create_table("icrs")), tmp_path / "list.vot"
+    path.write_text(
+        format_votable("", format_votable_table(create_table("icrs", "u", "v"), "notes"), targets)
+    )
+    assert_positions(path)
+    path.write_text(format_votable("", targets, targets.replace("targets", "others")))
+    with pytest.raises(InvalidInputError, match=r"2 tables have positions \('targets', 'others'\)"):
+        read_watchlist(path, radius_arcsec=1)
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("RA,,,Dec,,\n00,42,44.3,+41,16,09", "'RA' has whole numbers"),
+        ("name ra dec\nM31 00 42 44.3 +41 16 09", "line 2 has 7 values"),
+        ("name,ra,dec\na,10,5,41,25", "line 2 has 5 values"),
+        ("ra_hms,dec_dms\n000012.5,+001000", "row 1: '000012.5' in column 'ra_hms' is no sexagesimal angle"),
+        ("ra,m,sign,dec,m\n1,2,-1,3,4", r"row 1: expected \+ or - in column 'sign'"),
+        ("# Coordinates are B1950\nra,dec\n1,2", "a comment mentions B1950"),
+        ("ra,dec,equinox\n1,2,2000\n1,2,1950.0", "row 2: column 'equinox' has '1950.0'"),
+        ('ra,dec,radius_arcsec\n1.5,2.5,"1,800"', "row 1: '1,800' in column 'radius_arcsec' is ambiguous"),
+        (VIZIER_TSV * 2, "2 tables have positions"),
+    ],
+)
+def test_ambiguous_positions_name_the_cause(tmp_path, text, message):
+    (path := tmp_path / "list.txt").write_text(text)
+    with pytest.raises(InvalidInputError, match=message):
+        read_watchlist(path, radius_arcsec=None if "radius" in text else 1)
