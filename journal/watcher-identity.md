@@ -50,3 +50,27 @@ The first version gave a late detector the image `ID+2`, as release 0.3.0 did. T
 first image looked whole, and the second had no `parent_image_id`. A table of awaited paths covered only files whose names
 were known in advance. It was replaced by one rule: a late file joins an image if the grouping would have put it there had
 it come in time. `Declaration.adds_files` lets the summit accept the new name, and the usual supplement publishes it.
+
+## Second decision: identity by content
+
+Choosing the path or the inode was wrong. Camera software writes a frame twice, and a move between file systems is a copy
+and a deletion, so both published an exposure again. The rule is now that equal pixels, time cards and detector cards are
+one exposure under any name. The digest of the remaining bytes replaces the inode, in the same pass over the file.
+
+Content alone would drop the file of a dead detector, whose zeros repeat. Three ways to tell it from a copy were weighed.
+
+| Option | Result |
+| --- | --- |
+| Require time cards | An undated frame would still be published twice. |
+| Require noise, judged by how well the data compress | It is a guess with a threshold, and Rice tables defeat the simple forms. |
+| **Keep a repeated file that the reference names, beside new pixels or at a path that its image lacks** | Chosen. A first form also kept every file of a copied directory once a late file appeared in it, so a file with the name and the time of an earlier one is always a copy. |
+
+Release 0.3.0 journaled no pixel digests. The watcher now hashes such files after it starts, newest first and four for each
+scan. A file that is edited while no watcher of 0.5 has yet seen it cannot be recognized, because no digest of it exists.
+
+## The watcher abandons nothing
+
+It used to abandon what it could not wait for, so an image with four of six files counted as saved. Without that, the wait
+for "saved" never ends, and it held one of four upload slots and the only confirmation slot. A submission that depends on
+others is therefore declared, uploaded and then polled with a growing delay. A file that changes before the summit has heard
+of its image is removed from the declaration. If the summit has heard of it, the new version joins the image.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 import time
 
 import numpy as np
@@ -11,6 +12,7 @@ from blake3 import blake3
 
 from polaris_relay.client import event_stream
 from polaris_relay.client.subscriber import AsyncSubscriber, Subscriber
+from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.model import stream
 from polaris_relay.model.alert_values import encode_alerts, list_alerts
 from polaris_relay.model.avro import Codec
@@ -285,3 +287,55 @@ def test_invalid_arguments_are_refused_before_connecting(tmp_path):
         AsyncSubscriber("localhost:1", "token", cursor_file=tmp_path / "cursor")
     with pytest.raises(TypeError, match="'filters'"):
         AsyncSubscriber("localhost:1", "token", filters="snr > 5")
+
+
+async def test_path_of_a_reverse_proxy_is_kept(config, serve_node):
+    url = config.nodes["main-gateway-0"].url
+    gateway = ScriptedGateway(url, url)
+    await serve_node("main-gateway-0", [web.get(f"/alerts{stream.STREAM_PATH}", gateway.stream_batches)])
+    for suffix in ("/alerts", "/alerts/", f"/alerts{stream.STREAM_PATH}"):
+        assert len(await collect_image_ids((url + suffix, "token", get_ca_path(config)))) == 3
+
+
+@pytest.mark.parametrize(("no_proxy", "expected_count"), [("", 1), ("127.0.0.1", 0)])
+async def test_https_proxy_is_used_unless_no_proxy_names_the_host(
+    access, monkeypatch, no_proxy, expected_count
+):
+    requests, address = [], access[0].removeprefix("https://")
+
+    async def copy_bytes(reader, writer):
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            while data := await reader.read(65536):
+                writer.write(data)
+
+    async def tunnel_connection(reader, writer):
+        requests.append((await reader.readuntil(b"\r\n\r\n")).decode())
+        gateway_reader, gateway_writer = await asyncio.open_connection(*address.split(":"))
+        writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+        await asyncio.gather(copy_bytes(reader, gateway_writer), copy_bytes(gateway_reader, writer))
+
+    async with await asyncio.start_server(tunnel_connection, "127.0.0.1", 0) as proxy:
+        monkeypatch.setenv("https_proxy", f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}")
+        monkeypatch.setenv("no_proxy", no_proxy)
+        assert len(await collect_image_ids((access[0], "secret", access[2]))) == 3
+    assert sum(request.startswith(f"CONNECT {address} ") for request in requests) == expected_count
+    assert "secret" not in "".join(requests)
+
+
+async def test_running_subscriber_trusts_the_authority_that_its_file_names_now(config, serve_node, tmp_path):
+    urls = [config.nodes[name].url for name in ("main-gateway-0", "base-gateway-0")]
+    first, second = ScriptedGateway(*urls), ScriptedGateway(*reversed(urls))
+    first.batch_count = 1
+    await serve_node("main-gateway-0", [web.get(stream.STREAM_PATH, first.stream_batches)])
+    async with (
+        AsyncSubscriber(urls[0], "token", get_ca_path(config), start="earliest") as subscriber,
+        contextlib.aclosing(aiter(subscriber)) as batches,
+        asyncio.timeout(60),
+    ):
+        assert (await anext(batches)).image_id == "image-0"
+        shutil.rmtree(config.cluster.credentials_directory)
+        create_credentials(config)
+        await serve_node("base-gateway-0", [web.get(stream.STREAM_PATH, second.stream_batches)])
+        for transport in first.transports:
+            transport.close()
+        assert (await anext(batches)).image_id == "image-1"

@@ -2,15 +2,19 @@
 
 import gzip
 import os
+import shutil
+import sqlite3
 import sys
 import time
 
+import msgspec
 import numpy as np
 import pytest
 from astropy.io import fits
 
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.watch import planner, scanner
+from polaris_relay.client.watch.identity import read_pixel_identity
 from polaris_relay.client.watch.journal import WatchJournal
 from polaris_relay.client.watch.planner import QUIET_PERIOD_S, ImagePlanner, WatchOptions
 from polaris_relay.client.watch.scanner import TRUNCATION_TIMEOUT_S
@@ -26,7 +30,8 @@ class Watch:
         self.directory.mkdir()
         self.journal = WatchJournal(directory / "journal.sqlite")
         self.now, self.pending, self.archive_only_ids = 0.0, None, set()
-        self.declarations = []
+        self.declarations, self.held_ids = [], set()
+        self.generator = np.random.default_rng(2)
         start_time = time.time()
         for module in (planner, scanner):
             monkeypatch.setattr(module, "time", type("Clock", (), {"time": lambda: start_time + self.now}))
@@ -41,7 +46,7 @@ class Watch:
 
     def plan_after(self, duration_s):
         self.now += duration_s
-        images = self.planner.plan_images(self.pending or [], set(), self.now)
+        images = self.planner.plan_images(self.pending or [], self.held_ids, self.now)
         for image in images:
             self.declarations.append(image.declaration)
             if self.pending is None:
@@ -56,10 +61,13 @@ class Watch:
         assert self.plan_after(0) == {}
         return self.plan_after(2)
 
-    def write(self, name, second=None, **cards):
+    def write(self, name, second=None, pixels=None, **cards):
+        """Each file gets its own noise, as from a camera, unless `pixels` is given."""
+        if pixels is None:
+            pixels = self.generator.permutation(PIXELS)
         if second is not None:
             cards["DATE-OBS"] = f"2027-01-08T03:00:{second:06.3f}"
-        return write_fits(self.directory / name, **cards)
+        return write_fits(self.directory / name, pixels, **cards)
 
 
 @pytest.fixture
@@ -145,7 +153,8 @@ def test_dead_detector_delays_only_the_first_image(watch):
 
 
 def test_half_written_fits_file_is_not_taken_and_does_not_make_the_others_late(watch):
-    content = watch.write("one/a.fits").read_bytes()
+    watch.write("one/a.fits")
+    content = watch.write("one/b.fits").read_bytes()
     (watch.directory / "one/b.fits").write_bytes(content[: 2 * 2880])
     watch.start()
     assert watch.plan_after(2) == {}
@@ -254,7 +263,7 @@ def test_later_version_is_processed_if_the_first_never_reached_the_summit(watch)
 
 
 def test_new_exposure_under_an_old_name_is_processed(watch):
-    path = watch.write("a.fits")
+    path = watch.write("a.fits", pixels=PIXELS)
     watch.start()
     assert watch.plan_after(2) == {"a": ["a.fits"]}
     pixels = PIXELS.copy()
@@ -274,6 +283,100 @@ def test_other_names_of_a_file_are_skipped(watch):
     path.rename(watch.directory / "renamed.fits")
     assert watch.plan_changes() == {}
     assert watch.plan_after(100) == {}
+
+
+@pytest.mark.parametrize("second", [None, 0])
+def test_copies_of_a_file_are_skipped(watch, second):
+    path = watch.write("a.fits", second)
+    shutil.copy(path, watch.directory / "a-1.fits")
+    watch.start()
+    assert watch.plan_after(2) == {"a": ["a.fits"]}
+    shutil.copy(path, watch.directory / "moved.fits")
+    path.unlink()
+    assert watch.plan_changes() == {}
+    assert watch.plan_after(100) == {}
+
+
+def test_edited_copy_is_archived_without_processing(watch):
+    path = watch.write("a.fits", 0)
+    watch.start()
+    assert watch.plan_after(2) == {"a": ["a.fits"]}
+    fits.setval(shutil.copy(path, watch.directory / "b.fits"), "OBSERVER", value="edited")
+    assert watch.plan_changes() == {"b": ["b.fits"]}
+    assert watch.archive_only_ids == {"b"}
+
+
+def test_copy_of_a_directory_is_skipped_even_beside_a_late_file(watch):
+    for name in "ab":
+        watch.write(f"one/{name}.fits", 0)
+    shutil.copytree(watch.directory / "one", watch.directory / "two")
+    watch.start(["a.fits", "b.fits", "c.fits"])
+    assert watch.plan_after(45) == {"one": ["a.fits", "b.fits"]}
+    shutil.copytree(watch.directory / "one", watch.directory / "three")
+    watch.write("three/c.fits", 0)
+    assert watch.plan_after(0) == {}
+    assert list(watch.plan_after(45).values()) == [["c.fits"]]
+
+
+@pytest.mark.parametrize("seconds", [(None, None), (0, 1)])
+def test_dead_detectors_with_equal_pixels_stay_in_each_exposure(watch, seconds):
+    names = ["a.fits", "b.fits", "c.fits"]
+    watch.start(names)
+    for image_id, second in zip(["one", "two"], seconds, strict=True):
+        for name in names:
+            watch.write(f"{image_id}/{name}", second, None if name == "c.fits" else np.zeros_like(PIXELS))
+        assert watch.plan_changes() == {image_id: names}
+    assert not watch.archive_only_ids
+
+
+def test_equal_pixels_with_another_time_are_another_exposure(watch):
+    for second in (0, 1):
+        watch.write(f"{second}.fits", second, PIXELS)
+    watch.start()
+    assert watch.plan_after(2) == {"0": ["0.fits"], "1": ["1.fits"]}
+    assert not watch.archive_only_ids
+
+
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+def test_later_version_of_a_file_in_an_old_journal_is_not_processed(watch, release):
+    path = watch.write("a.fits", 0)
+    fingerprint = scanner.compute_fingerprint(str(path), path.stat())
+    with sqlite3.connect(watch.journal.path) as database:
+        database.execute("INSERT INTO saved_files VALUES (?)", (fingerprint,))
+        if release == "0.4.0":
+            header = {"time_cards": "2027-01-08T03:00:00.000", "detector_names": []}
+            pixels = {
+                "digest": read_pixel_identity(path).digest,
+                "is_tile_compressed": False,
+                "inode_key": b"1",
+            }
+            record = {"fingerprint": fingerprint, "path": bytes(path), "header": header, "pixels": pixels}
+            database.execute("CREATE TABLE watched_fits_files (submission_id TEXT, record BLOB)")
+            database.execute(
+                "INSERT INTO watched_fits_files VALUES ('1', ?)", (msgspec.msgpack.encode(record),)
+            )
+            edit_header(path)
+    database.close()
+    watch.journal.close()
+    watch.journal = WatchJournal(watch.journal.path)
+    watch.start()
+    if release == "0.3.0":
+        edit_header(path)
+    assert watch.plan_after(0) == {}
+    assert list(watch.plan_after(2).values()) == [["a.fits"]]
+    assert len(watch.archive_only_ids) == 1
+
+
+def test_new_version_joins_the_image_that_the_summit_is_waiting_for(watch):
+    path, watch.pending = watch.write("a.fits", 0), []
+    watch.start()
+    assert watch.plan_after(2) == {"a": ["a.fits"]}
+    edit_header(path)
+    (image,) = watch.pending
+    watch.journal.update_image(image, [image.files.pop()], is_saved=False)
+    watch.held_ids = {image.submission_id}
+    assert watch.plan_changes() == {"a": ["a.fits"]}
+    assert not watch.archive_only_ids
 
 
 def test_night_directory_yields_one_image_per_exposure(watch):

@@ -1,6 +1,10 @@
+import os
+import re
 import shutil
 import subprocess
 import sys
+import tempfile
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -109,3 +113,18 @@ def test_systemd_accepts_the_unit(config, tmp_path, data_directory):
     unit_path.write_text(format_unit(config, "main-relay-0").replace(EXECUTABLE_PATH, sys.executable))
     result = subprocess.run(["systemd-analyze", "verify", unit_path], capture_output=True, text=True)
     assert result.returncode == 0 and unit_path.name not in result.stderr, result.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("setpriv"), reason="needs root and setpriv")
+def test_privileged_command_of_the_unit_cannot_write_through_a_link(config):
+    (command,) = re.findall(r"^Exec\w+=[+!](.*)", format_unit(config, "main-relay-0"), re.MULTILINE)
+    with tempfile.TemporaryDirectory() as directory:
+        (root := Path(directory)).chmod(0o755)
+        (target := root / "target").mkdir(mode=0o755)
+        (root / "credentials").symlink_to(target)
+        arguments = command.replace("/etc/polaris", directory).replace("=polaris", "=65534").split()
+        assert subprocess.run(arguments).returncode != 0
+        assert not any(target.iterdir())
+        os.chown(target, 65534, 65534)
+        assert subprocess.run(arguments).returncode == 0
+        assert (target / "membership").stat().st_uid == 65534

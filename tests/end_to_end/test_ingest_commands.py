@@ -1,6 +1,7 @@
 import json
 import os
 import shutil
+import time
 
 from tests.end_to_end.cli_cluster import read_files
 
@@ -101,4 +102,26 @@ def test_detector_that_the_watcher_did_not_expect_joins_its_image(cluster, tmp_p
     assert supplement["parent_image_id"] == "short"
     assert {alert["detector"] for alert in supplement["alerts"]} == {"D000"}
     cluster.read_output("fetch", "short", "--output", tmp_path / "fetched")
+    assert read_files(tmp_path / "fetched") == expected_files
+
+
+def test_watcher_leaves_an_incomplete_image_partial_until_its_last_file_appears(cluster, tmp_path):
+    (camera_directory := tmp_path / "camera").mkdir()
+    staged_directory = cluster.write_exposure(24)
+    expected_files = read_files(staged_directory)
+    late_path = (staged_directory / "D000.fits.fz").rename(tmp_path / "D000.fits.fz")
+    for path in staged_directory.iterdir():
+        os.utime(path, (time.time() - 40,) * 2)  # Shortens the wait for the deadline.
+    shutil.move(staged_directory, camera_directory / "incomplete")
+    with cluster.start_command("ingest", "--watch", camera_directory, "--settle", "0.2", "--json") as watcher:
+        report = json.loads(watcher.stdout.readline())
+        assert (report["partial"], report["saved"], report["abandoned_files"]) == (True, False, [])
+        shutil.move(cluster.write_exposure(25), camera_directory / "next")
+        assert json.loads(watcher.stdout.readline())["image_id"] == "next"
+        assert cluster.wait_for_archive("next")["alerts"]
+        assert cluster.run_command("verify", "--image", "incomplete").returncode == 1
+        shutil.move(late_path, camera_directory / "incomplete")
+        assert json.loads(watcher.stdout.readline())["file_count"] == len(expected_files)
+    cluster.wait_for_archive("incomplete")
+    cluster.read_output("fetch", "incomplete", "--output", tmp_path / "fetched")
     assert read_files(tmp_path / "fetched") == expected_files

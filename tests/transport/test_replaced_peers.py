@@ -1,10 +1,16 @@
 """What a node does with the messages of a node that it knows to have been replaced."""
 
 import asyncio
+import contextlib
 
 import pytest
+from aiohttp import ClientSession, web
 
+from polaris_relay.model.credentials import create_client_context
 from polaris_relay.model.errors import ConfigError
+from polaris_relay.model.generations import GenerationTable
+from polaris_relay.node.http_server import create_application, serve_application
+from polaris_relay.transport.frames import Frame, ReplacementNotice, encode_frame
 from tests.polling import wait_until
 from tests.transport.harness import create_message
 
@@ -35,3 +41,39 @@ async def test_destination_drops_a_message_that_uninformed_relays_forward(cluste
     await wait_until(lambda: destination.mesh.get_counters().get("replaced_source_fragments"))
     await wait_until(lambda: destination.messages)
     assert destination.messages == [create_message(seed=2)]
+
+
+@pytest.mark.parametrize("is_sender_replaced", [False, True])
+async def test_only_a_current_peer_can_report_a_replacement(stopped_cluster, is_sender_replaced):
+    asyncio.get_running_loop().set_exception_handler(lambda *_: None)
+    await stopped_cluster.start_nodes("base-relay-0")
+    mesh = stopped_cluster.nodes["base-relay-0"].mesh
+    mesh.generations.accept_generation("base-ledger", int(is_sender_replaced))
+    node = mesh._config.nodes["base-relay-0"]
+    context = create_client_context(mesh._config, "base-ledger")
+    reader, writer = await asyncio.open_connection(
+        node.host, node.port, ssl=context, server_hostname="base-relay-0"
+    )
+    writer.write(b"".join(encode_frame(Frame(ReplacementNotice(1)))))
+    with contextlib.suppress(OSError):
+        await reader.read()
+    writer.transport.abort()
+    assert mesh.generations.get_generation("base-relay-0") == (0 if is_sender_replaced else 1)
+
+
+async def test_http_server_refuses_the_certificate_of_a_replaced_node(stopped_cluster):
+    config = stopped_cluster.network.config
+    generations, app = GenerationTable(config), create_application()
+
+    async def get_health(_request):
+        return web.Response()
+
+    app.add_routes([web.get("/health", get_health)])
+    node = config.nodes["base-ledger"]
+    async with serve_application(app, config, "base-ledger", generations), ClientSession() as session:
+        for generation, expected_status in enumerate([200, 403]):
+            generations.accept_generation("base-relay-0", generation)
+            context = create_client_context(config, "base-relay-0")
+            url = f"https://{node.host}:{node.http_port}/health"
+            async with session.get(url, ssl=context, server_hostname="base-ledger") as response:
+                assert response.status == expected_status

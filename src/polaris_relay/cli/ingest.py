@@ -60,6 +60,8 @@ def print_submission(status: ObjectStatus, as_json: bool) -> None:
         )
         return
     details = [f"{file_count} file{'s' * (file_count != 1)}", format_bytes(summary.total_bytes)]
+    if status.missing_files:
+        details.append(f"partial: {len(status.missing_files)} missing")
     if status.abandoned_files:
         details.append(f"partial: {len(status.abandoned_files)} abandoned")
     details += [
@@ -71,9 +73,8 @@ def print_submission(status: ObjectStatus, as_json: bool) -> None:
         details.append("only archived")
     elif object_key.kind is ObjectKind.IMAGE:
         details.append("calibration frame" if exposure.is_calibration else "no matching reference")
-    typer.echo(
-        f"{object_key.kind} {object_key.object_id}: {', '.join(status.milestones)} ({', '.join(details)})"
-    )
+    milestones = ", ".join(status.milestones) or "submitted"
+    typer.echo(f"{object_key.kind} {object_key.object_id}: {milestones} ({', '.join(details)})")
 
 
 @app.command()

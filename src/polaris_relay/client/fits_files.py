@@ -77,21 +77,23 @@ def is_truncated(path: Path, *, requires_padding: bool = True) -> bool:
     return data_bytes == 0
 
 
-def hash_image_data(path: Path) -> tuple[bytes, bool]:
-    """Return the digest of the data of the image HDUs in `path`, and whether any is tile-compressed."""
-    hasher, is_tile_compressed = blake3(), False
+def hash_image_data(path: Path) -> tuple[bytes, bytes, bool]:
+    """Return the digests of the image data and of the rest of `path`, and whether it has compressed tiles."""
+    image_hasher, other_hasher, is_tile_compressed = blake3(), blake3(), False
     with contextlib.suppress(*_FORMAT_ERRORS), _open_decompressed(path) as file:
         while True:
-            header = _read_header(file, b"")
+            header_bytes = _read_header_bytes(file, b"")
+            other_hasher.update(header_bytes)
+            header = parse_header(header_bytes)[0]
             has_tiles = header.get_text("ZIMAGE") == "T"
             is_tile_compressed |= has_tiles
+            is_image = has_tiles or header.get_text("XTENSION") in (None, "IMAGE")
             for offset in range(0, header.data_bytes, READ_BYTES):
                 if not (block := file.read(min(READ_BYTES, header.data_bytes - offset))):
                     raise EOFError
-                if has_tiles or header.get_text("XTENSION") in (None, "IMAGE"):
-                    hasher.update(block)
+                (image_hasher if is_image else other_hasher).update(block)
             file.read(round_up_to_block(header.data_bytes) - header.data_bytes)
-    return hasher.digest(), is_tile_compressed
+    return image_hasher.digest(), other_hasher.digest(), is_tile_compressed
 
 
 @contextlib.contextmanager
@@ -104,11 +106,15 @@ def _open_decompressed(path: Path) -> Iterator[BufferedIOBase]:
 
 
 def _read_header(file: BufferedIOBase, prefix: bytes) -> Header:
+    return parse_header(_read_header_bytes(file, prefix))[0]
+
+
+def _read_header_bytes(file: BufferedIOBase, prefix: bytes) -> bytes:
     """Read a header of which `prefix` is already consumed. Raises EOFError if it has no END card."""
     blocks = [prefix + file.read(FITS_BLOCK_BYTES - len(prefix))]
     while len(blocks[-1]) == FITS_BLOCK_BYTES and len(blocks) * FITS_BLOCK_BYTES <= MAX_HEADER_BYTES:
         if _LAST_HEADER_BLOCK_PATTERN.match(blocks[-1]):
-            return parse_header(b"".join(blocks))[0]
+            return b"".join(blocks)
         blocks.append(file.read(FITS_BLOCK_BYTES))
     raise EOFError
 

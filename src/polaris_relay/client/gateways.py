@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 import random
 import time
+import urllib.request
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping, Sequence
 from functools import partial
@@ -60,12 +62,20 @@ T = TypeVar("T")
 
 
 def parse_gateway_url(text: str) -> str:
-    """Return the origin of `text`, which is an HTTPS URL or HOST:PORT."""
+    """Normalize an HTTPS URL or HOST:PORT. A path is the prefix under which a reverse proxy serves /v1."""
     with contextlib.suppress(ValueError):
         url = URL(text.strip() if "://" in text else f"https://{text.strip()}")
-        if url.scheme == "https" and url.host:
-            return str(url.origin())
-    raise InvalidInputError(f"invalid gateway URL {text[:200]!r}: expected https://HOST:PORT")
+        if url.scheme == "https" and url.host and not url.query_string:
+            return str(url.origin()) + url.raw_path.partition("/v1/")[0].rstrip("/").removesuffix("/v1")
+    raise InvalidInputError(f"invalid gateway URL {text[:200]!r}: expected https://HOST[:PORT][/PATH]")
+
+
+def _find_proxy(url: str) -> str | None:
+    """Apply HTTPS_PROXY and NO_PROXY. aiohttp's `trust_env` would also send credentials from .netrc."""
+    proxy = urllib.request.getproxies().get("https")
+    if not proxy or urllib.request.proxy_bypass(URL(url).raw_authority):
+        return None
+    return proxy if "://" in proxy else f"http://{proxy}"
 
 
 def parse_header_value(text: str, parameter: str) -> str:
@@ -103,6 +113,7 @@ class GatewayPool:
         self._probes: dict[str, asyncio.Task[Heartbeat]] = {}
         """The latest status request to each gateway."""
         self._uploader = SelectionUploader(selections, self._upload_selection)
+        self._find_proxy = functools.cache(_find_proxy)
         self._hold_down_time = 0.0
         self._standby_url = ""
         self._session: aiohttp.ClientSession | None = None
@@ -215,6 +226,8 @@ class GatewayPool:
                     f"cannot verify the certificate of {url}; supply the cluster's CA certificate: "
                     f"{error.certificate_error}"
                 ) from error
+            if isinstance(error, aiohttp.ClientHttpProxyError):  # Its text can hold the proxy's password.
+                raise RetryableError(f"{url}: HTTPS_PROXY answered {error.status} {error.message}") from None
             is_closed = isinstance(error, aiohttp.ClientPayloadError)
             reason = "connection closed" if is_closed else getattr(error, "strerror", None) or str(error)
             raise RetryableError(f"{url}: {reason or 'timeout'}") from error
@@ -313,18 +326,19 @@ class GatewayPool:
     ) -> aiohttp.ClientResponse:
         if self._session is None:
             connector = aiohttp.TCPConnector(keepalive_timeout=_KEEPALIVE_TIMEOUT_S)
-            self._session = aiohttp.ClientSession(connector=connector, headers=self._headers)
+            self._session = aiohttp.ClientSession(connector=connector)
         target, peer = URL(url + path, encoded=True).with_query(query), self._tls_peers[url]
         send_request = partial(
             self._session.request,
             "POST" if body else "GET",
             target,
             data=body,
-            headers=headers,
+            headers={**self._headers, **headers},  # A session's headers would also go to the proxy.
             allow_redirects=False,
             timeout=timeout,
+            proxy=self._find_proxy(url),
         )
-        contexts = self._contexts
+        contexts = self._contexts.get_current()
         with peer.resume_sessions():
             try:
                 response = await send_request(

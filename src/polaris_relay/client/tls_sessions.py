@@ -4,6 +4,7 @@ See journal/reconnection-storms.md.
 """
 
 import contextlib
+import os
 import ssl
 import struct
 from collections.abc import Iterator
@@ -93,6 +94,8 @@ class TlsContexts:
 
     def __init__(self, ca_certificate: str | Path | None) -> None:
         self._ca_certificate = ca_certificate
+        self._successor: TlsContexts | None = None
+        self._file_version = self._get_file_version()
         self.fast_context = self._create_context()
         self.is_restricted = should_offer_x25519(list_offered_groups(self.fast_context))
         """Whether `fast_context` offers only X25519. Python can restrict the groups but not reorder them."""
@@ -101,6 +104,21 @@ class TlsContexts:
                 self.fast_context.set_ecdh_curve("X25519")
             except (ssl.SSLError, ValueError):  # Python 3.11.2 cannot select this group.
                 self.is_restricted = False
+
+    def get_current(self) -> "TlsContexts":
+        """Return the contexts for the file as it is now, or the latest valid ones while it is unreadable."""
+        latest = self._successor or self
+        with contextlib.suppress(InvalidInputError):
+            if self._get_file_version() != latest._file_version:
+                self._successor = TlsContexts(self._ca_certificate)
+        return self._successor or self
+
+    def _get_file_version(self) -> tuple[int, int, int] | None:
+        with contextlib.suppress(OSError):
+            if self._ca_certificate is not None:
+                status = os.stat(self._ca_certificate)
+                return status.st_ino, status.st_ctime_ns, status.st_size
+        return None
 
     @cached_property
     def default_context(self) -> ssl.SSLContext:

@@ -24,7 +24,8 @@ StartLimitIntervalSec=0
 [Service]
 Type=notify
 User=polaris
-ExecStartPre=+install -d -o polaris -g polaris {data_directory.replace("$", "$$")} {_MEMBERSHIP_DIRECTORY}
+# "+" makes /etc writable. Root is dropped first, because the service user controls this path.
+ExecStartPre=+setpriv --reuid=polaris --regid=polaris --clear-groups mkdir -p {_MEMBERSHIP_DIRECTORY}
 ExecStart={EXECUTABLE_PATH} node {node_name} --config {INSTALLED_CONFIG_PATH}
 Restart=always
 RestartSec=1

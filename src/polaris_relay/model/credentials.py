@@ -110,7 +110,7 @@ def get_peer_identity(peer: ssl.SSLObject | ssl.SSLSocket | Mapping[str, Any] | 
         raise ProtocolError(f"the peer's certificate lacks a name or a role: subject={subject}") from error
 
 
-def get_peer_generation(peer: ssl.SSLSocket) -> int:
+def get_peer_generation(peer: ssl.SSLSocket | Mapping[str, Any] | None) -> int:
     return int(_get_peer_subject(peer).get("generationQualifier", 0))
 
 

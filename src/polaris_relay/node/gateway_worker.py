@@ -25,8 +25,10 @@ from polaris_relay.model.api import NodeStatus
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.credentials import create_server_context
 from polaris_relay.model.cursor import MAX_CURSOR_LENGTH
+from polaris_relay.model.generations import GenerationTable
 from polaris_relay.node.garbage_collection import start_periodic_collection
 from polaris_relay.node.gateway_fork_server import serve_fork_requests
+from polaris_relay.node.http_server import refuse_replaced_nodes
 from polaris_relay.node.logs import configure_logging
 from polaris_relay.node.main import run_under_watchdog
 from polaris_relay.node.metrics import record_process_metrics
@@ -57,6 +59,7 @@ async def serve_subscribers(
 
     app = create_application(feed)
     add_monitoring_routes(app, is_ready=lambda: feed.state.is_ready, collect=collect_status)
+    refuse_replaced_nodes(app, lambda: GenerationTable(config))  # The supervisor updates the records.
     runner = web.AppRunner(app, handler_cancellation=True)
     await runner.setup()
     assert runner.server is not None

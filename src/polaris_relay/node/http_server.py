@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+from collections.abc import Callable
 from typing import TypeVar
 
 import msgspec
@@ -9,10 +10,14 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.credentials import CredentialRole, create_server_context, get_peer_identity
-from polaris_relay.model.errors import (
-    InvalidInputError,
+from polaris_relay.model.credentials import (
+    CredentialRole,
+    create_server_context,
+    get_peer_generation,
+    get_peer_identity,
 )
+from polaris_relay.model.errors import InvalidInputError, ProtocolError
+from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.runtime.http import create_error_middleware, serve_requests
 
@@ -67,9 +72,27 @@ def create_application() -> web.Application:
     )
 
 
+def refuse_replaced_nodes(app: web.Application, get_generations: Callable[[], GenerationTable]) -> None:
+    """Make `app` answer 403 to an expired certificate, and to that of a node whose host has been replaced."""
+
+    @web.middleware
+    async def check_generation(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if certificate := request.get_extra_info("peercert"):
+            try:
+                name, generation = get_peer_identity(certificate).name, get_peer_generation(certificate)
+            except ProtocolError as error:
+                raise web.HTTPForbidden(text=str(error)) from error
+            if not get_generations().accept_generation(name, generation):
+                raise web.HTTPForbidden(text=f"the certificate has been replaced: {name=} {generation=}")
+        return await handler(request)
+
+    app.middlewares.append(check_generation)
+
+
 def serve_application(
-    app: web.Application, config: ClusterConfig, node_name: str
+    app: web.Application, config: ClusterConfig, node_name: str, generations: GenerationTable
 ) -> contextlib.AbstractAsyncContextManager[None]:
+    refuse_replaced_nodes(app, lambda: generations)
     node = config.nodes[node_name]
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1, read_bufsize=READ_BUFFER_BYTES)
     return serve_requests(runner, node.listen_host, node.http_port, create_server_context(config, node_name))

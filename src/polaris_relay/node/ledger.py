@@ -144,6 +144,6 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
             await ledger.wait_for_admission()
         ledger.driver.start()
         stack.push_async_callback(ledger.driver.close)
-        await stack.enter_async_context(serve_application(app, config, node_name))
+        await stack.enter_async_context(serve_application(app, config, node_name, ledger.mesh.generations))
         await ledger.wait_for_admission()
         await asyncio.Event().wait()

@@ -33,5 +33,5 @@ async def serve_relay(
             collect=driver.collect_status,
             list_channels=driver.mesh.get_channel_statuses,
         )
-        await stack.enter_async_context(serve_application(app, config, node_name))
+        await stack.enter_async_context(serve_application(app, config, node_name, driver.mesh.generations))
         await asyncio.Event().wait()

@@ -7,7 +7,8 @@ import json
 import os
 import sys
 import time
-from collections.abc import Iterator
+import urllib.request
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Self
 
@@ -52,6 +53,13 @@ MAX_STARTUP_RESTARTS = 3
 READINESS_POLL_INTERVAL_S = 0.1
 
 
+def _exclude_from_proxy(hosts: Iterable[str]) -> None:
+    """Make the subscribers of this process and its children reach `hosts` directly."""
+    proxies = urllib.request.getproxies()
+    if "https" in proxies and proxies.get("no") != "*":
+        os.environ["no_proxy"] = ",".join(sorted({*hosts, *proxies.get("no", "").split(",")} - {""}))
+
+
 class ClusterStartError(PolarisError):
     """A node did not become ready. The message ends with the last line of its log."""
 
@@ -91,6 +99,7 @@ class LocalCluster:
             emulator_class, self.network_notice = await select_emulator(self.options.network)
             self.network = emulator_class(plan.config, addresses)
             self._write_config_and_credentials()
+            _exclude_from_proxy(node.host for node in self.config.nodes.values())
             stack.push_async_callback(self.network.close)
             await self.network.start(plan.link_conditions)
             self._create_processes(await stack.enter_async_context(run_reaper()))

@@ -1,7 +1,7 @@
 """Opens and authenticates streams.
 
 Invariant: no frame is parsed unless the certificate names a node that shares a channel with this one, and no
-stream is handed on if that node has been replaced.
+frame is acted on if that node has been replaced.
 """
 
 import asyncio
@@ -120,13 +120,14 @@ class Connector:
                 with sockets.close_on_error(secured):
                     peer = self._authenticate_peer(secured)
                     hello = await _read_header(secured)
+                    stream_secret = hello.stream_secret if isinstance(hello, Hello) else None
+                    await self._refuse_if_replaced(peer, secured, stream_secret)
                     if isinstance(hello, ReplacementNotice):
                         self.handle_replacement_notice(peer, hello)
                     if not isinstance(hello, Hello):
                         raise ProtocolError(
                             f"unexpected first frame: expected=Hello actual={type(hello).__name__}"
                         )
-                    await self._refuse_if_replaced(peer, secured, hello.stream_secret)
                     self._on_stream(self._find_channel(peer, hello), secured, hello)
         except (OSError, ProtocolError) as error:
             self._log_refusal("incoming", error)

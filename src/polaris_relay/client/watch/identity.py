@@ -26,8 +26,8 @@ class PixelIdentity(msgspec.Struct, frozen=True):
     digest: bytes
     """Digest of the image HDUs' data. A header edit or a compression of the whole file keeps it."""
     is_tile_compressed: bool
-    inode_key: bytes
-    """Equal for all names of one file: before and after a rename, and through links."""
+    content_key: bytes = b""
+    """Equal for all copies of one file, under any name. Empty in a record of release 0.4.0."""
 
 
 def read_header_identity(path: Path, keywords: KeywordMap) -> HeaderIdentity | None:
@@ -42,11 +42,9 @@ def read_header_identity(path: Path, keywords: KeywordMap) -> HeaderIdentity | N
 
 
 def read_pixel_identity(path: Path) -> PixelIdentity:
-    metadata = path.stat()
-    digest, is_tile_compressed = hash_image_data(path)
-    # Device numbers change when a network file system is mounted again, so the digest stands in for one.
-    inode_key = blake3(digest + f"{metadata.st_ino}/{metadata.st_mtime_ns}".encode()).digest(16)
-    return PixelIdentity(digest, is_tile_compressed, inode_key)
+    digest, other_digest, is_tile_compressed = hash_image_data(path)
+    content_key = blake3(digest + other_digest + str(path.stat().st_size).encode()).digest(16)
+    return PixelIdentity(digest, is_tile_compressed, content_key)
 
 
 def get_stem_path(path: Path) -> bytes:

@@ -22,11 +22,11 @@ CREATE TABLE IF NOT EXISTS watch_submissions (
     is_processed INTEGER, pending BLOB);
 CREATE INDEX IF NOT EXISTS watch_submissions_by_source ON watch_submissions (source);
 CREATE INDEX IF NOT EXISTS watch_submissions_by_image ON watch_submissions (image_id);
-CREATE TABLE IF NOT EXISTS watched_fits_files (
-    fingerprint BLOB PRIMARY KEY, submission_id TEXT, stem_path BLOB, inode_key BLOB, record BLOB);
-CREATE INDEX IF NOT EXISTS watched_fits_files_by_submission ON watched_fits_files (submission_id);
-CREATE INDEX IF NOT EXISTS watched_fits_files_by_path ON watched_fits_files (stem_path);
-CREATE INDEX IF NOT EXISTS watched_fits_files_by_inode ON watched_fits_files (inode_key);
+CREATE TABLE IF NOT EXISTS fits_records (
+    fingerprint BLOB PRIMARY KEY, submission_id TEXT, stem_path BLOB, pixel_digest BLOB, record BLOB);
+CREATE INDEX IF NOT EXISTS fits_records_by_submission ON fits_records (submission_id);
+CREATE INDEX IF NOT EXISTS fits_records_by_path ON fits_records (stem_path);
+CREATE INDEX IF NOT EXISTS fits_records_by_pixels ON fits_records (pixel_digest);
 """
 
 
@@ -48,6 +48,11 @@ class PendingImage(msgspec.Struct):
     def image_id(self) -> str:
         return self.declaration.object_key.object_id
 
+    @property
+    def missing_names(self) -> set[str]:
+        """The declared files that this submission does not bring."""
+        return {file.name for file in self.declaration.files} - {file.name for file in self.files}
+
 
 class FitsRecord(msgspec.Struct, frozen=True):
     fingerprint: bytes
@@ -59,16 +64,21 @@ class FitsRecord(msgspec.Struct, frozen=True):
     def stem_path(self) -> bytes:
         return get_stem_path(Path(os.fsdecode(self.path)))
 
+    def has_same_name_and_time(self, other: "FitsRecord") -> bool:
+        has_same_name = os.path.basename(self.stem_path) == os.path.basename(other.stem_path)
+        return has_same_name and self.header.time_cards == other.header.time_cards != ""
+
     def has_same_exposure(self, other: "FitsRecord") -> bool:
         """Whether `other` is this file under another name, or after a header edit or a compression.
 
         Tile compression changes the data, and may even quantize it, so only the time can be compared.
         """
-        if self.pixels.inode_key == other.pixels.inode_key:
-            return True
+        has_same_path = self.stem_path == other.stem_path
         if self.pixels.is_tile_compressed == other.pixels.is_tile_compressed:
-            return self.stem_path == other.stem_path and self.pixels.digest == other.pixels.digest
-        return self.stem_path == other.stem_path and self.header.time_cards == other.header.time_cards
+            return self.pixels.digest == other.pixels.digest and (
+                has_same_path or self.header == other.header
+            )
+        return has_same_path and self.header.time_cards == other.header.time_cards
 
 
 class SubmittedImage(msgspec.Struct):
@@ -80,13 +90,22 @@ class SubmittedImage(msgspec.Struct):
 
 def _insert_records(database: sqlite3.Connection, submission_id: str, records: list[FitsRecord]) -> None:
     for record in records:
-        keys = (record.fingerprint, submission_id, record.stem_path, record.pixels.inode_key)
+        keys = (record.fingerprint, submission_id, record.stem_path, record.pixels.digest)
         row = (*keys, msgspec.msgpack.encode(record))
-        database.execute("REPLACE INTO watched_fits_files VALUES (?, ?, ?, ?, ?)", row)
+        database.execute("REPLACE INTO fits_records VALUES (?, ?, ?, ?, ?)", row)
 
 
 def _decode_record(encoded: bytes) -> FitsRecord:
     return msgspec.msgpack.decode(encoded, type=FitsRecord)
+
+
+def _migrate_records(database: sqlite3.Connection) -> None:
+    """Move the records of release 0.4.0, which were indexed by inode, to `fits_records`."""
+    if database.execute("SELECT 1 FROM sqlite_master WHERE name = 'watched_fits_files'").fetchall():
+        rows = database.execute("SELECT submission_id, record FROM watched_fits_files").fetchall()
+        for submission_id, encoded in rows:
+            _insert_records(database, submission_id, [_decode_record(encoded)])
+        database.execute("DROP TABLE watched_fits_files")
 
 
 class WatchJournal(IngestJournal):
@@ -94,9 +113,19 @@ class WatchJournal(IngestJournal):
         super().__init__(path)
         with self._open_transaction() as database:
             database.executescript(_SCHEMA)
+            _migrate_records(database)
 
     def is_file_saved(self, fingerprint: bytes) -> bool:
         query = "SELECT 1 FROM saved_files WHERE fingerprint = ?"
+        with self._open_transaction() as database:
+            return bool(database.execute(query, (fingerprint,)).fetchall())
+
+    def lacks_record(self, fingerprint: bytes) -> bool:
+        """Whether the file is saved without a `FitsRecord`: it is not FITS, or release 0.3.0 submitted it."""
+        query = (
+            "SELECT 1 FROM saved_files LEFT JOIN fits_records USING (fingerprint) "
+            "WHERE fingerprint = ? AND record IS NULL"
+        )
         with self._open_transaction() as database:
             return bool(database.execute(query, (fingerprint,)).fetchall())
 
@@ -114,9 +143,7 @@ class WatchJournal(IngestJournal):
             "ORDER BY time_cards = ? DESC, rowid DESC LIMIT 1"
         )
         count_query = "SELECT submission_id, file_count FROM watch_submissions WHERE image_id = ?"
-        record_query = (
-            "SELECT record FROM watched_fits_files NATURAL JOIN watch_submissions WHERE image_id = ?"
-        )
+        record_query = "SELECT record FROM fits_records NATURAL JOIN watch_submissions WHERE image_id = ?"
         with self._open_transaction() as database:
             if (row := database.execute(image_query, (os.fsencode(source), time_cards)).fetchone()) is None:
                 return None
@@ -126,9 +153,9 @@ class WatchJournal(IngestJournal):
 
     def list_versions(self, record: FitsRecord) -> list[tuple[str, FitsRecord]]:
         """Return the submission ID and the record of each earlier version of the file `record`."""
-        query = "SELECT submission_id, record FROM watched_fits_files WHERE stem_path = ? OR inode_key = ?"
+        query = "SELECT submission_id, record FROM fits_records WHERE stem_path = ? OR pixel_digest = ?"
         with self._open_transaction() as database:
-            rows = database.execute(query, (record.stem_path, record.pixels.inode_key)).fetchall()
+            rows = database.execute(query, (record.stem_path, record.pixels.digest)).fetchall()
         candidates = [(submission_id, _decode_record(encoded)) for submission_id, encoded in rows]
         return [
             (submission_id, other) for submission_id, other in candidates if other.has_same_exposure(record)
@@ -164,7 +191,7 @@ class WatchJournal(IngestJournal):
         """Record that `removed_files` did not become part of `image`, so that they count as new again."""
         with self._open_transaction() as database:
             database.executemany(
-                "DELETE FROM watched_fits_files WHERE fingerprint = ?",
+                "DELETE FROM fits_records WHERE fingerprint = ?",
                 [(file.fingerprint,) for file in removed_files],
             )
             database.executemany(

@@ -2,12 +2,13 @@
 
 Invariants:
 - The pixels of an exposure are submitted for processing once. A later version of a FITS file, after a
-  header edit or a compression, is archived without processing. Another name of the same file is skipped.
+  header edit or a compression, is archived without processing. A copy under any name is skipped.
 - An exposure with fewer files than expected waits for the others as long as its deadline allows.
   Those that come later still join its image.
 """
 
 import collections
+import contextlib
 import logging
 import os
 import re
@@ -56,6 +57,8 @@ _RECENT_EXPOSURE_COUNT = 3
 _HASH_THREAD_COUNT = 4
 _TRUNCATED_SUFFIX = "+truncated"
 _REFERENCE_CACHE_S = 10.0
+_UNRECORDED_FILES_PER_SCAN = 4
+"""Few, because new files wait for the next scan while these are hashed."""
 _PROBE_KEY = ObjectKey(ObjectKind.IMAGE, "watched-file")
 
 
@@ -98,11 +101,13 @@ class ImagePlanner:
         self._reference_files = TTLCache[WatchedFile, dict[str, str]](1024, _REFERENCE_CACHE_S)
         self._retry_times: dict[bytes, float] = {}
         self._recent_file_counts = collections.deque[int](maxlen=_RECENT_EXPOSURE_COUNT)
+        self._unrecorded_files: list[WatchedFile] | None = None
 
     def plan_images(
         self, pending: Collection[PendingImage], held_ids: Collection[str], now: float
     ) -> list[PendingImage]:
         """Journal and return the new images. `held_ids` are the `pending` images that the summit holds."""
+        self._record_saved_files(now)
         taken = {file.fingerprint for image in pending for file in image.files}
         self._retry_times = {key: time for key, time in self._retry_times.items() if now < time}
         files = [
@@ -111,10 +116,15 @@ class ImagePlanner:
             if file.fingerprint not in taken and file.fingerprint not in self._retry_times
         ]
         inspections = self._inspect_files(files, now)
-        pending_ids = {image.submission_id for image in pending}
-        unheld_ids = pending_ids.difference(held_ids)
+        unheld_ids = {image.submission_id for image in pending}.difference(held_ids)
+        missing_files = {
+            (image.image_id, name)
+            for image in pending
+            if image.submission_id in held_ids
+            for name in image.missing_names
+        }
         sources: dict[tuple[str, bool], dict[WatchedFile, _Inspection]] = {}
-        for file, is_version in self._select_files(inspections, pending_ids, unheld_ids):
+        for file, is_version in self._select_files(inspections, pending, unheld_ids):
             source = find_source(file.path.relative_to(self._directory), self._id_pattern)
             # The ID and name of a truncated file stay free for a writer that resumes.
             suffix = _TRUNCATED_SUFFIX if file.state is FileState.TRUNCATED else ""
@@ -122,7 +132,7 @@ class ImagePlanner:
         images: list[PendingImage] = []
         for (source, is_version), members in sources.items():
             try:
-                for image in self._plan_source(source, members, is_version, unheld_ids, now):
+                for image in self._plan_source(source, members, is_version, unheld_ids, missing_files, now):
                     images.append(image)
             except RetryableError as error:
                 logger.warning("cannot ingest %s: %s; retrying", source, error)
@@ -131,6 +141,18 @@ class ImagePlanner:
                 logger.error("cannot ingest %s: %s; retrying in %g s", source, error, RETRY_DELAY_S)
                 self._retry_times |= {file.fingerprint: now + RETRY_DELAY_S for file in members}
         return images
+
+    def _record_saved_files(self, now: float) -> None:
+        """Hash the next files that release 0.3.0 saved, so that their later versions are recognized."""
+        if self._unrecorded_files is None:
+            scanner = DirectoryScanner(self._directory, 0.0, lambda key: not self._journal.lacks_record(key))
+            files = scanner.list_unsaved_files(now)
+            self._unrecorded_files = sorted(files, key=lambda file: file.readout_time)
+        for file in self._unrecorded_files[-_UNRECORDED_FILES_PER_SCAN:]:
+            with contextlib.suppress(OSError):
+                if record := self._inspect_file(file).record:
+                    self._journal.add_saved_alias(record)
+        del self._unrecorded_files[-_UNRECORDED_FILES_PER_SCAN:]
 
     def _inspect_files(self, files: list[WatchedFile], now: float) -> dict[WatchedFile, _Inspection]:
         known = self._inspections
@@ -154,25 +176,65 @@ class ImagePlanner:
         return _Inspection(header, FitsRecord(file.fingerprint, os.fsencode(file.path), header, pixels))
 
     def _select_files(
-        self, inspections: dict[WatchedFile, _Inspection], pending_ids: set[str], unheld_ids: set[str]
+        self,
+        inspections: dict[WatchedFile, _Inspection],
+        pending: Collection[PendingImage],
+        unheld_ids: set[str],
     ) -> Iterator[tuple[WatchedFile, bool]]:
         """Yield each file that can be planned now, and whether it is a later version of a submitted file."""
-        selected_keys: set[bytes] = set()
+        pending_ids = {image.submission_id for image in pending}
+        missing_paths = {
+            Path(os.fsdecode(file.path)).with_name(name)
+            for image in pending
+            for file in image.files[:1]
+            for name in image.missing_names
+        }
+        selected: dict[bytes, list[FitsRecord]] = {}
+        new_exposures: set[tuple[Path, str]] = set()
+        repeated: list[tuple[WatchedFile, FitsRecord]] = []
+
+        def select_record(record: FitsRecord) -> None:
+            for key in (record.stem_path, record.pixels.digest):
+                selected.setdefault(key, []).append(record)
+
+        def is_selected(record: FitsRecord) -> bool:
+            others = selected.get(record.pixels.digest, ())
+            return record.stem_path in selected or any(map(record.has_same_exposure, others))
+
         for file in sorted(inspections, key=lambda file: (len(file.path.name), file.path)):
             if (record := inspections[file].record) is None:
                 yield file, False
-                continue
-            keys = {record.stem_path, record.pixels.inode_key}
-            if keys & selected_keys:
-                continue  # It is compared with the selected file once that is in the journal.
+            elif is_selected(record) or self._journal.list_versions(record):
+                repeated.append((file, record))
+            else:
+                select_record(record)
+                new_exposures.add((file.path.parent, record.header.time_cards))
+                yield file, False
+        for file, record in repeated:
             versions = self._journal.list_versions(record)
-            alias_ids = {item for item, other in versions if other.pixels.inode_key in keys}
-            if alias_ids - pending_ids:
+            copy_ids = {item for item, other in versions if other.pixels == record.pixels}
+            is_beside_new_file = (file.path.parent, record.header.time_cards) in new_exposures
+            if (
+                (is_beside_new_file or file.path in missing_paths)
+                and record.stem_path not in selected
+                and not any(record.has_same_name_and_time(other) for _, other in versions)
+                and self._is_named_detector(file)
+            ):
+                yield file, False  # A dead detector repeats the pixels of another exposure or detector.
+            elif is_selected(record):
+                continue  # It is compared with the selected file once that is in the journal.
+            elif copy_ids - pending_ids:
                 self._journal.add_saved_alias(record)
             # An earlier version that fails to reach the summit leaves its place to this one.
-            elif not alias_ids and unheld_ids.isdisjoint(item for item, _ in versions):
-                selected_keys |= keys
-                yield file, bool(versions)
+            elif not copy_ids and unheld_ids.isdisjoint(item for item, _ in versions):
+                select_record(record)
+                yield file, True
+
+    def _is_named_detector(self, file: WatchedFile) -> bool:
+        try:
+            return file.path.name in self._get_reference_files(file)
+        except (RetryableError, InvalidInputError, OSError):
+            return True  # Planning the exposure fails in the same way, and reports it.
 
     def _plan_source(
         self,
@@ -180,6 +242,7 @@ class ImagePlanner:
         members: dict[WatchedFile, _Inspection],
         is_version: bool,
         unheld_ids: set[str],
+        missing_files: set[tuple[str, str]],
         now: float,
     ) -> Iterator[PendingImage]:
         if not any(file.is_final for file in members):
@@ -191,7 +254,9 @@ class ImagePlanner:
         is_new = not is_version and not source.endswith(_TRUNCATED_SUFFIX)
         for exposure in exposures:
             nearest = self._journal.find_nearest_image(source_path, exposure.time_cards)
-            parent = nearest if nearest and is_new and self._can_join(exposure, nearest) else None
+            parent = (
+                nearest if nearest and is_new and self._can_join(exposure, nearest, missing_files) else None
+            )
             submitted_count = parent.file_count if parent else 0
             if parent and parent.submission_ids & unheld_ids:
                 continue
@@ -208,18 +273,21 @@ class ImagePlanner:
             self._journal.add_image(image, source_path, exposure.time_cards, records)
             yield image
 
-    def _can_join(self, exposure: ExposureFiles, image: SubmittedImage) -> bool:
-        """Whether `exposure` would have been a part of `image` if its files had arrived in time."""
+    def _can_join(
+        self, exposure: ExposureFiles, image: SubmittedImage, missing_files: set[tuple[str, str]]
+    ) -> bool:
+        """Whether `exposure` would have been a part of `image` if its files had arrived in time.
+
+        `missing_files` has the image ID and the name of each file that the summit is waiting for.
+        """
+        if not image.records:
+            return all((image.image_id, file.path.name) in missing_files for file in exposure.files)
         earlier = {
             WatchedFile(Path(os.fsdecode(record.path)), record.fingerprint, 0.0, 0.0): record.header
             for record in image.records
         }
         earlier_names = {file.path.name for file in earlier}
-        if (
-            not earlier
-            or not exposure.images
-            or any(file.path.name in earlier_names for file in exposure.files)
-        ):
+        if not exposure.images or any(file.path.name in earlier_names for file in exposure.files):
             return False
         reference_names = self._get_reference_files(next(iter(exposure.images)))
         return len(split_exposures({**earlier, **exposure.images}, lambda _: reference_names)) == 1
@@ -293,6 +361,10 @@ class ImagePlanner:
             self._recent_file_counts.append(len(names))
         submission_id = secrets.token_hex(16)
         declaration = msgspec.structs.replace(
-            declaration, files=declared_files, camera_id=submission_id, adds_files=adds_files
+            declaration,
+            files=declared_files,
+            camera_id=submission_id,
+            is_single_host=True,
+            adds_files=adds_files,
         )
         return PendingImage(submission_id, declaration, pending_files)

@@ -5,6 +5,7 @@ Invariants:
   or of the summit, even with an empty disk, leads to another idempotent submission.
 - No complete file is dropped. One that does not become part of its image, because it changed or because
   the ID names other bytes, is planned again and gets the next ID.
+- The watcher never abandons a file. An image that lacks one stays partial, and delays no other image.
 - The watcher never modifies the directory.
 """
 
@@ -16,6 +17,8 @@ import os
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+
+import msgspec
 
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
@@ -47,6 +50,11 @@ def _list_sealed_files(status: ObjectStatus | None) -> set[FileKey]:
     return {entry.file for manifest in status.manifests for entry in manifest.entries} if status else set()
 
 
+def _is_sealed(image: PendingImage, status: ObjectStatus) -> bool:
+    """Whether the manifests in `status` list every file of `image`."""
+    return {file.name for file in image.files} <= {file.name for file in _list_sealed_files(status)}
+
+
 class DirectoryWatcher:
     def __init__(
         self,
@@ -65,11 +73,12 @@ class DirectoryWatcher:
             item.submission_id: item for item in self._journal.list_pending_images(self._directory)
         }
         self._held_ids: set[str] = set()
+        self._reported_ids: set[str] = set()
         self._unsaved_images: asyncio.Queue[PendingImage] = asyncio.Queue()
         self._retry_delays_s: dict[str, float] = {}
 
     async def submit_images(self, on_held: Callable[[ObjectStatus], None]) -> None:
-        """Run until cancelled. `on_held` is called for each image that the summit holds durably."""
+        """Run until cancelled. `on_held` is called once the summit has sealed a submission's files."""
         loop = asyncio.get_running_loop()
 
         def list_reference_files(declaration: Declaration) -> dict[str, str]:
@@ -90,12 +99,12 @@ class DirectoryWatcher:
             with self._retry_on_error(image, upload_queue.append):
                 if status := await self._submit_image(image, Milestone.HELD):
                     self._held_ids.add(image.submission_id)
-                    on_held(status)
+                    self._report_image(image, status, on_held)
                 self._unsaved_images.put_nowait(image)
 
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._client.open_connections())
-            tasks.create_task(self._confirm_saved_images())
+            tasks.create_task(self._confirm_saved_images(on_held))
             while True:
                 pending, held_ids = list(self._pending.values()), set(self._held_ids)
                 images = await asyncio.to_thread(planner.plan_images, pending, held_ids, time.monotonic())
@@ -107,70 +116,108 @@ class DirectoryWatcher:
                     upload.add_done_callback(uploads.discard)
                 await asyncio.sleep(_SCAN_INTERVAL_S)
 
-    async def _confirm_saved_images(self) -> None:
+    def _report_image(
+        self, image: PendingImage, status: ObjectStatus, on_held: Callable[[ObjectStatus], None]
+    ) -> None:
+        if image.files and image.submission_id not in self._reported_ids and _is_sealed(image, status):
+            self._reported_ids.add(image.submission_id)
+            on_held(status)
+
+    async def _confirm_saved_images(self, on_held: Callable[[ObjectStatus], None]) -> None:
         """Wait for one image at a time, so that a long outage puts a constant load on the summit."""
         while True:
             image = await self._unsaved_images.get()
             with self._retry_on_error(image, self._unsaved_images.put_nowait):
-                if image.files:
-                    await self._submit_image(image, Milestone.SAVED)
+                is_held = image.submission_id in self._held_ids
+                if is_held and (status := await self._submit_image(image, Milestone.SAVED)):
+                    self._report_image(image, status, on_held)
+                    if Milestone.SAVED not in status.milestones or not _is_sealed(image, status):
+                        self._schedule_retry(image, self._unsaved_images.put_nowait)
+                        continue
                 await asyncio.to_thread(self._journal.update_image, image, [], is_saved=True)
                 self._held_ids.discard(image.submission_id)
+                self._reported_ids.discard(image.submission_id)
                 self._retry_delays_s.pop(image.submission_id, None)
                 del self._pending[image.submission_id]
+
+    def _schedule_retry(self, image: PendingImage, enqueue: Callable[[PendingImage], None]) -> float:
+        """Call `enqueue` after a delay that doubles with each retry of `image`, and return the delay."""
+        delay_s = self._retry_delays_s.get(image.submission_id, _MIN_RETRY_DELAY_S)
+        self._retry_delays_s[image.submission_id] = min(2 * delay_s, RETRY_DELAY_S)
+        asyncio.get_running_loop().call_later(delay_s, enqueue, image)
+        return delay_s
 
     @contextlib.contextmanager
     def _retry_on_error(self, image: PendingImage, enqueue: Callable[[PendingImage], None]) -> Iterator[None]:
         try:
             yield
         except _IMAGE_ERRORS as error:
-            delay_s = self._retry_delays_s.get(image.submission_id, _MIN_RETRY_DELAY_S)
-            self._retry_delays_s[image.submission_id] = min(2 * delay_s, RETRY_DELAY_S)
+            delay_s = self._schedule_retry(image, enqueue)
             message = "cannot ingest image %s: %s; retrying in %g s"
             logger.error(message, image.image_id, error, delay_s, extra={"image_id": image.image_id})
-            asyncio.get_running_loop().call_later(delay_s, enqueue, image)
 
     async def _submit_image(self, image: PendingImage, milestone: Milestone) -> ObjectStatus | None:
-        """Bring `image` to `milestone`, and remove the files that are not in it. None if no file is."""
+        """Submit the unchanged files of `image`, and remove those that the summit does not have.
+
+        Waits for `milestone` unless that depends on other submissions. Returns None if the summit has no
+        image that belongs to this submission.
+        """
         unchanged = await asyncio.to_thread(self._list_unchanged_files, image)
+        if len(unchanged) < len(image.files) or not unchanged:
+            status = await self._remove_changed_files(image, unchanged)
+            if not unchanged:
+                return status
         with link_files({file.name: Path(os.fsdecode(file.path)) for file in unchanged}) as paths:
             try:
-                status = await self._submit_files(image, paths, milestone)
-                names = {file.name for file in _list_sealed_files(status)}
+                return await self._submit_files(image.declaration, paths, milestone)
             except ConflictError as error:
                 logger.warning("%s; trying the next image ID", error, extra={"image_id": image.image_id})
                 # Without the journal, files that were submitted before must not be processed again.
                 key = image.declaration.object_key
                 status = await self._client.get_object_status(key, timeout_s=math.inf)
                 local_files = await asyncio.to_thread(lambda: {compute_file_key(key, path) for path in paths})
-                names = {file.name for file in local_files & _list_sealed_files(status)}
-                if names:
-                    status = await self._client.wait_for_milestone(key, milestone, timeout_s=math.inf)
+        await self._keep_files(image, {file.name for file in local_files & _list_sealed_files(status)})
+        return status if image.files else None
+
+    async def _submit_files(
+        self, declaration: Declaration, paths: list[Path], milestone: Milestone
+    ) -> ObjectStatus:
+        client, resubmit = self._client, self._options.resubmit
+        if len(paths) == len(declaration.files) and not declaration.adds_files:
+            return await client.submit_object(declaration, paths, milestone, resubmit, math.inf)
+        declared = await client.declare_object(declaration, resubmit=resubmit, timeout_s=math.inf)
+        await client.upload_files(declared, paths, timeout_s=math.inf)
+        return await client.get_object_status(declaration.object_key, timeout_s=math.inf)
+
+    async def _remove_changed_files(
+        self, image: PendingImage, unchanged: list[PendingFile]
+    ) -> ObjectStatus | None:
+        """Return the summit's view of `image`. If it has none, the changed files are not declared at all."""
+        names = {file.name for file in unchanged}
+        changed_names = {file.name for file in image.files} - names
+        try:
+            status = await self._client.get_object_status(image.declaration.object_key, timeout_s=math.inf)
+        except NotFoundError:
+            if unchanged:
+                files = [file for file in image.declaration.files if file.name not in changed_names]
+                image.declaration = msgspec.structs.replace(image.declaration, files=files)
+            await self._keep_files(image, names)
+            return None
+        if image.declaration.adds_files:  # The summit may not have heard of these names.
+            changed_names &= {file.name for file in _list_sealed_files(status)}
+        await self._keep_files(
+            image, names | (changed_names - {*status.missing_files, *status.abandoned_files})
+        )
+        return status
+
+    async def _keep_files(self, image: PendingImage, names: set[str]) -> None:
+        """Remove the files of `image` that are not in `names`, so that they count as new again."""
         if removed_files := [file for file in image.files if file.name not in names]:
             kept = PendingImage(
                 image.submission_id, image.declaration, [file for file in image.files if file.name in names]
             )
             await asyncio.to_thread(self._journal.update_image, kept, removed_files, is_saved=False)
             image.files = kept.files
-        return status if names else None
-
-    async def _submit_files(
-        self, image: PendingImage, paths: list[Path], milestone: Milestone
-    ) -> ObjectStatus | None:
-        """Submit `paths`, and abandon the other declared files unless the summit already has them."""
-        client, declaration, resubmit = self._client, image.declaration, self._options.resubmit
-        names = {path.name for path in paths}
-        if absent_names := [file.name for file in declaration.files if file.name not in names]:
-            try:
-                status = await client.abandon_files(image.image_id, absent_names, timeout_s=math.inf)
-            except NotFoundError:
-                if not paths:
-                    return None
-                await client.declare_object(declaration, resubmit=resubmit, timeout_s=math.inf)
-                status = await client.abandon_files(image.image_id, absent_names, timeout_s=math.inf)
-            if not paths and len(status.abandoned_files) == len(declaration.files):
-                return None
-        return await client.submit_object(declaration, paths, milestone, resubmit, math.inf)
 
     def _list_unchanged_files(self, image: PendingImage) -> list[PendingFile]:
         """Raises OSError while the watched directory is unavailable, which says nothing about its files."""
