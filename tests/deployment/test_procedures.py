@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.deployment.certificates import read_certificates
 from tests.deployment.observatory import run_observatory
 
@@ -58,11 +59,16 @@ async def test_nodes_are_added_and_a_relay_is_drained(config_path):
 
 
 async def test_authority_and_certificates_rotate_during_observing(config_path):
-    async with run_observatory(config_path) as (deployment, _):
+    async with run_observatory(config_path) as (deployment, observatory):
         (old_authority,) = read_certificates(deployment.config, "ca")
-        for step in ("add-ca", "renew", "retire-ca"):
-            await deployment.run_command("certificates", step)
-            await deployment.restart_each_site()
+        subscriber = AsyncSubscriber(*get_gateway_access(deployment.config), start="earliest")
+        async with subscriber, contextlib.aclosing(aiter(subscriber)) as batches:
+            for step in ("add-ca", "renew", "retire-ca"):
+                await deployment.run_command("certificates", step)
+                await deployment.restart_each_site()
+                earlier_ids = set(observatory.paths_by_image)
+                while (await anext(batches)).image_id in earlier_ids:
+                    pass
         assert old_authority not in read_certificates(deployment.config, "ca")
 
 

@@ -1,4 +1,4 @@
-"""Streams of a real Feed that write to a mock transport, with the worker's load under the test's control."""
+"""Streams of a real worker that write to a mock transport, with its load under the control of the test."""
 
 import asyncio
 import contextlib
@@ -15,7 +15,7 @@ from polaris_relay.gateway import packets
 from polaris_relay.gateway import subscription as subscription_module
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.encoding import get_avro_format, get_event_stream_format
-from polaris_relay.gateway.feed import Feed
+from polaris_relay.gateway.feed import WorkerState
 from polaris_relay.gateway.filters import compile_filter
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import GatewayState, ServedBatch
@@ -42,7 +42,7 @@ class Worker:
         backend = Mock(call_method=self.call_backend)
         self.failing_image_ids = set()
         """Only the first request for their cutouts succeeds."""
-        self.feed = Feed(config, "main-gateway-0", backend, Mock(read_value=bytes))
+        self.feed = WorkerState(config, "main-gateway-0", backend, Mock(read_value=bytes))
         self.output = bytearray()
         self.transport = Mock(spec=TlsTransport, write=self.output.extend)
         self.transport.is_closing.return_value = False
@@ -104,7 +104,7 @@ class Worker:
 
     @contextlib.asynccontextmanager
     async def block_replay(self):
-        async with self.feed.scheduler.get_account(CLAIMS, is_bulk=True).acquire_turn():
+        async with self.feed.scheduler.get_account(CLAIMS, is_bulk=True).acquire_bulk_slot():
             yield
 
 
@@ -120,7 +120,7 @@ async def worker(tmp_path):
         assert task.cancel()
 
 
-async def test_fresh_batch_reaches_a_stream_that_waits_for_a_replay_turn(worker):
+async def test_fresh_batch_reaches_a_stream_that_waits_for_a_replay_slot(worker):
     await worker.add_batch("stored", is_fresh=False)
     async with worker.block_replay():
         await worker.open_stream()
@@ -129,7 +129,7 @@ async def test_fresh_batch_reaches_a_stream_that_waits_for_a_replay_turn(worker)
     await wait_until(lambda: worker.list_image_ids() == ["fresh", "stored"])
 
 
-async def test_fresh_batch_completes_a_stalled_replay_that_waits_for_a_turn(worker, monkeypatch):
+async def test_fresh_batch_completes_a_stalled_replay_that_waits_for_a_slot(worker, monkeypatch):
     monkeypatch.setattr(subscription_module, "_STALL_TIMEOUT_S", 0)
     is_reading = asyncio.Event()
     worker.transport.drain = is_reading.wait
@@ -214,3 +214,14 @@ async def test_delay_of_a_late_connection_or_a_slow_reader_is_not_reported(
     await wait_until(lambda: len(worker.list_image_ids()) == 2)
     assert not worker.list_reported_delays()
     assert worker.feed.create_status().delivery_delay_s < 100
+
+
+async def test_late_flag_is_set_if_the_deadline_passes_during_encoding(worker, advance_clock, monkeypatch):
+    select_alerts, worker.feed._deadline_s = AlertSelector.select_alerts, 10
+    monkeypatch.setattr(
+        AlertSelector, "select_alerts", lambda *arguments: advance_clock(10) or select_alerts(*arguments)
+    )
+    await worker.add_batch("image", is_fresh=True)
+    await worker.open_stream()
+    await wait_until(worker.list_image_ids)
+    assert b'"late":true' in worker.output

@@ -14,7 +14,7 @@ from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.browser_access import TicketIssuer
 from polaris_relay.gateway.cache import LoadingCache
 from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
-from polaris_relay.gateway.positions import PositionTable
+from polaris_relay.gateway.interned_cursors import CursorTable
 from polaris_relay.gateway.scheduler import Account, Computation, Steps, WorkScheduler
 from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
@@ -44,14 +44,14 @@ class PayloadKey(NamedTuple):
     warnings: tuple[str, ...] = ()
 
 
-class FeedListener(Protocol):
+class StateListener(Protocol):
     def handle_change(self) -> None:
         """The held batches or the revoked tokens have changed."""
 
     def handle_tick(self, now: float) -> None: ...
 
 
-class Feed:
+class WorkerState:
     def __init__(
         self, config: ClusterConfig, node_name: str, backend: RpcChannel, cutout_ring: SharedRing
     ) -> None:
@@ -59,11 +59,11 @@ class Feed:
         self.backend = backend
         self.state = GatewayState()
         self.is_current = False
-        self.positions = PositionTable()
+        self.positions = CursorTable()
         self.scheduler = WorkScheduler()
         data_directory = Path(config.nodes[node_name].data_directory)
         self.selections = SelectionStore(data_directory, self.scheduler)
-        self.listeners: set[FeedListener] = set()
+        self.listeners: set[StateListener] = set()
         self.counters: Counter[str] = Counter()
         self.encode_heartbeat = lru_cache(maxsize=256)(self._encode_heartbeat)
         self._node_name = node_name

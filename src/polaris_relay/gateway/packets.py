@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.cutouts import CutoutSpans
 from polaris_relay.gateway.encoding import EncodedBatch
-from polaris_relay.gateway.feed import Feed
+from polaris_relay.gateway.feed import WorkerState
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.model.alert_values import get_detections
 from polaris_relay.model.alerts import parse_alert_id
@@ -40,9 +40,9 @@ def _list_positions(result: DetectorResult, indexes: list[int]) -> tuple[AlertPo
     )
 
 
-async def fetch_alert_cutouts(feed: Feed, alert_id: str, account: Account) -> list[bytes]:
+async def fetch_alert_cutouts(feed: WorkerState, alert_id: str, account: Account) -> list[bytes]:
     image_id, detector, index = parse_alert_id(alert_id)
-    async with account.acquire_turn():
+    async with account.acquire_bulk_slot():
         sequence = await feed.backend.call_method(GatewayBackend.find_sequence, image_id)
         results = (await feed.get_batch(sequence)).batch.results
         task = (await feed.backend.call_method(GatewayBackend.get_tasks, sequence)).get(detector)
@@ -103,7 +103,11 @@ class PacketProgress:
 
 
 async def generate_packets(
-    feed: Feed, batch: EncodedBatch, indexes: NDArray[np.intp], records: list[bytes], progress: PacketProgress
+    feed: WorkerState,
+    batch: EncodedBatch,
+    indexes: NDArray[np.intp],
+    records: list[bytes],
+    progress: PacketProgress,
 ) -> AsyncGenerator[PacketFields, None]:
     """Yield the unsent `records` of the alerts at `indexes` with their cutouts, in batch order.
 

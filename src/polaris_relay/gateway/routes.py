@@ -12,8 +12,9 @@ from aiohttp import web
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.browser_access import allow_cross_origin_requests
 from polaris_relay.gateway.encoding import AvroFormat, StreamFormat, get_avro_format, get_event_stream_format
-from polaris_relay.gateway.feed import Feed
+from polaris_relay.gateway.feed import WorkerState
 from polaris_relay.gateway.filters import compile_filter
+from polaris_relay.gateway.interned_cursors import InternedCursor
 from polaris_relay.gateway.openapi import (
     MAX_LISTED_IMAGES,
     PENDING_HEADER,
@@ -22,7 +23,6 @@ from polaris_relay.gateway.openapi import (
     get_query_schemas,
 )
 from polaris_relay.gateway.packets import fetch_alert_cutouts
-from polaris_relay.gateway.positions import Position
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.subscription import Subscription
@@ -53,11 +53,11 @@ _DEFAULT_ERROR_STATUS = 503
 """A corrupt record is a fault of this gateway, so the subscriber tries another."""
 _STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}
 """The second turns off the response buffer of nginx, which would hold back the events."""
-_FEED = web.AppKey("feed", Feed)
+_FEED = web.AppKey("feed", WorkerState)
 _routes = web.RouteTableDef()
 
 
-def create_application(feed: Feed) -> web.Application:
+def create_application(feed: WorkerState) -> web.Application:
     app = web.Application(
         middlewares=[create_error_middleware(_DEFAULT_ERROR_STATUS)], client_max_size=_MAX_BODY_BYTES
     )
@@ -70,7 +70,7 @@ def create_application(feed: Feed) -> web.Application:
 class _Admission(NamedTuple):
     """A request whose token, rate and parameters are valid."""
 
-    feed: Feed
+    feed: WorkerState
     claims: TokenClaims
     query: dict[str, str]
     """The query parameters, with their defaults."""
@@ -133,7 +133,7 @@ async def _create_selector(admission: _Admission) -> AlertSelector:
     return AlertSelector(alert_filter, watchlist, region, extra_names)
 
 
-async def _find_start_position(request: web.Request, admission: _Admission) -> Position:
+async def _find_start_position(request: web.Request, admission: _Admission) -> InternedCursor:
     feed, claims, query = admission
     if cursor := request.headers.get(stream.CURSOR_HEADER, "").strip() or query.get("cursor"):
         return await admission.get_account(is_bulk=False).run_call(
@@ -213,7 +213,7 @@ async def _handle_batch(request: web.Request) -> web.Response:
         raise InvalidInputError(
             "format=record is the whole committed batch and takes no filter, selection or extras"
         )
-    async with account.acquire_turn():
+    async with account.acquire_bulk_slot():
         sequence = await feed.backend.call_method(
             GatewayBackend.find_sequence, request.match_info["image_id"]
         )

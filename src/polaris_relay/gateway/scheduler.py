@@ -18,8 +18,8 @@ import time
 from collections.abc import AsyncIterator, Callable, Generator
 from typing import Any, Generic, NamedTuple, TypeVar
 
+from polaris_relay.gateway.batch_semaphore import BatchSemaphore
 from polaris_relay.gateway.limits import CpuBudget, check_queue_length
-from polaris_relay.gateway.turns import TurnQueue
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.tokens import TokenClaims
 
@@ -35,7 +35,7 @@ _MAX_PAUSE_S = 1.0
 """The longest pause. Pauses are also _QUIET_INTERVAL_S apart, so they cannot starve deferrable work."""
 _MAX_STARTED_JOBS = 64
 """Bounds the memory of the unfinished computations of one account."""
-_MAX_BULK_TURNS = 8
+_MAX_BULK_SLOTS = 8
 """Bounds the batches in memory for bulk work, and its reads from the store. A token has one of them."""
 
 
@@ -97,7 +97,7 @@ class Account:
         self.is_bulk = is_bulk
         self.waiting_count = 0
         self._scheduler = scheduler
-        self._turns = TurnQueue(1)
+        self._slots = BatchSemaphore(1)
         self._serial_numbers = itertools.count()
         self._new_jobs: list[_Job] = []
         self._started_jobs: list[_Job] = []
@@ -122,14 +122,14 @@ class Account:
         return await self.run_steps(_call_in_one_step(function))
 
     @contextlib.asynccontextmanager
-    async def acquire_turn(
+    async def acquire_bulk_slot(
         self, sequence: SequenceNumber | None = None, *, is_first: bool = False
     ) -> AsyncIterator[None]:
-        """Admit one unit of bulk work that loads a batch. The arguments are those of TurnQueue."""
+        """Admit one unit of bulk work that loads a batch. The arguments are those of BatchSemaphore."""
         with self._count_waiter():
             async with (
-                self._turns.acquire_turn(sequence, is_first),
-                self._scheduler.bulk_turns.acquire_turn(sequence, is_first),
+                self._slots.acquire_bulk_slot(sequence, is_first),
+                self._scheduler.bulk_slots.acquire_bulk_slot(sequence, is_first),
             ):
                 await self.run_call(lambda: None)
                 yield
@@ -160,7 +160,7 @@ class Account:
 
 class WorkScheduler:
     def __init__(self) -> None:
-        self.bulk_turns = TurnQueue(_MAX_BULK_TURNS)
+        self.bulk_slots = BatchSemaphore(_MAX_BULK_SLOTS)
         self.over_budget_count = 0
         """Slices of urgent work that were deferred because their token had used its budget."""
         self._accounts: dict[tuple[str, bool], Account] = {}

@@ -21,9 +21,9 @@ from typing import NamedTuple, TypeVar
 from aiohttp import HttpVersion11, web
 
 from polaris_relay.gateway.encoding import AvroFormat, EncodedBatch, StreamFormat, encode_checkpoint
-from polaris_relay.gateway.feed import Feed, PayloadKey
+from polaris_relay.gateway.feed import PayloadKey, WorkerState
+from polaris_relay.gateway.interned_cursors import InternedCursor
 from polaris_relay.gateway.packets import PacketProgress, generate_packets
-from polaris_relay.gateway.positions import Position
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S
@@ -55,10 +55,10 @@ class _Delivery(NamedTuple):
 class Subscription:
     def __init__(
         self,
-        feed: Feed,
+        feed: WorkerState,
         request: web.Request,
         claims: TokenClaims,
-        position: Position,
+        position: InternedCursor,
         selector: AlertSelector,
         stream_format: StreamFormat,
         packet_format: AvroFormat | None,
@@ -88,7 +88,7 @@ class Subscription:
         """`_idle_time` is when the subscriber had taken every earlier byte."""
         self._preemption: asyncio.Timeout | None = None
         """Set while the stream waits for bulk work. It expires when a fresh batch arrives."""
-        self._reported_position: Position | None = None
+        self._reported_position: InternedCursor | None = None
         self._reported_is_current: bool | None = None
 
     async def send_batches(self) -> None:
@@ -208,7 +208,7 @@ class Subscription:
         return delay_s
 
     async def _prepare_replay(self, sequence: SequenceNumber) -> _Delivery | None:
-        async with self._bulk_account.acquire_turn(sequence):
+        async with self._bulk_account.acquire_bulk_slot(sequence):
             return await self._prepare_delivery(sequence, self._bulk_account)
 
     async def _prepare_delivery(self, sequence: SequenceNumber, account: Account) -> _Delivery | None:
@@ -314,7 +314,7 @@ class Subscription:
 
     async def _restore_replay_payload(self, key: PayloadKey) -> None:
         """This overtakes other replays, because the stream can send no heartbeat while it waits."""
-        async with self._bulk_account.acquire_turn(key.sequence, is_first=True):
+        async with self._bulk_account.acquire_bulk_slot(key.sequence, is_first=True):
             self._payload = await self._feed.get_payload(key, self._selector, self._bulk_account)
 
     async def _drain_before_stall(self) -> bool:

@@ -14,7 +14,7 @@ from functools import partial
 from aiohttp import web
 
 from polaris_relay.gateway.backend import GatewayBackend
-from polaris_relay.gateway.feed import Feed
+from polaris_relay.gateway.feed import WorkerState
 from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.gateway.process_metrics import TotalsCollector
 from polaris_relay.gateway.request_errors import SubscriberRequestHandler
@@ -48,7 +48,7 @@ async def serve_subscribers(
     ring_fd: int,
 ) -> None:
     backend = await RpcChannel.open(socket.socket(fileno=channel_fd))
-    feed = Feed(config, node_name, backend, SharedRing(ring_fd))
+    feed = WorkerState(config, node_name, backend, SharedRing(ring_fd))
     totals = TotalsCollector()
     totals.replace_default_collectors()
 

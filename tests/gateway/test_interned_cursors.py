@@ -1,4 +1,4 @@
-from polaris_relay.gateway.positions import PositionTable
+from polaris_relay.gateway.interned_cursors import CursorTable
 from polaris_relay.gateway.state import GatewayState
 from polaris_relay.model.cursor import Cursor
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -6,7 +6,7 @@ from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 
 def test_batches_that_a_refilling_gateway_lacks_count_as_pending():
     sequences = [SequenceNumber(1, counter) for counter in range(3)]
-    table = PositionTable()
+    table = CursorTable()
     table.set_state(
         GatewayState(held=SequenceSet.from_numbers(sequences[2:]), known=SequenceSet.from_numbers(sequences))
     )

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 from polaris_relay.model.sequence import SequenceNumber
 
 
-class TurnQueue:
+class BatchSemaphore:
     """A semaphore that admits the waiters for one batch together, so that they share one load of it.
 
     The next group is alternately the one that has waited longest, so that none starves, and the one with the
@@ -22,36 +22,36 @@ class TurnQueue:
         self._is_earliest_next = False
 
     @contextlib.asynccontextmanager
-    async def acquire_turn(self, sequence: SequenceNumber | None, is_first: bool) -> AsyncIterator[None]:
+    async def acquire_bulk_slot(self, sequence: SequenceNumber | None, is_first: bool) -> AsyncIterator[None]:
         """`sequence` is None if the batch is unknown. With `is_first`, the caller overtakes all waiters."""
         if self._free_count:
             self._free_count -= 1
         else:
-            await self._wait_for_turn(sequence, is_first)
+            await self._wait_for_slot(sequence, is_first)
         try:
             yield
         finally:
-            self._release_turn()
+            self._release_slot()
 
-    async def _wait_for_turn(self, sequence: SequenceNumber | None, is_first: bool) -> None:
-        turn = asyncio.get_running_loop().create_future()
+    async def _wait_for_slot(self, sequence: SequenceNumber | None, is_first: bool) -> None:
+        slot = asyncio.get_running_loop().create_future()
         if is_first:
-            self._current_group.appendleft(turn)
+            self._current_group.appendleft(slot)
         else:
-            self._groups.setdefault(sequence, deque()).append(turn)
+            self._groups.setdefault(sequence, deque()).append(slot)
         try:
-            await turn
+            await slot
         except asyncio.CancelledError:
-            if not turn.cancelled():
-                self._release_turn()
+            if not slot.cancelled():
+                self._release_slot()
             raise
 
-    def _release_turn(self) -> None:
+    def _release_slot(self) -> None:
         while self._current_group or self._groups:
             if not self._current_group:
                 self._current_group = self._groups.pop(self._choose_group())
-            if not (turn := self._current_group.popleft()).cancelled():
-                turn.set_result(None)
+            if not (slot := self._current_group.popleft()).cancelled():
+                slot.set_result(None)
                 return
         self._free_count += 1
 

@@ -22,7 +22,7 @@ class Backlog(msgspec.Struct, frozen=True):
     fresh: tuple[SequenceNumber, ...] = ()
 
 
-class Position(msgspec.Struct, eq=False, weakref=True):
+class InternedCursor(msgspec.Struct, eq=False, weakref=True):
     cursor: Cursor
     text: str
     backlog: Backlog = Backlog()
@@ -30,13 +30,13 @@ class Position(msgspec.Struct, eq=False, weakref=True):
     """The version of the table's state for which `backlog` was computed."""
 
 
-class PositionTable:
+class CursorTable:
     def __init__(self) -> None:
-        self._positions: WeakValueDictionary[str, Position] = WeakValueDictionary()
+        self._positions: WeakValueDictionary[str, InternedCursor] = WeakValueDictionary()
         self._state = GatewayState()
         self._version = 0
         self._known_epochs: frozenset[int] = frozenset()
-        self._latest: Position | None = None
+        self._latest: InternedCursor | None = None
         self.advance_position = lru_cache(maxsize=64)(self._advance_position)
 
     def set_state(self, state: GatewayState) -> None:
@@ -45,19 +45,19 @@ class PositionTable:
         self._known_epochs = frozenset(state.known.epochs)
         self._latest = None
 
-    def intern_cursor(self, cursor: Cursor) -> Position:
+    def intern_cursor(self, cursor: Cursor) -> InternedCursor:
         text = encode_cursor(cursor, self._known_epochs)
-        return self._positions.setdefault(text, Position(cursor, text))
+        return self._positions.setdefault(text, InternedCursor(cursor, text))
 
-    def parse_position(self, text: str) -> Position:
-        position = self._positions.get(text) or Position(decode_cursor(text, self._known_epochs), text)
+    def parse_position(self, text: str) -> InternedCursor:
+        position = self._positions.get(text) or InternedCursor(decode_cursor(text, self._known_epochs), text)
         return self._positions.setdefault(text, position)
 
-    def get_latest_position(self) -> Position:
+    def get_latest_position(self) -> InternedCursor:
         self._latest = self._latest or self.intern_cursor(Cursor(self._state.known))
         return self._latest
 
-    def get_backlog(self, position: Position) -> Backlog:
+    def get_backlog(self, position: InternedCursor) -> Backlog:
         if position.backlog_version != self._version:
             pending = self._state.held - position.cursor.received
             fresh = [sequence for sequence in self._state.fresh if sequence in pending]
@@ -68,6 +68,6 @@ class PositionTable:
             position.backlog_version = self._version
         return position.backlog
 
-    def _advance_position(self, position: Position, sequence: SequenceNumber) -> Position:
+    def _advance_position(self, position: InternedCursor, sequence: SequenceNumber) -> InternedCursor:
         cursor = position.cursor
         return self.intern_cursor(Cursor(cursor.received.with_number(sequence), cursor.start_time_ms))
