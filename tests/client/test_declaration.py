@@ -1,5 +1,6 @@
 import gzip
 import os
+from unittest.mock import ANY
 
 import pytest
 
@@ -19,7 +20,7 @@ FITS_NAMES = ["a.fits", "a.fits.fz", "a.fits.gz"]
 def test_detector_field_and_band_come_from_the_header(tmp_path, name):
     path = write_fits(tmp_path / name, DETECTOR="R22/S11", OBJECT="Barnard's star", FILTER="r")
     declaration = create_declaration(KEY, [path], readout_time=5.0)
-    assert declaration.files == [DeclaredFile(name, True, "R22/S11")]
+    assert declaration.files == [DeclaredFile(name, True, "R22/S11", ("R22/S11",), ANY)]
     assert declaration.exposure == Exposure(5.0, "Barnard's star", "r")
 
 
@@ -61,7 +62,7 @@ def test_every_prefix_of_a_fits_file_is_a_truncated_image(tmp_path, name):
 )
 def test_other_files_are_archived_without_processing(tmp_path, content):
     (path := tmp_path / "sidecar").write_bytes(content)
-    assert create_declaration(KEY, [path]).files == [DeclaredFile("sidecar", False, None)]
+    assert create_declaration(KEY, [path]).files == [DeclaredFile("sidecar", False, None, (), ANY)]
 
 
 def test_directories_expand_recursively_without_hidden_or_repeated_files(tmp_path):

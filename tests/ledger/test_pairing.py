@@ -1,10 +1,13 @@
 import pytest
+from msgspec.structs import replace
 
-from polaris_relay.ledger.ingest.pairing import assign_files
+from polaris_relay.client.declaration import create_declaration
+from polaris_relay.ledger.ingest.pairing import assign_files, pair_entries
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, Manifest
 from polaris_relay.model.sequence import SequenceNumber
+from tests.client.fits_files import write_fits
 
 
 def declare_files(kind, detectors_by_name):
@@ -38,3 +41,41 @@ def test_science_files_pair_with_reference_files_on_the_same_relay(science, refe
         assert (
             not reference_name or assignments[name].placement_index == entries[reference_name].placement_index
         )
+
+
+def seal_files(declaration, reference=None):
+    key = declaration.object_key
+    entries = tuple(
+        assignment.create_entry(FileKey(key, name, 1, bytes(32)))
+        for name, assignment in assign_files(declaration, reference).items()
+    )
+    return Manifest(sequence=SequenceNumber(1, 0), object_key=key, exposure=Exposure(0), entries=entries)
+
+
+@pytest.mark.parametrize(
+    ("create_cards", "prefix", "expected"),
+    [
+        (lambda index: {"DETECTOR": "MegaCam", "CCDNAME": f"ccd{index}"}, "E1", "ccd2"),
+        (lambda index: {"DETECTOR": "1", "CCDNUM": index}, "E1", "2"),
+        (lambda index: {"DETECTOR": f"D{index}", "CCDNAME": "e2v"}, "E1", "D2"),
+        (lambda index: {"DETECTOR": "CCD"}, "template", "template2.fits"),
+    ],
+    ids=["shared first keyword", "shared value that is a CCD number", "shared second keyword", "file names"],
+)
+def test_detector_name_does_not_depend_on_the_other_files(tmp_path, create_cards, prefix, expected):
+    def declare_paths(kind, prefix, indexes):
+        paths = [write_fits(tmp_path / kind / f"{prefix}{i}.fits", **create_cards(i)) for i in indexes]
+        return create_declaration(ObjectKey(kind, "id"), paths)
+
+    reference = seal_files(declare_paths(ObjectKind.REFERENCE, "template", range(3)))
+    whole, early, late = (declare_paths(ObjectKind.IMAGE, prefix, i) for i in (range(3), range(2), [2]))
+    name = f"{prefix}2.fits"
+    # A reference of release 0.4 has no header names.
+    old_reference = replace(reference, entries=[replace(e, header_names=()) for e in reference.entries])
+    results = [
+        assign_files(whole, reference)[name],
+        assign_files(late, reference)[name],
+        assign_files(late, old_reference, assign_files(early, old_reference))[name],
+        *pair_entries(seal_files(late).entries, reference, is_lone_image=True),
+    ]
+    assert [(item.detector, item.reference.name) for item in results] == [(expected, "template2.fits")] * 4

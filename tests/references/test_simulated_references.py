@@ -212,3 +212,35 @@ def test_base_without_its_catalog_waits_for_a_reference_of_which_it_has_lost_a_f
     cluster.scheduler.advance_clock(20.0)
     cluster.cut_links()
     assert wait_for_reference_ids(cluster, manifest) == {expected_id}
+
+
+@pytest.mark.parametrize("is_snapshot_from_outage", [False, True])
+def test_main_waits_for_base_after_an_ocean_outage_and_a_restart_of_the_summit(is_snapshot_from_outage):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    snapshots = copy_site_disks(cluster, "summit")
+    cluster.cut_links(*OFFLINE_LINKS)
+    cluster.scheduler.advance_clock(10.0)
+    snapshots = copy_site_disks(cluster, "summit") if is_snapshot_from_outage else snapshots
+    expected_id = add_reference(cluster)
+    cluster.ledgers[BASE].crash_process()
+    replace_disks(cluster, snapshots)
+    cluster.cut_links()
+    cluster.scheduler.advance_clock(10.0)
+    manifest = seal_image(cluster)
+    cluster.scheduler.advance_clock(30.0)
+    assert "cut off" in cluster.ledgers[MAIN].machine.pins.explain_wait(manifest.sequence)
+    cluster.ledgers[BASE].start_process()
+    assert wait_for_reference_ids(cluster, manifest) == {expected_id}
+
+
+@pytest.mark.parametrize("restarted_ledger", [SUMMIT, MAIN])
+def test_main_knows_the_references_after_a_restart_while_the_base_ledger_is_dead(restarted_ledger):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.ledgers[BASE].crash_process()
+    cluster.ledgers[restarted_ledger].crash_process()
+    cluster.scheduler.advance_clock(20.0)
+    cluster.ledgers[restarted_ledger].start_process()
+    cluster.scheduler.advance_clock(10.0)
+    manifest = seal_image(cluster)
+    resolved = cluster.ledgers[MAIN].machine.pins.resolve_manifest(manifest, cluster.scheduler.now)
+    assert resolved.reference_id == FIRST_ID

@@ -9,6 +9,7 @@ import pytest
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.custody_messages import ManifestDelivery
 from polaris_relay.model.errors import NotFoundError, RetryableError
+from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.publication_messages import BatchTransfer
 from polaris_relay.model.supplements import ReprocessRequest, ReprocessState
 from polaris_relay.testbed.simulation import relay_process
@@ -151,14 +152,44 @@ def test_base_takes_back_evicted_files_to_reprocess_them_during_an_ocean_outage(
     assert wait_for_alerts(cluster, image_id) == [f"{image_id}+supp1"] * 2
 
 
-def test_no_supplement_is_sealed_until_the_primary_site_is_upgraded(monkeypatch):
-    cluster = RecordingCluster(Scope.SYSTEM, seal_timeout_s=5.0)
-    main = cluster.ledgers[MAIN].machine
-    publish_inventory = main.state.publish_inventory
-    monkeypatch.setattr(main.state, "publish_inventory", lambda _, now: publish_inventory(None, now))
-    monkeypatch.setattr(main, "supplements", None)
-    image_id = publish_partial_image(cluster).key.object_id
-    cluster.scheduler.advance_clock(30.0)
-    assert list(cluster.checker.published) == [image_id]
-    monkeypatch.undo()
+def test_file_added_at_an_empty_and_isolated_summit_yields_a_supplementary_image():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    submission = cluster.camera.create_submission()
+    late_file = submission.files.pop("D1.fits")
+    cluster.camera.submit_until_finished(submission)
+    cluster.wait_for_convergence()
+    cluster.cut_links("summit-base", "public-internet")
+    for process in cluster.list_site_processes("summit"):
+        process.replace_disk(None)
+        process.start_process()
+    submission.files["D1.fits"] = late_file
+    cluster.camera.submit_subset(submission, {"D1.fits"}, adds_files=True)
+    manifests = cluster.ledgers[SUMMIT].machine.state.manifests
+    cluster.wait_until(lambda: manifests.list_manifests(submission.key), "the second manifest")
+    cluster.cut_links()
+    image_id = submission.key.object_id
     assert wait_for_alerts(cluster, image_id) == [image_id, f"{image_id}+supp1"]
+
+
+def test_lost_late_file_does_not_withhold_the_alerts_of_another():
+    cluster = RecordingCluster(Scope.SYSTEM, seal_timeout_s=5.0)
+    submission = cluster.camera.create_submission(file_sizes=dict.fromkeys((*DETECTORS, "lost.fits"), 1000))
+    cluster.camera.submissions.remove(submission)
+    reference = cluster.camera.create_submission(ObjectKind.REFERENCE, dict.fromkeys(submission.files, 1000))
+    cluster.camera.submit_until_finished(reference)
+    cluster.wait_until(lambda: reference.is_finished, "the distribution")
+    submission.stalled_names = {"D1.fits", "lost.fits"}
+    cluster.camera.submit_once(submission)
+    image_id, summit = submission.key.object_id, cluster.ledgers[SUMMIT].machine
+    cluster.wait_until(lambda: image_id in cluster.checker.published, "the partial batch")
+    cluster.cut_links("summit-base")
+    submission.stalled_names.clear()
+    cluster.camera.submit_once(submission)
+    cluster.wait_until(lambda: summit.contents.list_settled_sequences(submission.key), "the late files")
+    cluster.relays["summit-relay-0"].corrupt_file(submission.files["lost.fits"])
+    cluster.cut_links()
+    assert wait_for_alerts(cluster, image_id) == [image_id, f"{image_id}+supp1"]
+    batches = cluster.ledgers[BASE].batches
+    cluster.wait_until(lambda: batches.find_sequence(f"{image_id}+supp1"), "the batch at base")
+    results = batches.get_batch(batches.find_sequence(f"{image_id}+supp1")).decode_batch().results
+    assert [result.reason for result in results] == [None, "the only copy of the file was lost"]

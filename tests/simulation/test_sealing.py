@@ -189,11 +189,13 @@ def test_restarted_client_uploads_only_the_rest():
 
 
 @pytest.mark.parametrize("is_winner_late", [False, True])
-def test_files_of_two_cameras_never_complete_each_other(is_winner_late):
+@pytest.mark.parametrize("has_fingerprints", [False, True])
+def test_files_of_two_cameras_never_complete_each_other(is_winner_late, has_fingerprints):
     cluster = create_cluster()
     winner = cluster.camera.create_submission(file_sizes=FILE_SIZES)
     loser = create_rival(winner)
     for submission in (loser, winner):
+        submission.has_fingerprints = has_fingerprints
         upload_once(cluster, submission, stalled=FILE_SIZES)
     upload_once(cluster, winner, stalled=["D3.fits"])
     upload_once(cluster, loser, stalled=["D0.fits", "D1.fits", "D2.fits"])
@@ -206,11 +208,12 @@ def test_files_of_two_cameras_never_complete_each_other(is_winner_late):
         upload_once(cluster, loser)
 
 
-def test_camera_with_several_hosts_does_not_continue_the_upload_of_another():
+@pytest.mark.parametrize("has_fingerprints", [False, True])
+def test_camera_with_several_hosts_does_not_continue_the_upload_of_another(has_fingerprints):
     cluster = create_cluster()
     winner = upload_once(cluster, stalled=["D3.fits"])
     loser = create_rival(winner)
-    loser.is_single_host = False
+    loser.is_single_host, loser.has_fingerprints = False, has_fingerprints
     upload_once(cluster, loser, stalled=["D0.fits", "D1.fits", "D2.fits"])
     assert wait_for_manifest(cluster, winner).missing_files == ("D3.fits",)
     with pytest.raises(ConflictError, match="files of another camera"):

@@ -6,12 +6,12 @@ import stat
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from polaris_relay.client.fits_files import read_extension_headers, read_fits_header
+from polaris_relay.client.local_files import compute_fingerprint
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.fits_header import Header
@@ -26,7 +26,7 @@ from polaris_relay.model.keywords import (
     list_detector_names,
     shorten_label,
 )
-from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure
+from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure, HeaderNames
 
 logger = logging.getLogger(__name__)
 
@@ -86,7 +86,8 @@ def create_declaration(
     if reference_id is not None:
         validate_identifier(reference_id, "reference ID")
     headers = {path: header for path in files if (header := read_fits_header(path)) is not None}
-    detectors = _find_detectors(headers, keywords, object_key)
+    header_names = _list_header_names(headers, keywords)
+    detectors = _find_detectors(header_names, keywords, object_key)
 
     def find_label(name: str, find: Callable[[Header, KeywordMap], HeaderLabel]) -> str | None:
         labels = [find(header, keywords) for header in headers.values()]
@@ -105,7 +106,16 @@ def create_declaration(
         exposure = msgspec.convert(exposure_fields, Exposure)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid exposure of {object_key}: {error}") from error
-    declared_files = [DeclaredFile(path.name, path in headers, detectors.get(path)) for path in files]
+    declared_files = [
+        DeclaredFile(
+            path.name,
+            path in headers,
+            detectors.get(path),
+            _trim_names(header_names.get(path, [])),
+            compute_fingerprint(path),
+        )
+        for path in files
+    ]
     total_bytes = sum(path.stat().st_size for path in files)
     return Declaration(object_key, exposure, declared_files, reference_id, total_bytes=total_bytes)
 
@@ -114,13 +124,12 @@ def _find_frame_type(header: Header, _keywords: KeywordMap) -> HeaderLabel:
     return HeaderLabel(next(filter(None, map(header.get_text, _FRAME_TYPE_KEYWORDS)), None))
 
 
-def _list_mosaic_names(
-    path: Path, header: Header, keywords: KeywordMap, *, is_lone: bool
-) -> list[str | None]:
-    """Like `list_detector_names`, but a name that differs between extensions becomes "FIRST..LAST".
+def _trim_names(names: list[str | None]) -> HeaderNames:
+    return tuple(names[: max((index + 1 for index, name in enumerate(names) if name), default=0)])
 
-    A lone file needs no name to pair with its reference, so it gets None instead.
-    """
+
+def _list_mosaic_names(path: Path, header: Header, keywords: KeywordMap) -> list[str | None]:
+    """Like `list_detector_names`, but a name that differs between extensions becomes "FIRST..LAST"."""
     names = list_detector_names(header, keywords)
     primary_names = list_detector_names(Header(header.cards), keywords)
     if names == primary_names:
@@ -131,26 +140,34 @@ def _list_mosaic_names(
     for index, column in enumerate(columns):
         values = list(dict.fromkeys(filter(None, column)))
         if primary_names[index] is None and len(values) > 1:
-            names[index] = (
-                None if is_lone else shorten_label(values[0] + DETECTOR_RANGE_SEPARATOR + values[-1])
-            )
+            names[index] = shorten_label(values[0] + DETECTOR_RANGE_SEPARATOR + values[-1])
     return names
 
 
-def _find_detectors(headers: dict[Path, Header], keywords: KeywordMap, key: ObjectKey) -> dict[Path, str]:
-    """Name each file's detector by the first candidate that distinguishes it from the other files."""
+def _list_header_names(headers: dict[Path, Header], keywords: KeywordMap) -> dict[Path, list[str | None]]:
     candidates = {path: list_detector_names(header, keywords) for path, header in headers.items()}
-    list_names = partial(_list_mosaic_names, keywords=keywords, is_lone=len(headers) == 1)
     # Reading every extension of every file would delay the upload, so the largest file stands for all.
     largest = max(headers, key=lambda path: path.stat().st_size, default=None)
-    if largest and list_names(largest, headers[largest]) != candidates[largest]:
-        candidates = {path: list_names(path, header) for path, header in headers.items()}
+    if largest and _list_mosaic_names(largest, headers[largest], keywords) != candidates[largest]:
+        return {path: _list_mosaic_names(path, header, keywords) for path, header in headers.items()}
+    return candidates
+
+
+def _find_detectors(
+    candidates: dict[Path, list[str | None]], keywords: KeywordMap, key: ObjectKey
+) -> dict[Path, str]:
+    """Name each file's detector by the first candidate that distinguishes it from the other files.
+
+    A lone mosaic needs no range of CCDs to pair with its reference, so that candidate is skipped.
+    """
     detectors: dict[Path, str] = {}
     for names in zip(*candidates.values(), strict=True):
-        values = {path: name for path, name in zip(headers, names, strict=True) if name}
+        if len(names) == 1 and DETECTOR_RANGE_SEPARATOR in (names[0] or ""):
+            continue
+        values = {path: name for path, name in zip(candidates, names, strict=True) if name}
         counts = Counter([*values.values(), *detectors.values()])
         detectors = {path: value for path, value in values.items() if counts[value] == 1} | detectors
-    if keywords.detector and (unnamed := [path.name for path in headers if path not in detectors]):
+    if keywords.detector and (unnamed := [path.name for path in candidates if path not in detectors]):
         logger.warning(
             "detector of %s: keywords.detector=%r is absent or not unique in %d files, such as %s; "
             "using their file names",
@@ -171,3 +188,30 @@ def _choose_common_value(labels: Sequence[HeaderLabel], subject: str) -> str | N
             "%s: the headers disagree, files=%s; %s", subject, dict(counts.most_common(5)), outcome
         )
     return value
+
+
+def complete_declaration(declaration: Declaration, earlier: Declaration) -> Declaration:
+    """Return `declaration` with the files and the camera of `earlier`, if it is a subset or adds files."""
+    given = {file.name: file for file in declaration.files}
+    earlier_names = {file.name for file in earlier.files}
+    new_files = [file for file in declaration.files if file.name not in earlier_names]
+    unnamed_count = max(0, (earlier.file_count or 0) - len(earlier_names))
+    if given.keys() >= earlier_names or (len(new_files) > unnamed_count and not declaration.adds_files):
+        return declaration
+
+    def describe_file(file: DeclaredFile) -> DeclaredFile:
+        """The earlier name of a detector was chosen among more files."""
+        local = given.get(file.name, file)
+        return msgspec.structs.replace(
+            local, is_image=file.is_image, detector=file.detector or local.detector
+        )
+
+    return msgspec.structs.replace(
+        declaration,
+        exposure=earlier.exposure,
+        files=[*map(describe_file, earlier.files), *new_files],
+        reference_id=declaration.reference_id or earlier.reference_id,
+        camera_id=earlier.camera_id,
+        file_count=declaration.file_count or earlier.file_count,
+        is_single_host=False,
+    )

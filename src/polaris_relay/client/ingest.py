@@ -20,7 +20,12 @@ from cachetools import FIFOCache
 
 from polaris_relay.client.blocking import AsyncClient, BlockingClient, create_blocking_method
 from polaris_relay.client.connections import ConnectionPool, Request
-from polaris_relay.client.declaration import InputPaths, create_declaration, list_input_files
+from polaris_relay.client.declaration import (
+    InputPaths,
+    complete_declaration,
+    create_declaration,
+    list_input_files,
+)
 from polaris_relay.client.journal import IngestJournal, get_journal_path
 from polaris_relay.client.ledgers import LedgerSelector
 from polaris_relay.client.progress import ProgressCallback
@@ -189,6 +194,7 @@ class AsyncIngestClient(AsyncClient):
         self, declaration: Declaration, *, resubmit: bool = False, timeout_s: float | None = None
     ) -> Declaration:
         """Announce the files. Returns `declaration` with its token, for each host's `upload_files`."""
+        declaration = await self._complete_declaration(declaration)
         if declaration.camera_id is None:
             camera_id = await asyncio.to_thread(self.journal.get_camera_id)
             declaration = msgspec.structs.replace(declaration, camera_id=camera_id)
@@ -196,6 +202,7 @@ class AsyncIngestClient(AsyncClient):
         async def attempt_declaration() -> Declaration:
             journaled = await self._attach_token(declaration, resubmit)
             await self._request_plan(journaled)
+            await self._record_declaration(journaled)
             self._declarations[journaled.object_key] = journaled
             return journaled
 
@@ -210,7 +217,7 @@ class AsyncIngestClient(AsyncClient):
             raise InvalidInputError(f"{declaration.object_key} does not declare the file {min(undeclared)!r}")
 
         async def attempt_upload() -> None:
-            await uploader.upload_files((await self._request_plan(declaration)).uploads)
+            await self._upload_declared_files(declaration, uploader)
             # Another camera's submission may have won meanwhile, or the declaring ledger may have died.
             with contextlib.suppress(RetryableError):
                 await uploader.check_plan((await self._request_plan(declaration)).uploads)
@@ -276,14 +283,14 @@ class AsyncIngestClient(AsyncClient):
     ) -> ObjectStatus:
         """Declare, upload `files` (all or some of those declared), and wait for `milestone`."""
         object_key = declaration.object_key
+        declaration = await self._complete_declaration(declaration)
         if len(files) == len(declaration.files):
             # No other host takes part, so a concurrent call with the same declaration is another camera.
             camera_id = declaration.camera_id or secrets.token_hex(16)
             declaration = msgspec.structs.replace(declaration, camera_id=camera_id, is_single_host=True)
 
         async def attempt_submission() -> ObjectStatus:
-            plan = await self._request_plan(await self._attach_token(declaration, resubmit))
-            await uploader.upload_files(plan.uploads)
+            await self._upload_declared_files(await self._attach_token(declaration, resubmit), uploader)
             status = await self._poll_milestone(object_key, milestone)
             sealed_files = [entry.file for manifest in status.manifests for entry in manifest.entries]
             await uploader.check_digests(sealed_files)
@@ -297,6 +304,27 @@ class AsyncIngestClient(AsyncClient):
                 return await _retry_operation(attempt_submission, object_key, timeout_s)
             finally:
                 self._unfinished_file_count -= len(declaration.files)
+
+    async def _complete_declaration(self, declaration: Declaration) -> Declaration:
+        """Return `declaration` with every file that this journal's camera has declared for the image."""
+        if declaration.object_key.kind is not ObjectKind.IMAGE:
+            return declaration
+        earlier = await asyncio.to_thread(self.journal.find_declaration, declaration.object_key)
+        return complete_declaration(declaration, earlier) if earlier else declaration
+
+    async def _record_declaration(self, declaration: Declaration) -> None:
+        if declaration.object_key.kind is ObjectKind.IMAGE:
+            await asyncio.to_thread(self.journal.record_declaration, declaration)
+
+    async def _upload_declared_files(self, declaration: Declaration, uploader: FileUploader) -> None:
+        """Declare, and upload what the summit lacks. The journal's sync overlaps the uploads."""
+        plan = await self._request_plan(declaration)
+        await uploader.check_plan(plan.uploads)
+        recording = asyncio.create_task(self._record_declaration(declaration))
+        try:
+            await uploader.upload_files(plan.uploads)
+        finally:
+            await recording
 
     def _create_uploader(
         self, declaration: Declaration, files: list[Path], on_progress: ProgressCallback | None

@@ -1,9 +1,11 @@
-"""The ingest client's durable journal of commit tokens.
+"""The ingest client's durable journal of commit tokens and declarations.
 
 Invariants:
 - An image's token is durable before the image is first declared, and is never replaced by another token.
   A summit that has lost its disk therefore never mistakes a retry for a new image.
 - A resubmission erases the token permanently, so that later retries send none either.
+- The first accepted declaration of a recent image is kept, and only grows. A later submission of some of its
+  files therefore names all of them, even to a summit that has lost every disk.
 """
 
 import contextlib
@@ -11,16 +13,22 @@ import os
 import secrets
 import sqlite3
 import threading
+import zlib
 from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
 from blake3 import blake3
 
+from polaris_relay.model.api import Declaration
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.credentials import TOKEN_PUBLIC_KEY_FILE, get_credential_path
 from polaris_relay.model.errors import ConfigError, InvalidInputError, PolarisError
+from polaris_relay.model.identifiers import ObjectKey
 
 _LOCK_TIMEOUT_S = 30.0
+_MAX_DECLARATION_COUNT = 8192
+"""A week of images, at 5 kB each."""
 
 
 def get_journal_path(config: ClusterConfig, journal_directory: Path | None) -> Path:
@@ -58,6 +66,7 @@ class IngestJournal:
                 PRAGMA synchronous = EXTRA;
                 CREATE TABLE IF NOT EXISTS tokens (image_id TEXT PRIMARY KEY, token BLOB) WITHOUT ROWID;
                 CREATE TABLE IF NOT EXISTS camera (id INTEGER PRIMARY KEY, camera_id TEXT NOT NULL);
+                CREATE TABLE IF NOT EXISTS declarations (image_id TEXT NOT NULL UNIQUE, record BLOB NOT NULL);
                 """
             )
 
@@ -77,6 +86,26 @@ class IngestJournal:
         with self._open_transaction() as database:
             database.execute("REPLACE INTO tokens VALUES (?, NULL)", (image_id,))
 
+    def record_declaration(self, declaration: Declaration) -> None:
+        """Keep `declaration`, which the summit has accepted, unless it adds no file to the recorded one."""
+        image_id, recorded = declaration.object_key.object_id, self.find_declaration(declaration.object_key)
+        names = {file.name for file in declaration.files}
+        if recorded is not None and not names > {file.name for file in recorded.files}:
+            return
+        # The fingerprint of a file that a later client does not have is no evidence about that client.
+        files = [msgspec.structs.replace(file, fingerprint=None) for file in declaration.files]
+        record = msgspec.msgpack.encode(msgspec.structs.replace(declaration, files=files, clocks=None))
+        with self._open_transaction() as database:
+            database.execute("REPLACE INTO declarations VALUES (?, ?)", (image_id, zlib.compress(record, 1)))
+            statement = "DELETE FROM declarations WHERE rowid <= last_insert_rowid() - ?"
+            database.execute(statement, (_MAX_DECLARATION_COUNT,))
+
+    def find_declaration(self, key: ObjectKey) -> Declaration | None:
+        with self._open_transaction() as database:
+            statement = "SELECT record FROM declarations WHERE image_id = ?"
+            rows = database.execute(statement, (key.object_id,)).fetchall()
+            return msgspec.msgpack.decode(zlib.decompress(rows[0][0]), type=Declaration) if rows else None
+
     def get_camera_id(self) -> str:
         """Return the random ID of this journal, which the first call draws."""
         with self._open_transaction() as database:
@@ -93,7 +122,7 @@ class IngestJournal:
     def _convert_errors(self) -> Iterator[None]:
         try:
             yield
-        except (OSError, sqlite3.Error) as error:
+        except (OSError, sqlite3.Error, zlib.error) as error:
             raise PolarisError(
                 f"cannot use the ingest journal {self.path}: {error}; repair it, or choose another "
                 "--journal-directory and pass --resubmit for every image that was submitted before"

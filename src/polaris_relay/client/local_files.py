@@ -11,6 +11,8 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.runtime.buffers import allocate_buffer
 
 READ_BYTES = 1024 * 1024
+_SAMPLE_BYTES = 8192
+_FINGERPRINT_BYTES = 8
 
 
 def read_parts(path: Path, size: int, part_bytes: int) -> Iterator[memoryview]:
@@ -37,3 +39,14 @@ def compute_file_key(object_key: ObjectKey, path: Path) -> FileKey:
     for part in read_parts(path, size, READ_BYTES):
         hasher.update(part)
     return FileKey(object_key, path.name, size, hasher.digest())
+
+
+def compute_fingerprint(path: Path) -> bytes:
+    """Hash the size, the start and the middle of `path`, which hold header cards and pixel noise."""
+    try:
+        with path.open("rb", buffering=0) as file:
+            size = os.fstat(file.fileno()).st_size
+            samples = [os.pread(file.fileno(), _SAMPLE_BYTES, offset) for offset in (0, size // 2)]
+    except OSError as error:
+        raise InvalidInputError(f"cannot read {path}: {error.strerror}") from error
+    return blake3(b"".join([size.to_bytes(8), *samples])).digest(_FINGERPRINT_BYTES)

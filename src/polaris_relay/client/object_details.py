@@ -135,6 +135,7 @@ def _collect_properties(
         "partial": newest.summary.partial,
         "missing_files": newest.missing_files,
         "abandoned_files": newest.abandoned_files,
+        "rival_files": max((status.rival_files for status in statuses.values()), key=len),
         "pinned_reference_id": first_manifest and first_manifest.reference_id,
         "pipeline_id": first_manifest and first_manifest.pipeline_id,
         "saved": summary.saved,

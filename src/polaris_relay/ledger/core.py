@@ -174,7 +174,9 @@ class LedgerCore:
         lost_files = {entry.file for entry in shares.missing_entries}.intersection(loss.files)
         results = [
             (task, DetectorResult(task.detector, DetectorStatus.FAILED, "the only copy of the file was lost"))
-            for task in shares.manifest.list_tasks()
+            for manifest in self.state.images.list_open_manifests()
+            if (collected := self.publisher.get_results(manifest.object_id))
+            for task in collected.missing_tasks
             if task.science in lost_files
         ]
         self.publisher.handle_message(Envelope(self.state.node_name, ProcessResults(results), now), now)

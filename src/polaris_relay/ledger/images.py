@@ -89,6 +89,16 @@ class ImageTracker:
             return ImageState.SUPERSEDED
         return self._open_images[sequence].state if sequence in self._open_images else ImageState.QUEUED
 
+    def is_awaited(self, sequence: SequenceNumber) -> bool:
+        """Whether a batch waits for the manifest's files: its own, or that of a supplementary image."""
+        if sequence in self.without_local_batch:
+            return True
+        manifest = self._manifests.get_manifest(sequence)
+        keys = self._manifests.list_supplement_keys(manifest.object_key) if manifest else []
+        return any(
+            item in self.without_local_batch for key in keys for item in self._manifests.list_sequences(key)
+        )
+
     def is_open(self, sequence: SequenceNumber) -> bool:
         return sequence in self._open_images
 

@@ -40,7 +40,7 @@ class LossDetector:
         if not is_overdue or not self._holdings.is_settled or self._may_have_unreachable_copy(sequence):
             return
         self.lost = self.lost.with_number(sequence)
-        if context.role is SiteRole.SOURCE and sequence in self._images.without_local_batch:
+        if context.role is SiteRole.SOURCE and self._images.is_awaited(sequence):
             for site in context.config.processing_sites:
                 context.outbox.send(self._replicas.get_active_ledger(site), FilesLost(sequence, files))
 

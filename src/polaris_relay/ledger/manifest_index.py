@@ -1,11 +1,14 @@
 """The manifests that a ledger holds."""
 
+import itertools
+
 from cachetools import LRUCache
 
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.supplements import format_supplement_id
 from polaris_relay.storage.catalog import Catalog
 
 MAX_CACHED_ENTRIES = 65_536
@@ -68,6 +71,15 @@ class ManifestIndex:
     def list_manifests(self, key: ObjectKey) -> list[Manifest]:
         manifests = map(self.get_manifest, self._catalog.list_sequences(key))
         return [manifest for manifest in manifests if manifest is not None]
+
+    def list_supplement_keys(self, key: ObjectKey) -> list[ObjectKey]:
+        """Return the supplementary images of `key`, in order."""
+        if key.kind is not ObjectKind.IMAGE:
+            return []
+        keys = (
+            ObjectKey(key.kind, format_supplement_id(key.object_id, number)) for number in itertools.count(1)
+        )
+        return list(itertools.takewhile(self.list_sequences, keys))
 
     def take_new_manifests(self) -> list[Manifest]:
         manifests, self._new_manifests = self._new_manifests, []

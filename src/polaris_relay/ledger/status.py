@@ -88,6 +88,9 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
         if key.kind is ObjectKind.IMAGE
         else None,
         supplement_ids=list_supplement_ids(state, key),
+        rival_files=sorted(
+            {entry.file.name for m in contents.rivals for entry in m.entries if entry.detector}
+        ),
     )
 
 

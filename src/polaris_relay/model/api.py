@@ -10,7 +10,14 @@ from polaris_relay.model.batch_outcome import BatchOutcome
 from polaris_relay.model.camera_clock import UnixTime
 from polaris_relay.model.config import NodeRole
 from polaris_relay.model.identifiers import FileKey, ObjectKey, validate_file_name
-from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure, Label, Manifest
+from polaris_relay.model.manifest import (
+    MAX_FILES_PER_OBJECT,
+    Exposure,
+    Fingerprint,
+    HeaderNames,
+    Label,
+    Manifest,
+)
 from polaris_relay.model.sequence import SequenceNumber
 
 TICKET_HEADER = "Polaris-Ticket"
@@ -39,6 +46,10 @@ class DeclaredFile(msgspec.Struct, frozen=True):
     """False for a file that is archived but not processed."""
     detector: Label | None = None
     """From the FITS header, if it names one."""
+    header_names: HeaderNames = ()
+    """The candidates for `detector`. They let the summit name a file that is declared without the others."""
+    fingerprint: Fingerprint | None = None
+    """Lets a client with another `camera_id` show that it has this very file."""
 
     def __post_init__(self) -> None:
         validate_file_name(self.name)
@@ -60,12 +71,14 @@ class Declaration(msgspec.Struct, frozen=True):
     is_single_host: bool = False
     """The client has every declared file, and checks every `stored` digest before it uploads any.
 
-    Only such a client may continue the upload of another `camera_id`.
+    If it declares every file of the image, it may therefore continue the upload of another `camera_id`.
     """
     total_bytes: Annotated[int, msgspec.Meta(ge=0)] | None = None
     """The expected size of all `files`, for which the summit reserves space. It may be an estimate."""
     adds_files: bool = False
     """`files` join an existing image whose camera did not know their names when it declared the image."""
+    file_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_FILES_PER_OBJECT)] | None = None
+    """The image's number of files, if `files` cannot name all. It is partial until the others are added."""
 
 
 class Abandonment(msgspec.Struct, frozen=True):
@@ -196,6 +209,8 @@ class ObjectStatus(msgspec.Struct):
     """Which of `manifests` the committed batch belongs to."""
     supplement_ids: list[str] = []
     """The supplementary images, which hold alerts that the batch of this image lacks."""
+    rival_files: list[str] = []
+    """Science files of another exposure with this ID. They are archived, and get no alerts under this ID."""
 
 
 class LinkStatus(msgspec.Struct):

@@ -15,6 +15,24 @@ class UploadQuery(Message, frozen=True):
     object_key: ObjectKey
     missing_names: tuple[str, ...] = ()
     """Files that the image was sealed without. The relay looks for them among its unlogged files."""
+    declarations: tuple[tuple[bytes, bytes], ...] = ()
+    """The ID and the record of each open submission. The relay stores the first record of each ID."""
+
+
+class ObjectClosed(Message, frozen=True):
+    """Summit ledger to its relays: delete the object's declarations. Repeated after a DeclarationReport."""
+
+    object_key: ObjectKey
+
+
+class DeclarationQuery(Message, frozen=True):
+    """Summit ledger to its relays, repeated after its start until each has sent a DeclarationReport."""
+
+
+class DeclarationReport(Message, frozen=True):
+    """Summit relay to a ledger: the stored records of `UploadQuery.declarations`."""
+
+    records: list[bytes]
 
 
 class UnloggedFile(msgspec.Struct, frozen=True, array_like=True):

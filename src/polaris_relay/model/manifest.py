@@ -14,6 +14,10 @@ MAX_FILES_PER_OBJECT = 20_000
 _RETRY_S_PER_FILE = 0.003
 
 Label = Annotated[str, msgspec.Meta(max_length=200)]
+HeaderNames = Annotated[tuple[Label | None, ...], msgspec.Meta(max_length=16)]
+"""The value of each FITS keyword that can name a detector, in the order of `list_detector_names`."""
+Fingerprint = Annotated[bytes, msgspec.Meta(max_length=32)]
+"""A digest of a file's size and of samples of its bytes. It is known before the file is hashed."""
 
 
 class Exposure(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -26,13 +30,34 @@ class Exposure(msgspec.Struct, frozen=True, omit_defaults=True):
     is_calibration: bool = False
 
 
-class FileEntry(msgspec.Struct, frozen=True, array_like=True):
+class Provenance(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The part of a declaration that distinguishes one exposure from another with the same ID."""
+
+    camera_id: str | None = None
+    fingerprints: dict[str, Fingerprint] = {}
+    """By file name, also of files that have not arrived."""
+    adds_files: bool = False
+    """The camera has stated that the files belong to the existing image."""
+    is_resubmission: bool = False
+    """The client lacks the camera's journal, and its operator has stated that the image is the same."""
+
+    def continues(self, earlier: "Provenance | None") -> bool:
+        """Return whether the files belong to the exposure of `earlier`, which is None before release 0.5."""
+        if earlier is None or self.adds_files:
+            return True
+        if shared_names := self.fingerprints.keys() & earlier.fingerprints.keys():
+            return all(self.fingerprints[name] == earlier.fingerprints[name] for name in shared_names)
+        return self.is_resubmission or (self.camera_id is not None and self.camera_id == earlier.camera_id)
+
+
+class FileEntry(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     file: FileKey
     placement_index: Annotated[int, msgspec.Meta(ge=0)]
     """Input of the placement function. A science file has the index of its reference file."""
     detector: Label | None = None
     """Unique in the object. None for a file that is archived but not processed, such as a JSON sidecar."""
     reference: FileKey | None = None
+    header_names: HeaderNames = ()
 
 
 class DetectorTask(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, omit_defaults=True):
@@ -84,7 +109,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     exposure: Exposure
     entries: Annotated[tuple[FileEntry, ...], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)]
     missing_files: tuple[str, ...] = ()
-    """Declared files that had not arrived when this manifest was sealed."""
+    """Declared files that had not arrived when this manifest was sealed. See also `model.unnamed_files`."""
     abandoned_files: tuple[str, ...] = ()
     """Missing files that the camera has given up. The image can be saved without them."""
     reference_id: str | None = None
@@ -112,6 +137,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
     An image without a partner needs the votes of all three sites. See docs/commit.md.
     """
+    provenance: Provenance | None = None
 
     @property
     def object_id(self) -> str:

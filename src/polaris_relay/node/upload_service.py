@@ -1,6 +1,7 @@
-"""A summit relay's side of sealing: it logs uploads, and tells its ledgers which of them it holds."""
+"""A summit relay's side of sealing: it logs declarations and uploads, and reports them to its ledgers."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -12,9 +13,16 @@ from cachetools import TTLCache
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.local_files import compute_file_key
 from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.errors import PolarisError
+from polaris_relay.model.errors import PolarisError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.ingest_messages import UnloggedFile, UploadQuery, create_upload_report
+from polaris_relay.model.ingest_messages import (
+    DeclarationQuery,
+    DeclarationReport,
+    ObjectClosed,
+    UnloggedFile,
+    UploadQuery,
+    create_upload_report,
+)
 from polaris_relay.model.network import Envelope, Message, Priority
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.file_store import FileStore
@@ -51,7 +59,7 @@ class UploadService:
         self._next_write: asyncio.Task[None] | None = None
         """The write that will take `_unwritten_entries`."""
         self._unreported_entries: dict[ObjectKey, list[LogEntry]] = {}
-        self._running_queries: set[tuple[str, UploadQuery]] = set()
+        self._running_requests: set[tuple[str, Message]] = set()
         self._failing_objects: TTLCache[ObjectKey, None] = TTLCache(_MAX_FAILING_OBJECTS, _WRITE_ERROR_TTL_S)
         self._tasks = TaskSet()
 
@@ -80,12 +88,11 @@ class UploadService:
         self._failing_objects[file.object_key] = None
 
     def handle_message(self, envelope: Envelope) -> None:
-        ledger, query = envelope.source, envelope.message
-        if not isinstance(query, UploadQuery) or ledger not in self._ledgers:
-            return
-        if (ledger, query) not in self._running_queries:
-            self._running_queries.add((ledger, query))
-            self._tasks.start_task(self._answer_query(ledger, query))
+        ledger, message = envelope.source, envelope.message
+        is_request = isinstance(message, UploadQuery | DeclarationQuery | ObjectClosed)
+        if is_request and ledger in self._ledgers and (ledger, message) not in self._running_requests:
+            self._running_requests.add((ledger, message))
+            self._tasks.start_task(self._handle_request(ledger, message))
 
     async def _run_in_thread(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
@@ -102,29 +109,41 @@ class UploadService:
             for ledger in self._ledgers:
                 self._send(ledger, report, Priority.CONTROL)
 
+    async def _handle_request(self, ledger: str, request: Message) -> None:
+        try:
+            match request:
+                case UploadQuery():
+                    await self._answer_query(ledger, request)
+                case DeclarationQuery():
+                    records = await self._run_in_thread(self._log.list_declarations)
+                    self._send(ledger, DeclarationReport(records), Priority.CONTROL)
+                case ObjectClosed(key):
+                    await self._run_in_thread(self._log.delete_declarations, key)
+        except (PolarisError, OSError) as error:
+            logger.warning("cannot serve a %s of %s: %s", type(request).__name__, ledger, error)
+        finally:
+            self._running_requests.remove((ledger, request))
+
     async def _answer_query(self, ledger: str, query: UploadQuery) -> None:
         key = query.object_key
-        try:
-            entries = await self._run_in_thread(self._log.list_entries, key)
-            unlogged_files = []
-            if names := set(query.missing_names) - {file.name for _, file in entries}:
-                creation_time = await self._run_in_thread(self._log.get_creation_time)
-                unlogged_files = await asyncio.to_thread(self._find_older_files, key, names, creation_time)
-            files = {file for _, file in entries} | {item.file for item in unlogged_files}
-            custodies = await self._store.get_custody(files, accepts_transit=False) if files else []
-            held_files = {custody.file for custody in custodies if custody.is_complete}
-            report = create_upload_report(
-                key,
-                [entry for entry in entries if entry[1] in held_files],
-                is_complete=True,
-                unlogged_files=[item for item in unlogged_files if item.file in held_files],
-                has_write_errors=key in self._failing_objects,
-            )
-            self._send(ledger, report, Priority.CONTROL)
-        except (PolarisError, OSError) as error:
-            logger.warning("cannot list the uploads of %s: %s", key, error, extra={"image_id": key.object_id})
-        finally:
-            self._running_queries.remove((ledger, query))
+        with contextlib.suppress(RetryableError):  # A full disk must not withhold the report.
+            await self._run_in_thread(self._log.add_declarations, key, query.declarations)
+        entries = await self._run_in_thread(self._log.list_entries, key)
+        unlogged_files = []
+        if names := set(query.missing_names) - {file.name for _, file in entries}:
+            creation_time = await self._run_in_thread(self._log.get_creation_time)
+            unlogged_files = await asyncio.to_thread(self._find_older_files, key, names, creation_time)
+        files = {file for _, file in entries} | {item.file for item in unlogged_files}
+        custodies = await self._store.get_custody(files, accepts_transit=False) if files else []
+        held_files = {custody.file for custody in custodies if custody.is_complete}
+        report = create_upload_report(
+            key,
+            [entry for entry in entries if entry[1] in held_files],
+            is_complete=True,
+            unlogged_files=[item for item in unlogged_files if item.file in held_files],
+            has_write_errors=key in self._failing_objects,
+        )
+        self._send(ledger, report, Priority.CONTROL)
 
     def _find_older_files(self, key: ObjectKey, names: set[str], unix_time: float) -> list[UnloggedFile]:
         """Describe the files among `names` that were stored before `unix_time`, as their camera did."""

@@ -1,4 +1,4 @@
-"""A summit relay's record of which submission each uploaded file belongs to.
+"""A summit relay's record of which submission each uploaded file belongs to, and of the open submissions.
 
 An entry is written while its file is still arriving, so that the two syncs overlap. It therefore does not
 prove that the file is stored: a reader also asks the file store.
@@ -11,8 +11,9 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.errors import CorruptDataError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.storage.database import Database, DatabaseLostError
 
 logger = logging.getLogger(__name__)
@@ -33,6 +34,23 @@ CREATE TABLE uploads (
 CREATE TABLE creation (unix_time REAL NOT NULL);
 INSERT INTO creation VALUES ({creation_time})
 """
+_DECLARATIONS_SCHEMA = """
+CREATE TABLE IF NOT EXISTS declarations (
+    object_key TEXT NOT NULL, submission_id BLOB NOT NULL, record BLOB NOT NULL,
+    UNIQUE (object_key, submission_id)
+)
+"""
+"""Added to a log of release 0.4 when it is opened."""
+_MAX_LISTED_BYTES = 48 * 1024**2
+"""The declarations of 1,024 open images of 189 files fit, and so does the message that lists them."""
+
+
+def _commit_or_discard(database: Database) -> None:
+    try:
+        database.commit()
+    except RetryableError:
+        database.discard_writes()  # Clients repeat their uploads, and ledgers their declarations.
+        raise
 
 
 class UploadLog:
@@ -59,11 +77,7 @@ class UploadLog:
                 database.write(f"INSERT OR IGNORE INTO uploads VALUES {placeholders}", values)
             statement = "DELETE FROM uploads WHERE rowid <= (SELECT max(rowid) FROM uploads) - ?"
             database.write(statement, (MAX_ENTRY_COUNT,))
-            try:
-                database.commit()
-            except RetryableError:
-                database.discard_writes()  # Their uploads fail, and the clients repeat them.
-                raise
+            _commit_or_discard(database)
 
     def list_entries(self, key: ObjectKey) -> list[LogEntry]:
         """Return the entries of one object, oldest first."""
@@ -77,6 +91,34 @@ class UploadLog:
             except (TypeError, ValueError, AttributeError) as error:
                 raise database.discard(str(error)) from error
 
+    def add_declarations(self, key: ObjectKey, declarations: Sequence[tuple[bytes, bytes]]) -> None:
+        """Return when a record is durable for each submission ID in `declarations`."""
+        with self._open_database() as database:
+            rows = database.query("SELECT submission_id FROM declarations WHERE object_key = ?", (str(key),))
+            if new_declarations := [item for item in declarations if item[:1] not in rows]:
+                for submission_id, record in new_declarations:
+                    values = (str(key), submission_id, encode_record(record))
+                    database.write("INSERT INTO declarations VALUES (?, ?, ?)", values)
+                _commit_or_discard(database)
+
+    def delete_declarations(self, key: ObjectKey) -> None:
+        """The deletion is synced with the next write, because a stale declaration is harmless."""
+        with self._open_database() as database:
+            database.write("DELETE FROM declarations WHERE object_key = ?", (str(key),))
+
+    def list_declarations(self) -> list[bytes]:
+        """Return the records, newest first, up to _MAX_LISTED_BYTES. Corrupt ones are skipped."""
+        records, size_bytes = [], 0
+        with self._open_database() as database:
+            for (data,) in database.query(
+                "SELECT CAST(record AS BLOB) FROM declarations ORDER BY rowid DESC"
+            ):
+                with contextlib.suppress(CorruptDataError):
+                    size_bytes += len(record := decode_record(data, bytes))
+                    if size_bytes <= _MAX_LISTED_BYTES:
+                        records.append(record)
+        return records
+
     def get_creation_time(self) -> float:
         """Return the Unix time from which every upload has had an entry."""
         with self._open_database() as database:
@@ -87,7 +129,9 @@ class UploadLog:
         try:
             if self._database is None:
                 schema = _SCHEMA.format(creation_time=time.time())
-                self._database = Database(self._path, schema, _SCHEMA_VERSION)
+                database = Database(self._path, schema, _SCHEMA_VERSION)
+                database.query(_DECLARATIONS_SCHEMA)
+                self._database = database
             yield self._database
         except DatabaseLostError as error:
             logger.error("starting an empty upload log: %s", error)

@@ -8,6 +8,7 @@ from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import FileEntry, Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.unnamed_files import fit_placeholders
 
 _MAX_EXAMINED_PER_TICK = 8
 """Bounds the work on a catalog of release 0.3.0, none of whose manifests has been examined."""
@@ -16,14 +17,16 @@ _MAX_EXAMINED_PER_TICK = 8
 @dataclass(frozen=True)
 class ObjectContents:
     manifests: list[Manifest]
-    """The manifests of one camera's bytes. The first describes the object, and is no supplement."""
+    """The manifests of one exposure. The first describes the object, and is no supplement."""
     entries: dict[str, FileEntry]
     """By file name."""
     missing_names: frozenset[str]
     """Declared files that no manifest lists and that are not abandoned."""
     abandoned_names: frozenset[str]
+    rivals: list[Manifest]
+    """The manifests of other exposures with the same ID."""
     is_contested: bool
-    """Another manifest has other bytes under one of the names, and no batch has chosen between them yet."""
+    """There are `rivals`, and no batch has chosen between the exposures yet."""
 
     @property
     def is_sealed(self) -> bool:
@@ -39,6 +42,10 @@ class ObjectContents:
         return self.missing_names | self.abandoned_names
 
     @property
+    def declared_names(self) -> frozenset[str]:
+        return self.absent_names.union(self.entries)
+
+    @property
     def sequences(self) -> list[SequenceNumber]:
         return [manifest.sequence for manifest in self.manifests]
 
@@ -48,10 +55,29 @@ def find_conflict(entries: dict[str, FileEntry], files: Iterable[FileKey]) -> Fi
     return next((file for file in files if file.name in entries and entries[file.name].file != file), None)
 
 
+def _is_same_exposure(manifest: Manifest, manifests: list[Manifest], entries: dict[str, FileEntry]) -> bool:
+    """Return whether `manifest` belongs with `manifests`, whose files are `entries`."""
+    if find_conflict(entries, (entry.file for entry in manifest.entries)):
+        return False
+    if not manifests or any(entry.detector and entry.file.name in entries for entry in manifest.entries):
+        return True
+    detectors = {(entry.detector, entry.header_names) for entry in entries.values() if entry.detector}
+    if any((entry.detector, entry.header_names) in detectors for entry in manifest.entries):
+        return False  # An exposure has each detector once.
+    provenance = manifest.provenance
+    return provenance is None or any(
+        other.provenance is None
+        or other.provenance == provenance
+        or provenance.continues(other.provenance)
+        or other.provenance.continues(provenance)
+        for other in manifests
+    )
+
+
 def get_object_contents(
     state: SiteState, key: ObjectKey, committed_sequence: SequenceNumber | None
 ) -> ObjectContents:
-    """Combine the manifests of `key`. Of two that conflict, the batch's stands, or else the older.
+    """Combine the manifests of `key`. Of two exposures, the one with the batch is chosen, or else the older.
 
     A lost disk can leave only supplements. They yield no batch, so the object then counts as unsealed.
     """
@@ -62,15 +88,21 @@ def get_object_contents(
     if all(manifest.is_supplement for manifest in candidates):
         candidates = []
     manifests: list[Manifest] = []
+    rivals: list[Manifest] = []
     entries: dict[str, FileEntry] = {}
     for manifest in candidates:
-        if find_conflict(entries, (entry.file for entry in manifest.entries)) is None:
+        if _is_same_exposure(manifest, manifests, entries):
             manifests.append(manifest)
             entries = {entry.file.name: entry for entry in manifest.entries} | entries
-    abandoned_names = frozenset(name for m in manifests for name in m.abandoned_files if name not in entries)
-    missing_names = frozenset(name for m in manifests for name in m.missing_files if name not in entries)
-    is_contested = len(manifests) < len(candidates) and manifests[0].needs_batch and not committed_sequence
-    return ObjectContents(manifests, entries, missing_names - abandoned_names, abandoned_names, is_contested)
+        else:
+            rivals.append(manifest)
+    declared_names = fit_placeholders({name for m in manifests for name in m.missing_files} | entries.keys())
+    absent_names = declared_names.difference(entries)
+    abandoned_names = absent_names & {name for m in manifests for name in m.abandoned_files}
+    is_contested = bool(rivals) and manifests[0].needs_batch and not committed_sequence
+    return ObjectContents(
+        manifests, entries, absent_names - abandoned_names, abandoned_names, rivals, is_contested
+    )
 
 
 class ContentsIndex:

@@ -1,12 +1,15 @@
 """The summit ledger's side of ingest: it answers clients, and joins the parts that seal their objects.
 
 Invariants:
-- The first file list and exposure of an object stand, and so does the first submission that is sealed.
-- A ledger that may be behind its peers accepts no new object that a peer could contradict.
+- A later declaration of an object joins an earlier submission, or is a rival with files of its own. Of two
+  rivals, the first that is sealed wins.
+- A ledger that may be behind its peers or its relays accepts no new object that they could contradict.
 """
 
 import math
 from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from polaris_relay.ledger.acquisition import Acquirer
 from polaris_relay.ledger.ingest.activation import ActivationExchange
@@ -22,20 +25,28 @@ from polaris_relay.ledger.ingest.submission import (
     compute_declaration_digest,
     convert_contents,
     derive_submission,
+    get_provenance,
 )
 from polaris_relay.ledger.ingest.tickets import Ticket, encode_ticket
+from polaris_relay.ledger.references.selection import find_named_reference
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.api import Abandonment, Declaration, Upload, UploadPlan
-from polaris_relay.model.custody_messages import FilesStored
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.ingest_messages import PipelineUpdate, SubmissionUpdate, UploadQuery, UploadReport
+from polaris_relay.model.ingest_messages import (
+    DeclarationReport,
+    PipelineUpdate,
+    SubmissionUpdate,
+    UploadQuery,
+    UploadReport,
+)
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.network import Envelope
 from polaris_relay.model.sequence import EMPTY_SEQUENCES
+from polaris_relay.model.unnamed_files import fit_placeholders
 
-INGEST_MESSAGES = (UploadReport, SubmissionUpdate, PipelineUpdate, FilesStored)
+INGEST_MESSAGES = (UploadReport, SubmissionUpdate, PipelineUpdate, DeclarationReport)
 _SEARCH_INTERVAL_S = 10.0
 """Time between two passes over the partial images, in search of files that release 0.3.0 stored."""
 
@@ -62,11 +73,11 @@ class IngestCore:
         self._search_time = -math.inf
 
     def is_ready(self, now: float) -> bool:
-        """Whether this ledger has heard from another site and its siblings, or has waited long enough."""
+        """Whether this ledger has its relays' declarations, and its peers' state or a timeout for that."""
         has_heard_peers = (
             bool(self._state.inventories.reachable_sites) and self.activations.has_heard_siblings
         )
-        return has_heard_peers or self._has_waited_for_peers(now)
+        return self._open_objects.has_recovered(now) and (has_heard_peers or self._has_waited_for_peers(now))
 
     def find_submission(self, key: ObjectKey) -> Submission | None:
         """Return the most advanced submission of `key`, if the object is waiting for files."""
@@ -88,9 +99,9 @@ class IngestCore:
         if (clocks := declaration.clocks) and self._is_token_issuer(clocks.summit.incarnation):
             self._state.timeline.camera_clock.set_time(clocks.camera_time, clocks.summit.monotonic_time)
         contents = self._index.get_contents(declaration.object_key)
-        submission, is_new = self._resolve_submission(declaration, contents, now)
-        if is_new:
-            self._open_submission(submission, now)
+        submission = self._resolve_submission(declaration, contents, now)
+        if not contents.entries.keys() >= set(names):
+            self._open_submission(submission, declaration, now)
         return self._grant_space(declaration, self._create_upload_plan(names, submission, contents, now), now)
 
     def abandon_files(self, key: ObjectKey, abandonment: Abandonment, now: float) -> None:
@@ -100,8 +111,8 @@ class IngestCore:
         if submission is None and not contents.is_sealed:
             raise NotFoundError(f"site {self._state.site} knows no {key.kind} {key.object_id!r}")
         submission = submission or convert_contents(contents)
-        declared_names = submission.assignments.keys() | contents.absent_names
-        names = declared_names if abandonment.file_names is None else set(abandonment.file_names)
+        declared_names = submission.list_declared_names(contents)
+        names = declared_names if abandonment.file_names is None else frozenset(abandonment.file_names)
         if undeclared_names := names - declared_names:
             raise InvalidInputError(f"{key} does not declare the file {min(undeclared_names)!r}")
         if not submission.files and names == declared_names:
@@ -126,8 +137,8 @@ class IngestCore:
                 self._open_objects.handle_update(update, envelope.sent_time, now)
             case PipelineUpdate() as activation:
                 self.activations.handle_update(envelope.source, activation)
-            case FilesStored(files, sends_upload_reports=False):
-                self._attribute_files(envelope.source, files, now)
+            case DeclarationReport(records):
+                self._open_objects.recover_submissions(envelope.source, records, now)
 
     def handle_manifest(self, manifest: Manifest) -> None:
         self._open_objects.refresh_contents(manifest.object_key)
@@ -143,13 +154,6 @@ class IngestCore:
     def seal_due_objects(self, now: float) -> list[tuple[Manifest, bytes | None]]:
         return self._sealer.seal_due_objects(now)
 
-    def _attribute_files(self, relay: str, files: list[FileKey], now: float) -> None:
-        """A relay of release 0.3.0 names no submission, so its files join the most advanced one."""
-        for file in files:
-            if submission := self.find_submission(file.object_key):
-                report = UploadReport(file.object_key, {submission.submission_id: [file]}, is_complete=False)
-                self._open_objects.handle_report(relay, report, now)
-
     def _has_waited_for_peers(self, now: float) -> bool:
         return now > self._state.start_time + 2 * self._state.config.cluster.link_timeout_s
 
@@ -163,35 +167,64 @@ class IngestCore:
 
     def _resolve_submission(
         self, declaration: Declaration, contents: ObjectContents, now: float
-    ) -> tuple[Submission, bool]:
-        """Return the submission of `declaration`, and whether it has files to add and is not open yet."""
+    ) -> Submission:
+        """Return the submission that `declaration` repeats, joins or creates. Raises ConflictError."""
         key, digest = declaration.object_key, compute_declaration_digest(declaration)
         open_object = self._open_objects.objects.get(key)
         submissions = open_object.submissions.values() if open_object else ()
-        own_submissions = [item for item in submissions if item.declaration_digest == digest]
-        own_files = (file for item in own_submissions for file in item.files.values())
+        own_files = (
+            file for item in submissions if item.declaration_digest == digest for file in item.files.values()
+        )
         if file := self._open_objects.conflicts.get((key, digest)) or find_conflict(
             contents.entries, own_files
         ):
             raise ConflictError(f"{key} already has a file {file.name!r} with other bytes")
-        if extending := [item for item in own_submissions if item.extends(contents)]:
-            return max(extending, key=lambda submission: len(submission.files)), False
-        earlier = self.find_submission(key) or (
-            convert_contents(contents) if contents.is_sealed else self._plan_object(declaration, now)
-        )
-        check_repetition(declaration, earlier, contents)
-        if all(file.name in contents.entries for file in declaration.files):
-            return earlier, False
-        if contents.is_sealed and not earlier.may_be_continued(declaration):
-            raise ConflictError(f"{key} is already sealed with the files of another camera")
-        if open_object is None and len(self._open_objects.objects) >= MAX_OPEN_OBJECTS:
-            raise RetryableError(f"too many objects are waiting for files: limit={MAX_OPEN_OBJECTS}")
-        submission = derive_submission(self._state, declaration, earlier)
-        submission.declaring_ledger = earlier.declaring_ledger or self._state.node_name
-        return submission, True
+        candidates = open_object.list_extending_submissions() if open_object else []
+        if own := next((item for item in candidates if item.declaration_digest == digest), None):
+            return own
+        if contents.is_sealed:
+            candidates.append(convert_contents(contents))
+        if not candidates:
+            return derive_submission(self._plan_object(declaration, now), digest)
+        earlier, names = candidates[0], {file.name for file in declaration.files}
+        declared_names = earlier.list_declared_names(contents)
+        check_repetition(declaration, earlier, declared_names)
+        if contents.entries.keys() >= names:
+            return earlier
+        is_subset = len(fit_placeholders(declared_names | names)) > len(names)
+        provenance = get_provenance(declaration, is_subset=is_subset)
+        joined = next((item for item in candidates if provenance.continues(item.provenance)), None)
+        if declaration.is_single_host and not is_subset:
+            if earlier.files or joined is earlier:
+                return derive_submission(replace(earlier, provenance=provenance), digest)
+        elif joined is not None:
+            return joined
+        elif is_subset or contents.is_sealed or declaration.camera_id is None:
+            raise ConflictError(
+                f"{key} is already declared with the files of another camera or exposure: to complete it, "
+                "submit all of its files, or use the declaration or the journal of its camera"
+            )
+        # A rival has its own exposure and pairing. An image ID has one partner, so the token stays.
+        rival = replace(self._plan_object(declaration, now), token=earlier.token, provenance=provenance)
+        return derive_submission(rival, digest)
 
-    def _open_submission(self, submission: Submission, now: float) -> None:
-        key = submission.object_key
+    def _assign_new_files(self, submission: Submission, declaration: Declaration) -> Submission:
+        reference_id = submission.reference_id
+        reference = find_named_reference(self._state, reference_id) if reference_id else None
+        submission.assignments = assign_files(declaration, reference, submission.assignments)
+        return submission
+
+    def _open_submission(self, submission: Submission, declaration: Declaration, now: float) -> None:
+        """Store `submission` with every file of `declaration`, unless it is stored so already."""
+        key, objects = submission.object_key, self._open_objects.objects
+        if any(file.name not in submission.assignments for file in declaration.files):
+            self._assign_new_files(submission, declaration)
+        elif key in objects and submission.submission_id in objects[key].submissions:
+            return
+        if key not in objects and len(objects) >= MAX_OPEN_OBJECTS:
+            raise RetryableError(f"too many objects are waiting for files: limit={MAX_OPEN_OBJECTS}")
+        leading = self.find_submission(key)
+        submission.declaring_ledger = (leading and leading.declaring_ledger) or self._state.node_name
         open_object = self._open_objects.add_submission(submission, now)
         open_object.declaration_time = now
         open_object.record_progress(now)
@@ -208,6 +241,8 @@ class IngestCore:
         may_be_behind = not self.is_ready(now) or bool(state.find_unknown_manifests())
         if may_be_behind and not (is_first_submission and self._has_waited_for_peers(now)):
             raise RetryableError("the summit ledger is catching up with the other sites")
+        if not self._open_objects.has_recovered(now):
+            raise RetryableError("the summit ledger is reading the declarations that its relays have stored")
         pin = pin_declaration(state, declaration, self._open_objects.objects.keys())
         age_s = state.timeline.estimate_age(key, declaration.exposure, now)
         return Submission(
@@ -219,6 +254,8 @@ class IngestCore:
             reference_selection=pin.selection,
             token=declaration.token,
             was_declared_late=age_s >= state.config.cluster.deadline_s,
+            provenance=get_provenance(declaration, is_subset=True),
+            file_count=declaration.file_count or 0,
         )
 
     def _count_missing_files(self, key: ObjectKey) -> int:
@@ -286,6 +323,6 @@ class IngestCore:
         if found := [item for item in report.unlogged_files if item.file.name in contents.missing_names]:
             earlier = self.find_submission(key) or convert_contents(contents)
             declaration = Declaration(key, earlier.exposure, [item.description for item in found])
-            submission = derive_submission(self._state, declaration, earlier)
+            submission = self._assign_new_files(derive_submission(earlier, b""), declaration)
             submission.files = {item.file.name: item.file for item in found} | submission.files
             self._open_objects.add_submission(submission, now).record_progress(now)

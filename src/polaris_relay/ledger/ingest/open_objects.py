@@ -2,7 +2,8 @@
 
 Invariant: no message that this module relies on is sent only once. While an object is open, the ledger
 repeatedly asks its relays which uploads they hold, and sends the object's submissions to the other replicas.
-A lost message, a restart or a pause therefore only delays the manifest.
+A lost message, a restart or a pause therefore only delays the manifest. The relays store the submissions too,
+and a ledger reads them back when it starts, so the loss of its disk forgets no declaration.
 """
 
 import math
@@ -13,11 +14,17 @@ import msgspec
 from cachetools import FIFOCache
 
 from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents, find_conflict
-from polaris_relay.ledger.ingest.submission import Submission
+from polaris_relay.ledger.ingest.submission import Submission, convert_contents
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.config import NodeRole
 from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.ingest_messages import SubmissionUpdate, UploadQuery, UploadReport
+from polaris_relay.model.ingest_messages import (
+    DeclarationQuery,
+    ObjectClosed,
+    SubmissionUpdate,
+    UploadQuery,
+    UploadReport,
+)
 from polaris_relay.model.manifest import scale_retry_interval
 
 MAX_OPEN_OBJECTS = 1024
@@ -49,10 +56,34 @@ class OpenObject:
     due_time: float | None = None
     """Since when a manifest has been due."""
 
-    def find_leading_submission(self) -> Submission | None:
-        """Return the submission with the most files, among those that agree with the sealed ones."""
+    def list_extending_submissions(self) -> list[Submission]:
+        """Return the submissions that have every sealed file, those with the most files first."""
         candidates = (item for item in self.submissions.values() if item.extends(self.contents))
-        return max(candidates, key=lambda submission: len(submission.files), default=None)
+        return sorted(candidates, key=lambda submission: -len(submission.files))
+
+    def find_leading_submission(self) -> Submission | None:
+        return next(iter(self.list_extending_submissions()), None)
+
+    def inherit_sealed_files(self) -> None:
+        """Add the sealed files to each submission of the same exposure, which may lack them."""
+        if not self.contents.is_sealed:
+            return
+        sealed = convert_contents(self.contents)
+        for item in self.submissions.values():
+            if (
+                item.provenance
+                and sealed.provenance
+                and (item.provenance == sealed.provenance or item.provenance.continues(sealed.provenance))
+                and not find_conflict(self.contents.entries, item.files.values())
+            ):
+                item.assignments |= sealed.assignments
+                item.files |= sealed.files
+
+    def has_unsealed_files(self) -> bool:
+        """Whether the object lacks a declared file, or a submission that can be sealed declares another."""
+        names = self.contents.entries.keys()
+        has_additions = any(item.assignments.keys() > names for item in self.list_extending_submissions())
+        return not self.contents.is_sealed or bool(self.contents.absent_names) or has_additions
 
     def record_progress(self, now: float) -> None:
         self.progress_time, self.check_time, self.has_unsaved_changes = now, now, True
@@ -72,6 +103,10 @@ class OpenObjects:
         self.objects: dict[ObjectKey, OpenObject] = {}
         self.conflicts: FIFOCache[tuple[ObjectKey, bytes], FileKey] = FIFOCache(MAX_OPEN_OBJECTS)
         """By object and declaration digest, a file of each recent submission that lost to other bytes."""
+        self._unanswered_since: dict[str, float] = {}
+        """For each relay that has not sent its DeclarationReport, when it was first asked."""
+        self._recovered_relays: set[str] = set()
+        self._recovery_time = -math.inf
         for record in state.catalog.list_state(_SUBMISSION_PREFIX).values():
             self.add_submission(msgspec.msgpack.decode(record, type=Submission), state.start_time)
 
@@ -86,12 +121,15 @@ class OpenObjects:
             smallest = min(submissions.values(), key=lambda other: len(other.files))
             self._state.catalog.delete_state(_get_state_key(submissions.pop(smallest.submission_id)))
         submissions[submission.submission_id] = submission
+        open_object.inherit_sealed_files()
         self._state.catalog.put_state(_get_state_key(submission), msgspec.msgpack.encode(submission))
         open_object.query_time = open_object.check_time = -math.inf
         return open_object
 
     def close_object(self, open_object: OpenObject) -> None:
         del self.objects[open_object.key]
+        for relay in self._relays:
+            self._state.outbox.send(relay, ObjectClosed(open_object.key))
         for submission in open_object.submissions.values():
             self._state.catalog.delete_state(_get_state_key(submission))
             if file := find_conflict(open_object.contents.entries, submission.files.values()):
@@ -106,7 +144,8 @@ class OpenObjects:
         if contents.sequences == open_object.contents.sequences:
             return False
         open_object.contents, open_object.check_time, open_object.due_time = contents, -math.inf, None
-        if contents.is_sealed and not contents.absent_names:
+        open_object.inherit_sealed_files()
+        if not open_object.has_unsealed_files():
             self.close_object(open_object)
         return True
 
@@ -126,18 +165,46 @@ class OpenObjects:
         received = msgspec.msgpack.decode(update.record, type=Submission)
         open_object = self.objects.get(received.object_key)
         if open_object and (submission := open_object.submissions.get(received.submission_id)):
+            submission.assignments = received.assignments | submission.assignments
             self._add_files(open_object, submission, received.files.values(), now)
             if received.abandoned_names - submission.abandoned_names:
                 submission.abandoned_names |= received.abandoned_names
                 open_object.record_progress(now)
             return
-        contents = self._index.get_contents(received.object_key)
-        is_expired = update.idle_s >= self._state.config.cluster.seal_timeout_s
-        if (contents.absent_names or not contents.is_sealed) and not is_expired:
-            self.add_submission(received, sent_time - update.idle_s)
+        if update.idle_s < self._state.config.cluster.seal_timeout_s:
+            self._adopt_submission(received, sent_time - update.idle_s)
+
+    def recover_submissions(self, relay: str, records: list[bytes], now: float) -> None:
+        """Open the submissions that `relay` has stored and that this ledger does not know."""
+        self._recovered_relays.add(relay)
+        self._unanswered_since.pop(relay, None)
+        for record in records:
+            stored = msgspec.msgpack.decode(record, type=Submission)
+            open_object = self.objects.get(stored.object_key)
+            if open_object is None or stored.submission_id not in open_object.submissions:
+                self._adopt_submission(stored, now)
+            if stored.object_key not in self.objects:
+                self._state.outbox.send(relay, ObjectClosed(stored.object_key))
+
+    def has_recovered(self, now: float) -> bool:
+        """Whether the relays that answer have sent their declarations. One of release 0.4 never does."""
+        timeout_s, relays = self._state.config.cluster.link_timeout_s, self._state.holdings.reports
+        return bool(self._recovered_relays or self._unanswered_since) and all(
+            relay in self._recovered_relays or now > self._unanswered_since.get(relay, now) + timeout_s
+            for relay in relays
+        )
+
+    def _adopt_submission(self, submission: Submission, progress_time: float) -> None:
+        """Add another node's `submission`, unless it has nothing left to seal."""
+        key = submission.object_key
+        probe = OpenObject(key, self._index.get_contents(key), progress_time, {b"": submission})
+        probe.inherit_sealed_files()
+        if probe.has_unsealed_files():
+            self.add_submission(submission, progress_time)
 
     def send_queries(self, now: float) -> None:
         """Query the relays and update the siblings about each object whose turn has come."""
+        self._query_declarations(now)
         live_peers = self._state.view.live_peers
         has_new_peer, self._live_peers = bool(live_peers - self._live_peers), live_peers
         for open_object in self.objects.values():
@@ -152,18 +219,28 @@ class OpenObjects:
     def send_query(self, open_object: OpenObject, now: float) -> None:
         state = self._state
         open_object.query_time = now
+        records = {key: msgspec.msgpack.encode(item) for key, item in open_object.submissions.items()}
         for relay in self._relays:
             if relay in state.view.live_peers:
-                state.outbox.send(relay, UploadQuery(open_object.key))
+                state.outbox.send(relay, UploadQuery(open_object.key, declarations=tuple(records.items())))
             else:
                 open_object.files_by_relay.pop(relay, None)
         for submission in open_object.submissions.values():
-            record = msgspec.msgpack.encode(submission)
+            record = records[submission.submission_id]
             if open_object.has_unsaved_changes:
                 state.catalog.put_state(_get_state_key(submission), record)
             for sibling in state.replicas.siblings:
                 state.outbox.send(sibling, SubmissionUpdate(record, now - open_object.progress_time))
         open_object.has_unsaved_changes = False
+
+    def _query_declarations(self, now: float) -> None:
+        """Ask only the relays whose report has arrived, which shows the manifests that this ledger lacks."""
+        for relay in sorted(self._state.holdings.reports.keys() - self._recovered_relays):
+            if relay not in self._unanswered_since or now >= self._recovery_time:
+                self._unanswered_since.setdefault(relay, now)
+                self._state.outbox.send(relay, DeclarationQuery())
+        if now >= self._recovery_time:
+            self._recovery_time = now + _MIN_QUERY_INTERVAL_S
 
     def _add_files(
         self, open_object: OpenObject, submission: Submission, files: Iterable[FileKey], now: float

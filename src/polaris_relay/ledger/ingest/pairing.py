@@ -1,35 +1,52 @@
-"""Assigns each declared file its detector label, reference file and placement index."""
+"""Assigns each declared file its detector name, reference file and placement index.
+
+Invariant: a file that is submitted alone gets the name that it would have had among all files of its image.
+The reference shows which header keyword names the detectors, and so do the image's other files.
+"""
 
 import zlib
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import PurePath
 from typing import Annotated
 
 import msgspec
 
 from polaris_relay.model.api import Declaration, DeclaredFile
-from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.keywords import DETECTOR_RANGE_SEPARATOR
-from polaris_relay.model.manifest import FileEntry, Manifest
+from polaris_relay.model.manifest import FileEntry, HeaderNames, Manifest
 
 _PLACEMENT_OFFSET_COUNT = 1024
 _SMALL_OBJECT_FILES = 16
 
 
-class Assignment(msgspec.Struct, frozen=True, array_like=True):
+class Assignment(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """A FileEntry before its bytes are known."""
 
     placement_index: Annotated[int, msgspec.Meta(ge=0)]
     detector: str | None
     reference: FileKey | None
+    header_names: HeaderNames = ()
+
+    @classmethod
+    def from_entry(cls, entry: FileEntry) -> "Assignment":
+        return cls(entry.placement_index, entry.detector, entry.reference, entry.header_names)
 
     def create_entry(self, file: FileKey) -> FileEntry:
-        return FileEntry(file, self.placement_index, self.detector, self.reference)
+        return FileEntry(file, self.placement_index, self.detector, self.reference, self.header_names)
 
 
 def _get_first_ccd(detector: str) -> str:
     """A stored reference may name a file with several CCDs by its first CCD alone."""
     return detector.partition(DETECTOR_RANGE_SEPARATOR)[0]
+
+
+def _has_same_keyword_values(file: DeclaredFile, entry: FileEntry) -> bool:
+    """Return whether `file` agrees with `entry` in the keywords that give `entry` its detector name."""
+    pairs = zip(file.header_names, entry.header_names, strict=False)
+    values = {value for value, other in pairs if value and other == entry.detector}
+    return set(map(_get_first_ccd, values)) == {_get_first_ccd(entry.detector or "")}
 
 
 class _ReferenceIndex:
@@ -43,45 +60,120 @@ class _ReferenceIndex:
         self._by_name = {entry.file.name: entry for entry in entries}
         self._lone_entry = entries[0] if is_lone_image and len(entries) == 1 else None
 
-    def find_entry(self, detector: str | None, file_name: str) -> FileEntry | None:
-        if detector is None:
-            return None
-        return (
-            self._by_detector.get(detector)
-            or self._by_name.get(file_name)
-            or self._by_first_ccd.get(_get_first_ccd(detector))
-            or self._lone_entry
-        )
+    def pair_file(
+        self, file: DeclaredFile, label: str, is_label_unique: bool
+    ) -> tuple[str, FileEntry | None]:
+        """Return the detector name and the reference file of `file`.
+
+        `is_label_unique` means that `label` is known to distinguish `file` from the image's other files.
+        """
+        candidates = [] if _has_explicit_name(file) else list(filter(None, file.header_names))
+        for name in candidates:
+            entry = self._by_detector.get(name) or self._by_first_ccd.get(_get_first_ccd(name))
+            # A reference from before release 0.5 does not record which keyword its names come from.
+            if entry and (
+                _has_same_keyword_values(file, entry) if entry.header_names else not is_label_unique
+            ):
+                return name, entry
+        if entry := self._by_detector.get(label):
+            return label, entry
+        if entry := self._by_name.get(file.name):
+            is_shared_value = entry.detector == file.name and label in entry.header_names
+            return file.name if is_shared_value else label, entry
+        return label, self._by_first_ccd.get(_get_first_ccd(label)) or self._lone_entry
 
 
-def assign_files(declaration: Declaration, reference: Manifest | None) -> dict[str, Assignment]:
-    images = [file for file in declaration.files if file.is_image]
-    labels = _label_detectors(images)
-    reference_index = _ReferenceIndex(reference, len(images) == 1)
-    offset = _choose_placement_offset(declaration)
-    assignments = {}
-    for index, file in enumerate(sorted(declaration.files, key=lambda file: (not file.is_image, file.name))):
-        label = labels.get(file.name)
-        if (paired := reference_index.find_entry(label, file.name)) is None:
-            assignments[file.name] = Assignment(offset + index, label, None)
-        else:
-            assignments[file.name] = Assignment(paired.placement_index, label, paired.file)
+def _has_explicit_name(file: DeclaredFile) -> bool:
+    return file.detector not in (None, file.name, *file.header_names)
+
+
+def _describe_assignment(name: str, assignment: Assignment | FileEntry) -> DeclaredFile:
+    return DeclaredFile(name, assignment.detector is not None, assignment.detector, assignment.header_names)
+
+
+def _pair_files(
+    files: Sequence[DeclaredFile], others: Sequence[DeclaredFile], index: _ReferenceIndex
+) -> dict[str, tuple[str, FileEntry | None]]:
+    """Return the detector name and the reference file of each science file. `others` keep their names."""
+    described = [file for file in (*files, *others) if file.header_names]
+    value_counts = Counter(item for file in described for item in enumerate(file.header_names))
+    has_siblings = len(described) > 1
+
+    def choose_label(file: DeclaredFile) -> str:
+        if not (has_siblings and file.header_names) or _has_explicit_name(file):
+            return file.detector or file.name
+        values = (item[1] for item in enumerate(file.header_names) if value_counts[item] == 1)
+        return next(filter(None, values), file.name)
+
+    labels = {file.name: choose_label(file) for file in files}
+    label_counts = Counter([*labels.values(), *(file.detector for file in others)])
+    used_names = {file.detector for file in others}
+    pairs = {}
+    for file in sorted(files, key=lambda file: file.name):
+        # Some cameras write the same value into every file.
+        label = labels[file.name] if label_counts[labels[file.name]] == 1 else file.name
+        name, entry = index.pair_file(file, label, has_siblings)
+        name = next((item for item in (name, label) if item not in used_names), file.name)
+        used_names.add(name)
+        pairs[file.name] = name, entry
+    return pairs
+
+
+def assign_files(
+    declaration: Declaration, reference: Manifest | None, earlier: Mapping[str, Assignment] | None = None
+) -> dict[str, Assignment]:
+    """Return the `earlier` assignments of the object, and one for each further file of `declaration`."""
+    assignments = dict(earlier or {})
+    others = [_describe_assignment(name, assignment) for name, assignment in assignments.items()]
+    new_files = [file for file in declaration.files if file.name not in assignments]
+    files = sorted([*others, *new_files], key=lambda file: (not file.is_image, file.name))
+    index = _ReferenceIndex(reference, sum(file.is_image for file in files) == 1)
+    pairs = _pair_files([file for file in new_files if file.is_image], others, index)
+    for placement_index, file in enumerate(
+        files, _choose_placement_offset(declaration.object_key, len(files))
+    ):
+        label, paired = pairs.get(file.name, (None, None))
+        if paired is not None:
+            assignments[file.name] = Assignment(paired.placement_index, label, paired.file, file.header_names)
+        elif file.name not in assignments:
+            assignments[file.name] = Assignment(placement_index, label, None, file.header_names)
     return assignments
 
 
 def pair_entries(
-    entries: Iterable[FileEntry], reference: Manifest | None, *, is_lone_image: bool
+    entries: Sequence[FileEntry],
+    reference: Manifest | None,
+    *,
+    is_lone_image: bool,
+    published: Sequence[FileEntry] = (),
 ) -> tuple[FileEntry, ...]:
-    """Pair the sealed `entries` that are not paired with `reference` yet. Their placement stays."""
-    reference_index = _ReferenceIndex(reference, is_lone_image)
+    """Pair the sealed `entries` that are not paired with `reference` yet. Their placement stays.
+
+    `published` are the image's files that have alerts. Such a file keeps its detector name.
+    """
+    index = _ReferenceIndex(reference, is_lone_image)
+    fixed = {
+        entry.file.name: entry for entry in entries if entry.reference in index.files or not entry.detector
+    }
+    if len(fixed) == len(entries) and not published:
+        return tuple(entries)
+    published_entries = {entry.file.name: entry for entry in published}
+    published_names = {entry.detector for entry in published_entries.values()}
+    fixed = {name: entry for name, entry in fixed.items() if entry.detector not in published_names}
+    unpaired = {entry.file.name: entry for entry in entries if entry.file.name not in fixed}
+    others = {name: entry for name, entry in (published_entries | fixed).items() if name not in unpaired}
+    pairs = _pair_files(
+        [_describe_assignment(name, entry) for name, entry in unpaired.items()],
+        [_describe_assignment(name, entry) for name, entry in others.items()],
+        index,
+    )
 
     def pair_entry(entry: FileEntry) -> FileEntry:
-        paired = reference_index.find_entry(entry.detector, entry.file.name)
-        return msgspec.structs.replace(entry, reference=paired.file if paired else None)
+        label, paired = pairs[entry.file.name]
+        detector = entry.detector if entry.file.name in published_entries else label
+        return msgspec.structs.replace(entry, detector=detector, reference=paired.file if paired else None)
 
-    return tuple(
-        entry if entry.reference in reference_index.files else pair_entry(entry) for entry in entries
-    )
+    return tuple(pair_entry(entry) if entry.file.name in pairs else entry for entry in entries)
 
 
 def has_lone_image(entries: Iterable[FileEntry], missing_files: Iterable[str]) -> bool:
@@ -91,14 +183,8 @@ def has_lone_image(entries: Iterable[FileEntry], missing_files: Iterable[str]) -
     return len(names | {name for name in missing_files if PurePath(name).suffix in suffixes}) == 1
 
 
-def _label_detectors(images: list[DeclaredFile]) -> dict[str, str]:
-    """Use header values if they are distinct. Some cameras write the same value into every file."""
-    labels = {file.name: file.detector or file.name for file in images}
-    return labels if len(set(labels.values())) == len(images) else {file.name: file.name for file in images}
-
-
-def _choose_placement_offset(declaration: Declaration) -> int:
+def _choose_placement_offset(key: ObjectKey, file_count: int) -> int:
     """Spread small objects over the relays. Large ones start at 0, so a detector keeps its relay."""
-    if len(declaration.files) > _SMALL_OBJECT_FILES:
+    if file_count > _SMALL_OBJECT_FILES:
         return 0
-    return zlib.crc32(declaration.object_key.object_id.encode()) % _PLACEMENT_OFFSET_COUNT
+    return zlib.crc32(key.object_id.encode()) % _PLACEMENT_OFFSET_COUNT

@@ -10,7 +10,7 @@ Invariants:
 import logging
 
 from polaris_relay.ledger.ingest.open_objects import OpenObject, OpenObjects
-from polaris_relay.ledger.ingest.submission import Submission
+from polaris_relay.ledger.ingest.submission import Submission, list_absent_names
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.identifiers import ObjectKind
@@ -107,7 +107,7 @@ class Sealer:
         has_just_resumed = len(self._ledgers) > 1 and self._resume_time > due_time - STALL_TIMEOUT_S
         is_declared_since = open_object.declaration_time > self._resume_time
         turn_count = ledgers.index(node_name) + (has_just_resumed and not is_declared_since)
-        if turn_count and self._state.find_unknown_manifests():
+        if (turn_count or not is_declared_since) and self._state.find_unknown_manifests():
             turn_count += _CATCH_UP_TURN_COUNT
         # Replicas that disagree on which others respond can count the same turn. Their ranks never agree.
         offset_s = _RANK_OFFSET_S * ranking.index(node_name) if turn_count else 0.0
@@ -125,7 +125,8 @@ class Sealer:
     def _seal_submission(self, open_object: OpenObject, submission: Submission) -> Manifest:
         state, key, contents = self._state, open_object.key, open_object.contents
         new_files = sorted(file for name, file in submission.files.items() if name not in contents.entries)
-        absent_names = (submission.assignments.keys() | contents.absent_names) - submission.files.keys()
+        missing_names, abandoned_names = list_absent_names(contents, submission)
+        absent_names = [*missing_names, *abandoned_names]
         is_image = key.kind is ObjectKind.IMAGE
         manifest = Manifest(
             sequence=self._sequences.create_sequence(needs_batch=is_image and not contents.is_sealed),
@@ -133,13 +134,14 @@ class Sealer:
             exposure=submission.exposure,
             entries=tuple(submission.assignments[file.name].create_entry(file) for file in new_files),
             missing_files=tuple(sorted(absent_names)),
-            abandoned_files=tuple(sorted(absent_names & submission.abandoned_names)),
+            abandoned_files=tuple(abandoned_names),
             reference_id=submission.reference_id,
             pipeline_id=submission.pipeline_id,
             is_supplement=contents.is_sealed,
             reference_selection=submission.reference_selection,
             preceding_images=EMPTY_SEQUENCES if is_image else state.images.without_local_batch,
             partner=decode_partner(submission.token),
+            provenance=(contents.manifests[0] if contents.is_sealed else submission).provenance,
         )
         if absent_names:
             extra = {"image_id": key.object_id}

@@ -4,8 +4,9 @@ Invariant: a reference is distributed only when the standby site holds it. So th
 such reference unless it has lost its disks, and any other ledger knows them once it has merged the
 references of a peer that does. A ledger with that knowledge "has the reference history".
 
-The summit never trusts its own disk, which may have been rolled back. Every other site records that it has
-the history, and after the loss of its ledger's catalog it takes the history from its relays' manifests.
+Only the standby site records that it has the history, and after the loss of its ledger's catalog it takes the
+history from its relays' manifests. The summit's disk may have been rolled back. The primary site loses the
+history whenever it is cut off or stopped, because the standby site then distributes references alone.
 """
 
 from functools import reduce
@@ -16,6 +17,7 @@ from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.config import SiteRole
 from polaris_relay.model.custody_messages import Inventory
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+from polaris_relay.transport.routing import find_tree_path
 
 _HISTORY_KEY = "has-reference-history"
 _OUTAGE_TIMEOUT_MULTIPLE = 3
@@ -53,8 +55,11 @@ class ReferenceKnowledge:
     def __init__(self, state: SiteState) -> None:
         self._state = state
         self._primary_site = state.config.get_site(SiteRole.PRIMARY)
-        self._primary_contact_time = state.start_time
-        self._is_durable = state.role is not SiteRole.SOURCE
+        self._standby_site = state.config.get_site(SiteRole.STANDBY)
+        self._primary_contact_time = self._standby_contact_time = self._update_time = state.start_time
+        self._is_standby_down = False
+        """The standby site has stayed silent while the summit answered, which it cannot do in an outage."""
+        self._is_durable = state.role is SiteRole.STANDBY
         stored = state.catalog.list_state(_HISTORY_KEY).get(_HISTORY_KEY)
         self._is_catalog_new = self._is_durable and stored is None
         self._reported_relays: set[str] = set()
@@ -68,7 +73,9 @@ class ReferenceKnowledge:
     def update_state(self, now: float) -> None:
         self._update_distributed(now)
         has_relay_history = self._merge_first_reports() and self._is_catalog_new
-        if not self.has_history and (has_relay_history or self._has_merged_history()):
+        if self._state.role is SiteRole.PRIMARY and self._check_isolation(now):
+            self.has_history = False
+        elif not self.has_history and (has_relay_history or self._has_merged_history()):
             self._record_history(True)
 
     def explain_uncertainty(self, now: float, *, needs_history: bool = True) -> str | None:
@@ -81,18 +88,28 @@ class ReferenceKnowledge:
         if not needs_history:
             return None
         if not self.has_history:
-            return "this site started with empty disks, and no site that knows all references has answered"
-        if state.role is SiteRole.PRIMARY and not self._has_informed_peer(list_voting_sites(state)):
-            return "no site that knows the references added during an outage has answered"
+            cause = "started with empty disks" if self._is_durable else "has been stopped or cut off"
+            return f"this site {cause}, and no site that knows all references has answered since"
         return None
 
+    def _check_isolation(self, now: float) -> bool:
+        """Return whether the standby site may be distributing a reference without the primary site."""
+        state, timeout_s = self._state, self._state.config.cluster.link_timeout_s
+        was_paused, self._update_time = now > self._update_time + 2 * timeout_s, now
+        if self._standby_site in state.inventories.reachable_sites:
+            self._standby_contact_time, self._is_standby_down = now, False
+        elif self._has_informed_peer(list_voting_sites(state)):
+            self._is_standby_down |= now > self._standby_contact_time + timeout_s
+        elif not self._is_standby_down:
+            # While a path is up, a running ledger of the standby site receives this site's inventory.
+            path = find_tree_path(state.config, state.view.live_links, state.site, self._standby_site)
+            return was_paused or path is None
+        return was_paused
+
     def _has_informed_peer(self, sites: list[str]) -> bool:
-        """A ledger of release 0.3.0 reports None, and counts as informed."""
         inventories = self._state.inventories
         reachable_sites = (site for site in sites if site in inventories.reachable_sites)
-        return any(
-            inventories.get_inventory(site).has_reference_history is not False for site in reachable_sites
-        )
+        return any(inventories.get_inventory(site).has_reference_history for site in reachable_sites)
 
     def _has_merged_history(self) -> bool:
         """The voting sites together know every reference, even if each one has started with empty disks."""

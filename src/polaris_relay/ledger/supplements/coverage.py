@@ -17,22 +17,27 @@ def _find_failed_extensions(result: DetectorResult) -> set[str]:
 
 
 class Coverage:
+    """By file name, because a detector without a reference file may get another name when it is paired."""
+
     def __init__(self, batches: Iterable[CommittedBatch]) -> None:
         self.attempted: dict[str, FileEntry] = {}
-        """By file name, the entries that some batch was computed from."""
+        """The entries that some batch was computed from."""
         self._failed_extensions: dict[str, set[str]] = {}
-        """By detector, for each one that has published alerts, the extensions that have not."""
+        """For each file that has published alerts, the extensions that have not."""
         for batch in batches:
             self.attempted |= {entry.file.name: entry for entry in batch.manifest.batch_entries}
+            file_names = {entry.detector: entry.file.name for entry in batch.manifest.batch_entries}
             for result in batch.decode_batch().results:
                 if result.status in _PUBLISHED_STATUSES:
-                    failed = _find_failed_extensions(result)
-                    previous = self._failed_extensions.get(result.detector, failed)
-                    self._failed_extensions[result.detector] = previous & failed
+                    name, failed = file_names[result.detector], _find_failed_extensions(result)
+                    self._failed_extensions[name] = self._failed_extensions.get(name, failed) & failed
 
-    def lacks_alerts(self, detector: str) -> bool:
-        return detector not in self._failed_extensions or bool(self._failed_extensions[detector])
+    def list_published_entries(self) -> list[FileEntry]:
+        return [self.attempted[name] for name in self._failed_extensions]
 
-    def list_retried_extensions(self, detector: str) -> tuple[str, ...]:
-        """Return the extensions that a partly published mosaic lacks. It is empty for any other detector."""
-        return tuple(sorted(self._failed_extensions.get(detector, ())))
+    def lacks_alerts(self, entry: FileEntry) -> bool:
+        return entry.detector is not None and bool(self._failed_extensions.get(entry.file.name, True))
+
+    def list_retried_extensions(self, entry: FileEntry) -> tuple[str, ...]:
+        """Return the extensions that a partly published mosaic lacks. It is empty for any other file."""
+        return tuple(sorted(self._failed_extensions.get(entry.file.name, ())))

@@ -1,22 +1,13 @@
 """Looks up the supplementary images of an image, and the parent of a supplementary image."""
 
-import itertools
-
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.model.supplements import format_supplement_id, is_supplement_id
+from polaris_relay.model.supplements import is_supplement_id
 
 
 def list_supplement_ids(state: SiteState, key: ObjectKey) -> list[str]:
-    if key.kind is not ObjectKind.IMAGE:
-        return []
-    image_ids = (format_supplement_id(key.object_id, number) for number in itertools.count(1))
-    return list(
-        itertools.takewhile(
-            lambda image_id: state.catalog.list_sequences(ObjectKey(key.kind, image_id)), image_ids
-        )
-    )
+    return [item.object_id for item in state.manifests.list_supplement_keys(key)]
 
 
 def list_parent_sequences(state: SiteState, key: ObjectKey) -> list[SequenceNumber]:

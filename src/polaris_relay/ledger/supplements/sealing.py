@@ -1,26 +1,32 @@
 """Seals supplementary images: automatically for late files, and on request for any detector without alerts.
 
+The alerts that an image is owed are those of its stored science files, minus those that a committed batch
+covers. How a file arrived makes no difference.
+
 Invariant: a manifest of supplementary image n covers only what the committed batches of the parent and of
 supplementary images 1 to n-1 lack. Its ID follows from n, and has a write-once register like any image ID.
 Whichever ledger's manifest is committed, no detector's alerts are published twice.
 """
 
+import contextlib
 import itertools
 import logging
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from polaris_relay.ledger.ingest.contents import get_object_contents
 from polaris_relay.ledger.ingest.pairing import has_lone_image, pair_entries
 from polaris_relay.ledger.ingest.pinning import get_active_pipeline
-from polaris_relay.ledger.references.knowledge import ReferenceKnowledge, list_voting_sites
+from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
 from polaris_relay.ledger.references.selection import find_named_reference, find_newest_reference
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.ledger.supplements.coverage import Coverage
-from polaris_relay.ledger.supplements.late_files import infer_detectors, list_late_entries
+from polaris_relay.ledger.supplements.late_files import infer_detectors
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import SiteRole
-from polaris_relay.model.errors import ConflictError, NotFoundError, PolarisError, RetryableError
+from polaris_relay.model.errors import ConflictError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind, validate_identifier
 from polaris_relay.model.manifest import FileEntry, Manifest, ReferenceSelection
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
@@ -34,7 +40,7 @@ from polaris_relay.storage.batch_store import BatchStore
 
 logger = logging.getLogger(__name__)
 
-_EXAMINED_SET = "examined-for-late-files"
+_EXAMINED_SET = "examined-for-owed-alerts"
 _SCAN_INTERVAL_S = 0.5
 _MANIFESTS_PER_SCAN = 8
 _PRIMARY_DELAY_S = 2.0
@@ -101,30 +107,29 @@ class SupplementSealer:
             *coverage.attempted.values(),
             *self._list_late_entries(parent, coverage, request.detectors),
         ]
-        entries = [entry for entry in entries if entry.detector and coverage.lacks_alerts(entry.detector)]
+        entries = list(filter(coverage.lacks_alerts, entries))
         if not entries:
             return ReprocessReply(ReprocessState.COMPLETE, parent_id)
         self._check_preconditions(now)
         pipeline_id = request.pipeline_id or get_active_pipeline(state)
         if pipeline_id not in state.inventories.get_inventory(state.site).pipeline_ids:
             raise ConflictError(f"not every relay of site {state.site} has pipeline {pipeline_id!r}")
-        reference = self._select_reference(parent, request.reference_id)
-        self._seal_supplement(family, coverage, entries, reference, pipeline_id)
-        detectors = sorted(entry.detector for entry in entries if entry.detector)
+        if (reference := self._select_reference(parent, request.reference_id)) is None:
+            raise NotFoundError(
+                f"no reference matches field={parent.exposure.field!r} band={parent.exposure.band!r} "
+                f"of image {parent_id}: add one, or name one with `polaris reprocess --reference-id`"
+            )
+        manifest = self._seal_supplement(family, coverage, entries, reference, pipeline_id)
+        detectors = sorted(entry.detector for entry in manifest.parent_entries if entry.detector)
         return ReprocessReply(ReprocessState.CREATED, family.next_key.object_id, detectors)
 
     def _examine_manifest(self, sequence: SequenceNumber, now: float) -> None:
         """Mark the manifest as examined only when the committed batches cover all of its science files."""
         if (manifest := self._state.manifests.get_manifest(sequence)) is None:
             return
-        try:
-            if manifest.parent_image_id is None and not self._publish_late_files(manifest.object_id, now):
-                return
-        except RetryableError:
-            return
-        except PolarisError as error:
-            logger.warning("late files have no alerts: %s", error, extra={"image_id": manifest.object_id})
-        self._state.sets.set_membership(_EXAMINED_SET, sequence, True)
+        with contextlib.suppress(RetryableError):
+            if manifest.parent_image_id is not None or self._publish_late_files(manifest.object_id, now):
+                self._state.sets.set_membership(_EXAMINED_SET, sequence, True)
 
     def _publish_late_files(self, image_id: str, now: float) -> bool:
         """Seal a supplementary image if one is needed. Returns whether nothing remains to be done."""
@@ -135,20 +140,16 @@ class SupplementSealer:
         ):
             return False
         parent, coverage = family.batches[0].manifest, Coverage(family.batches)
-        manifests = state.manifests.list_manifests(parent.object_key)
-        names = {entry.file.name for manifest in manifests for entry in manifest.entries}
-        if parent.exposure.is_calibration or names <= coverage.attempted.keys():
-            return True
         self._check_preconditions(now)
-        entries = self._list_late_entries(parent, coverage, {})
-        if entries := [
-            entry for entry in entries if entry.detector and coverage.lacks_alerts(entry.detector)
-        ]:
-            pinned = find_named_reference(state, parent.reference_id) if parent.reference_id else None
-            pipeline_id = parent.pipeline_id or get_active_pipeline(state)
-            reference = pinned or self._select_reference(parent, None)
-            self._seal_supplement(family, coverage, entries, reference, pipeline_id)
-        return not entries
+        if parent.exposure.is_calibration or not (entries := self._list_late_entries(parent, coverage, {})):
+            return True
+        pinned = find_named_reference(state, parent.reference_id) if parent.reference_id else None
+        # Without any reference, the batch names the files and the reason.
+        reference = pinned or self._select_reference(parent, None)
+        self._seal_supplement(
+            family, coverage, entries, reference, parent.pipeline_id or get_active_pipeline(state)
+        )
+        return False
 
     def _load_family(self, parent_id: str) -> _Family:
         batches: list[CommittedBatch] = []
@@ -171,18 +172,18 @@ class SupplementSealer:
             detectors = infer_detectors(parent, reference) | detectors
         # A ledger can hold the batch before the manifest, and other bytes under the same ID must not mix in.
         state.manifests.add_manifest(parent)
-        manifests = get_object_contents(state, parent.object_key, parent.sequence).manifests
-        return list_late_entries(parent, manifests, coverage.attempted, detectors)
+        contents = get_object_contents(state, parent.object_key, parent.sequence)
+        entries = (entry for name, entry in contents.entries.items() if name not in coverage.attempted)
+        named = (
+            replace(entry, detector=entry.detector or detectors.get(entry.file.name)) for entry in entries
+        )
+        return [entry for entry in named if entry.detector]
 
     def _check_preconditions(self, now: float) -> None:
-        state = self._state
-        for site in set(list_voting_sites(state)).intersection(state.inventories.reachable_sites):
-            if state.inventories.get_inventory(site).has_reference_history is None:
-                raise RetryableError(f"site {site} runs release 0.3.0, which has no supplementary images")
         if reason := self._knowledge.explain_uncertainty(now):
             raise RetryableError(f"cannot select a reference: {reason}")
 
-    def _select_reference(self, parent: Manifest, reference_id: str | None) -> Manifest:
+    def _select_reference(self, parent: Manifest, reference_id: str | None) -> Manifest | None:
         state, exposure = self._state, parent.exposure
         if reference_id is not None:
             validate_identifier(reference_id, "reference ID")
@@ -192,37 +193,35 @@ class SupplementSealer:
         pinned = find_named_reference(state, parent.reference_id) if parent.reference_id else None
         if pinned is not None and parent.reference_selection is ReferenceSelection.NAMED:
             return pinned
-        if (reference := find_newest_reference(state, exposure) or pinned) is None:
-            raise NotFoundError(
-                f"no reference matches field={exposure.field!r} band={exposure.band!r} of image "
-                f"{parent.object_id}: add one, or name one with `polaris reprocess --reference-id`"
-            )
-        return reference
+        return find_newest_reference(state, exposure) or pinned
 
     def _seal_supplement(
         self,
         family: _Family,
         coverage: Coverage,
         entries: list[FileEntry],
-        reference: Manifest,
+        reference: Manifest | None,
         pipeline_id: str,
-    ) -> None:
+    ) -> Manifest:
         parent = family.batches[0].manifest
-        extensions = {e.detector: coverage.list_retried_extensions(e.detector) for e in entries if e.detector}
         is_lone_image = has_lone_image([*coverage.attempted.values(), *entries], parent.missing_files)
+        published = coverage.list_published_entries()
+        paired = pair_entries(entries, reference, is_lone_image=is_lone_image, published=published)
+        extensions = {e.detector: coverage.list_retried_extensions(e) for e in paired if e.detector}
         manifest = Manifest(
             sequence=self._sequences.create_sequence(needs_batch=True),
             object_key=family.next_key,
             exposure=parent.exposure,
             entries=(),
-            reference_id=reference.object_id,
+            reference_id=reference.object_id if reference else None,
             pipeline_id=pipeline_id,
-            reference_selection=ReferenceSelection.NAMED,
+            reference_selection=ReferenceSelection.NAMED if reference else ReferenceSelection.NEWEST,
             parent_image_id=parent.object_id,
-            parent_entries=pair_entries(entries, reference, is_lone_image=is_lone_image),
+            parent_entries=paired,
             retried_extensions={detector: names for detector, names in extensions.items() if names},
             partner=parent.partner,  # That of the committed manifest, which is the same at every ledger.
         )
         self._state.manifests.add_manifest(manifest)
         extra = {"image_id": parent.object_id}
         logger.warning("sealed %s: detector_count=%d", family.next_key, len(entries), extra=extra)
+        return manifest

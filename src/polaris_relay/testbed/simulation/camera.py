@@ -37,6 +37,8 @@ class Submission:
     """What the running client process repeats. The next process has another readout time and camera ID."""
     stalled_names: set[str] = dataclasses.field(default_factory=set)
     """Files that the camera declares and does not upload for now."""
+    has_fingerprints: bool = True
+    """False for a coordinator that declares files which it has not read."""
     subset_names: set[str] | None = None
     """The only files that the running client process declares and uploads. None stands for all."""
     adds_files: bool = False
@@ -133,7 +135,11 @@ class SimulatedCamera:
                 submission.key,
                 Exposure(WALL_CLOCK_ORIGIN + self._scheduler.now),
                 [
-                    DeclaredFile(name, detector=self._checker.header_detectors.get(file))
+                    DeclaredFile(
+                        name,
+                        detector=self._checker.header_detectors.get(file),
+                        fingerprint=file.digest if submission.has_fingerprints else None,
+                    )
                     for name, file in submission.files.items()
                     if submission.subset_names is None or name in submission.subset_names
                 ],

@@ -19,7 +19,13 @@ from polaris_relay.ledger.ingest.tickets import Ticket
 from polaris_relay.model.batch import DETECTION_BYTES, DetectorResult, DetectorStatus
 from polaris_relay.model.custody_messages import Chunk, CustodySignal, Urgency
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.model.ingest_messages import UploadQuery, create_upload_report
+from polaris_relay.model.ingest_messages import (
+    DeclarationQuery,
+    DeclarationReport,
+    ObjectClosed,
+    UploadQuery,
+    create_upload_report,
+)
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.model.network import Envelope, Outgoing
 from polaris_relay.testbed.simulation.process import Environment, SimulatedProcess
@@ -84,10 +90,16 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
         super()._handle_message(envelope)
         if isinstance(query := envelope.message, UploadQuery):
             key, disk = query.object_key, self.disk
+            disk.declarations[key] = dict(query.declarations) | disk.declarations.get(key, {})
             entries = [
                 entry for entry in disk.uploads if entry[1].object_key == key and disk.is_complete(entry[1])
             ]
             self._outbox.send(envelope.source, create_upload_report(key, entries, is_complete=True))
+        elif isinstance(query, DeclarationQuery):
+            records = [record for item in self.disk.declarations.values() for record in item.values()]
+            self._outbox.send(envelope.source, DeclarationReport(records))
+        elif isinstance(query, ObjectClosed):
+            self.disk.declarations.pop(query.object_key, None)
 
     def _create_machine(self, rng: random.Random) -> None:
         config = self._environment.config

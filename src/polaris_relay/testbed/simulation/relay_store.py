@@ -6,7 +6,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from polaris_relay.model.custody_messages import Chunk, FileCustody, Refusal, Urgency
-from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -26,6 +26,8 @@ class RelayDisk:
     claims: ShareClaims = NO_CLAIMS
     uploads: dict[tuple[bytes, FileKey], None] = dataclasses.field(default_factory=dict)
     """The upload log: a submission ID and a file."""
+    declarations: dict[ObjectKey, dict[bytes, bytes]] = dataclasses.field(default_factory=dict)
+    """The upload log's record of each open submission, by its ID."""
     capacity_bytes: int = DEFAULT_CAPACITY_BYTES
 
     def is_complete(self, file: FileKey) -> bool:

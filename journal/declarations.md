@@ -1,0 +1,56 @@
+# An image is its declaration
+
+## Problem
+
+A stress test on a running cluster found seven faults with one cause: what an image consists of, and what it is owed, depended
+on how its files had arrived.
+
+| Fault | Cause |
+| --- | --- |
+| Three of six files were reported as a saved image. | Only the ledger stored the declaration, and it lost its disk. |
+| Two exposures were mixed. | A client that had "every declared file" of its own, shorter declaration inherited the other camera's files. |
+| Two hosts whose clocks differed by 1 ms never completed their image. | The readout time was part of the submission's ID. |
+| A late file got no alerts. | Only files that were listed as missing, or sealed as late, were owed alerts. An empty summit knows neither. |
+| A lost late file blocked the others. | Losses were announced only for a manifest that itself awaited a batch. |
+| A late file was named `MegaCam`. | The name was the first header value that was unique among the submitted files. |
+| `main` used a replaced reference. | `main` vouched for the summit's references, and the summit then vouched for `main`'s. |
+
+## Where the declaration is stored
+
+| Option | Verdict |
+| --- | --- |
+| In every ticket | Rejected. It is quadratic in the number of files. |
+| The client sends it to each relay | Rejected. It adds a round trip before the first upload, and HTTP clients would skip it. |
+| The ledger asks the relays about each new ID | Rejected. It puts a round trip on every image, and finds nothing when no client returns. |
+| The repeated `UploadQuery` carries it, and a starting ledger reads all open ones | Chosen. |
+| The camera's journal | Chosen too. Nothing else survives the loss of the whole summit before the first manifest. |
+
+The journal records a declaration after the summit has accepted it, while the files upload. Recording it with the token would save a
+sync, but a refused command with a stray file would then have become the image for good.
+
+## Who may join
+
+My first idea was the journal's camera ID. It fails the ordinary repair, in which an operator delivers a missing file from another
+account. Observation times in the headers differ between the detectors of some cameras, and are absent from others. Whole digests
+delay the first upload by the time to hash 6 GB. A fingerprint of the size and two samples of 8 kB needs two reads a file, and the
+middle sample is pixel noise. It only decides who joins; digests still decide what is stored.
+
+A subset that joins shares the submission's ID. With inheritance, as before, two clients that each deliver one missing file
+create two submissions, and neither is complete until the seal timeout.
+
+## Detector names
+
+No function of one header can tell whether `DETECTOR` or `CCDNAME` names the detector, and a new fixed order would have renamed the
+detectors of stored references. Entries now keep all candidate values by keyword. A candidate pairs with a reference file only
+under the keyword that named that file, because `DETECTOR = 1` in every file would otherwise pair each with CCD 1.
+
+## References after an outage
+
+`base` distributes a reference alone only while it does not hear `main`. So `main` now gives up its claim to know all references
+whenever it starts, pauses, or has no path to `base`, and regains it from a peer that knows them. Detecting the summit's rollback
+instead would avoid some waits, but misses a snapshot from inside the outage.
+
+Without any ledger of `base`, images that name no reference therefore wait if the summit restarts while `main` is stopped or cut
+off. One exception keeps a bypass useful: if `base` fell silent while the summit still answered, `main` takes it to be down, and a
+later restart of the summit changes nothing. That is wrong only if `base` returns, takes a reference and dies again, and the summit is
+rolled back, all while `main` reaches neither.

@@ -1,0 +1,162 @@
+"""A later submission joins an image's declaration or is its rival. All times are virtual."""
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.model.api import Abandonment, Declaration, DeclaredFile
+from polaris_relay.model.errors import ConflictError
+from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.partner import decode_partner
+from polaris_relay.testbed.simulation.camera import Submission
+from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope
+from tests.publication.recording import RecordingCluster
+from tests.simulation.test_sealing import (
+    FILE_SIZES,
+    RELAY,
+    REPLICAS,
+    create_cluster,
+    create_rival,
+    get_status,
+    list_files,
+    list_manifests,
+    upload_once,
+    wait_for_manifest,
+    wait_until_saved,
+)
+
+NAMES = sorted(FILE_SIZES)
+
+
+def create_subset(submission, names, **options):
+    """Return the submission of a client with another journal, which has only the files `names`."""
+    return Submission(submission.key, {name: submission.files[name] for name in names}, **options)
+
+
+def create_host(cluster, submission, readout_offset_s, **fields):
+    """Return the submission of a readout host that builds its own declaration of all files."""
+    exposure = Exposure(cluster.ledgers[SUMMIT].get_wall_time() + readout_offset_s)
+    declaration = Declaration(submission.key, exposure, [DeclaredFile(name) for name in NAMES])
+    return Submission(submission.key, submission.files, declaration=replace(declaration, **fields))
+
+
+def erase_summit_ledger(cluster):
+    cluster.lose_disk(SUMMIT)
+    cluster.scheduler.advance_clock(6.0)
+
+
+@pytest.mark.parametrize("delay_s", [0.0, 300.0], ids=["open", "sealed and closed"])
+def test_missing_files_complete_the_image_after_the_ledger_has_lost_its_disk(delay_s):
+    cluster = create_cluster(seal_timeout_s=100.0)
+    submission = upload_once(cluster, stalled=NAMES[2:])
+    cluster.scheduler.advance_clock(delay_s)
+    erase_summit_ledger(cluster)
+    upload_once(cluster, create_subset(submission, NAMES[2:3]))
+    cluster.scheduler.advance_clock(5.0)
+    status = get_status(cluster, submission)
+    assert (status.milestones, status.missing_files) == ([], NAMES[3:])
+    upload_once(cluster, create_subset(submission, NAMES[3:]))
+    wait_until_saved(cluster, submission)
+    assert list_files(*list_manifests(cluster, submission)) == sorted(submission.files.values())
+    cluster.scheduler.advance_clock(1.0)
+    assert not cluster.relays[RELAY].disk.declarations
+
+
+def test_emptied_ledger_seals_the_stored_files_with_no_client_left():
+    cluster = create_cluster(seal_timeout_s=20.0)
+    submission = upload_once(cluster, stalled=NAMES[2:])
+    erase_summit_ledger(cluster)
+    manifest = wait_for_manifest(cluster, submission)
+    assert (list(manifest.missing_files), manifest.partner) == (NAMES[2:], decode_partner(submission.token))
+
+
+@pytest.mark.parametrize("has_fingerprints", [False, True])
+@pytest.mark.parametrize("delay_s", [0.0, 300.0], ids=["open", "sealed and closed"])
+def test_another_camera_cannot_supply_the_missing_files(delay_s, has_fingerprints):
+    cluster = create_cluster(seal_timeout_s=100.0)
+    submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    submission.has_fingerprints = has_fingerprints
+    upload_once(cluster, submission, stalled=NAMES[2:])
+    cluster.scheduler.advance_clock(delay_s)
+    with pytest.raises(ConflictError, match="another camera or exposure"):
+        upload_once(cluster, create_subset(create_rival(submission), NAMES[2:]))
+    upload_once(cluster, submission)
+    wait_until_saved(cluster, submission)
+    assert list_files(*list_manifests(cluster, submission)) == sorted(submission.files.values())
+
+
+def test_resubmission_supplies_missing_files_only_if_no_fingerprint_differs():
+    cluster = create_cluster()
+    described = upload_once(cluster, stalled=NAMES[2:])
+    with pytest.raises(ConflictError):
+        upload_once(cluster, create_subset(create_rival(described), NAMES[2:], is_first=False))
+    undescribed = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    undescribed.has_fingerprints = False
+    upload_once(cluster, undescribed, stalled=NAMES[2:])
+    upload_once(cluster, create_subset(undescribed, NAMES[2:], is_first=False))
+    assert wait_for_manifest(cluster, undescribed, timeout_s=1.0).missing_files == ()
+
+
+def test_subsets_that_are_uploaded_at_the_same_time_complete_one_manifest():
+    cluster = create_cluster()
+    submission = upload_once(cluster, stalled=NAMES[2:])
+    for name in NAMES[2:]:
+        cluster.camera.submit_once(create_subset(submission, [name]))
+    assert wait_for_manifest(cluster, submission, timeout_s=1.0).missing_files == ()
+
+
+@pytest.mark.parametrize("identity", ["camera_id", "fingerprints"])
+def test_hosts_with_different_readout_times_share_a_submission_at_any_replica(identity):
+    cluster = create_cluster(3)
+    submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    files = [DeclaredFile(name, fingerprint=file.digest) for name, file in submission.files.items()]
+    fields = {"camera_id": "camera"} if identity == "camera_id" else {"files": files}
+    for index in (0, 1):
+        host = create_host(cluster, submission, index * 0.001, **fields)
+        host.stalled_names = set(NAMES[index::2])
+        cluster.camera.submit_once(host, cluster.ledgers[REPLICAS[index]])
+    assert wait_for_manifest(cluster, submission, timeout_s=2.0).missing_files == ()
+
+
+def test_anonymous_host_with_another_readout_time_gets_a_conflict():
+    cluster = create_cluster()
+    submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    upload_once(cluster, create_host(cluster, submission, 0), stalled=NAMES[2:])
+    with pytest.raises(ConflictError, match="use the declaration"):
+        upload_once(cluster, create_host(cluster, submission, 0.001), stalled=NAMES[:2])
+
+
+def test_other_exposure_at_an_empty_summit_is_named_and_does_not_join_the_image():
+    cluster = RecordingCluster(Scope.SYSTEM, seal_timeout_s=5.0)
+    submission = upload_once(cluster, stalled=NAMES[2:])
+    cluster.wait_until(lambda: submission.key.object_id in cluster.checker.published, "the batch")
+    cluster.cut_links("summit-base", "public-internet")
+    for process in cluster.list_site_processes("summit"):
+        process.replace_disk(None)
+        process.start_process()
+    cluster.scheduler.advance_clock(25.0)
+    upload_once(cluster, create_subset(create_rival(submission), NAMES[2:]))
+    cluster.cut_links()
+    cluster.scheduler.advance_clock(30.0)
+    status = get_status(cluster, submission, MAIN)
+    assert (status.missing_files, status.rival_files, status.supplement_ids) == (NAMES[2:], NAMES[2:], [])
+
+
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_image_is_partial_until_it_has_the_declared_number_of_files(is_abandoned):
+    cluster = create_cluster()
+    submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    files = [DeclaredFile(name) for name in NAMES[:2]]
+    upload_once(cluster, create_host(cluster, submission, 0, files=files, file_count=4))
+    cluster.wait_until(lambda: submission.key.object_id in cluster.checker.published, "the batch", 5.0)
+    upload_once(cluster, create_subset(submission, NAMES[2:3], adds_files=True))
+    cluster.scheduler.advance_clock(5.0)
+    for ledger in (SUMMIT, MAIN):
+        status = get_status(cluster, submission, ledger)
+        assert (status.milestones, status.missing_files) == ([], ["unnamed/4"])
+    if is_abandoned:
+        ingest = cluster.ledgers[SUMMIT].machine.ingest
+        ingest.abandon_files(submission.key, Abandonment(), cluster.scheduler.now)
+    else:
+        upload_once(cluster, create_subset(submission, NAMES[3:], adds_files=True))
+    wait_until_saved(cluster, submission)
+    assert get_status(cluster, submission).summary.partial == is_abandoned
