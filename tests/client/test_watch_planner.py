@@ -134,6 +134,7 @@ def test_image_with_most_files_goes_before_its_deadline_and_the_last_file_joins_
     assert [file.name for file in first.files] == [f"{name}.fits" for name in expected_names]
     assert [file.detector for file in first.files[2:]] == ["C"] * bool(reference_names)
     assert (first.adds_files, second.adds_files) == (False, True)
+    assert (first.file_count or len(first.files), second.file_count) == (3, None)
     assert not watch.archive_only_ids
 
 

@@ -346,7 +346,7 @@ class ImagePlanner:
             for declared, file in zip(declaration.files, files, strict=True)
             if file.is_final
         ]
-        declared_files = declaration.files
+        declared_files, file_count = declaration.files, None
         has_complete_image = any(file.state is FileState.COMPLETE for file in exposure.images)
         if is_version:
             declared_files = [msgspec.structs.replace(file, is_image=False) for file in declared_files]
@@ -359,6 +359,7 @@ class ImagePlanner:
                 ]
                 declared_files = declared_files + absent
             self._recent_file_counts.append(len(names))
+            file_count = self._options.file_count if self._options.file_count > len(declared_files) else None
         submission_id = secrets.token_hex(16)
         declaration = msgspec.structs.replace(
             declaration,
@@ -366,5 +367,6 @@ class ImagePlanner:
             camera_id=submission_id,
             is_single_host=True,
             adds_files=adds_files,
+            file_count=file_count,
         )
         return PendingImage(submission_id, declaration, pending_files)

@@ -39,6 +39,10 @@ def validate_declaration(state: SiteState, declaration: Declaration) -> None:
         raise InvalidInputError(
             f"invalid image ID {key.object_id!r}: the suffix +suppN is reserved for supplementary images"
         )
+    if key.kind is ObjectKind.REFERENCE and (declaration.adds_files or declaration.file_count):
+        raise InvalidInputError(
+            f"{key} must declare all of its files: adds_files and file_count are for images"
+        )
     if key.kind is ObjectKind.REFERENCE and is_retired(state, key.object_id):
         raise ConflictError(f"reference {key.object_id} is retired: add the files under a new reference ID")
 
