@@ -14,7 +14,7 @@ import pytest
 from playwright.async_api import async_playwright
 
 from polaris_relay.gateway import browser_access
-from polaris_relay.model.tokens import TOKEN_AUDIENCE, issue_token, read_public_key, verify_claims
+from polaris_relay.model.tokens import TOKEN_AUDIENCE, issue_token, read_public_keys, verify_claims
 from tests.gateway.session import TIMEOUT_S, EventReader
 from tests.polling import wait_until
 
@@ -59,7 +59,7 @@ async def test_multiline_stream_passes_a_line_reader_and_holds_the_same_batch(ga
 async def test_ticket_opens_only_streams_and_only_until_it_expires(gateway, monkeypatch):
     config = gateway.harness.config
     issuer = browser_access.TicketIssuer(config, gateway.name)
-    claims = verify_claims(gateway.token, read_public_key(config), TOKEN_AUDIENCE)
+    claims = verify_claims(gateway.token, read_public_keys(config), TOKEN_AUDIENCE)
     ticket = issuer.issue_ticket(claims).ticket
     assert await get_stream_status(gateway, ticket=ticket) == 200
     assert await get_stream_status(gateway, "/v1/images", ticket=ticket) == 401
@@ -67,7 +67,7 @@ async def test_ticket_opens_only_streams_and_only_until_it_expires(gateway, monk
     assert await get_stream_status(gateway, ticket=ticket[:-4] + "AAAA") == 401
     assert await get_stream_status(gateway, ticket=gateway.token) == 401
     expired_token = issue_token(config, "expired", lifetime_s=-1)
-    expired_claims = verify_claims(expired_token, read_public_key(config), TOKEN_AUDIENCE)
+    expired_claims = verify_claims(expired_token, read_public_keys(config), TOKEN_AUDIENCE)
     assert await get_stream_status(gateway, ticket=issuer.issue_ticket(expired_claims).ticket) == 401
     issue_time = time.time() - browser_access.TICKET_LIFETIME_S - 1
     monkeypatch.setattr(browser_access, "time", types.SimpleNamespace(time=lambda: issue_time))

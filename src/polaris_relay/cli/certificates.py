@@ -1,17 +1,16 @@
 """`polaris certificates`: lists and rotates the cluster's certificates."""
 
-from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import print_json, print_table
+from polaris_relay.cli.token import publish_revocation, update_bundles
 from polaris_relay.deployment import certificates
 from polaris_relay.deployment.bundles import write_bundles
-from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.config_file import load_config
-from polaris_relay.model.credentials import CA_NAME
+from polaris_relay.model.credentials import CA_NAME, READER_PREFIX
 
 app = create_app("List, issue and rotate certificates. A node loads its certificate when it starts.")
 
@@ -44,8 +43,8 @@ def renew_certificates(
     config = load_config(config_path)
     certificates.issue_certificates(config, names or certificates.list_holder_names(config))
     if not names:
-        certificates.issue_operator_token(config)
-    _update_bundles(config, config_path, f"Renewed {', '.join(names or ['every certificate'])}.")
+        certificates.issue_bundled_tokens(config)
+    update_bundles(config, config_path, f"Renewed {', '.join(names or ['every certificate'])}.")
 
 
 @app.command("add-ca")
@@ -53,9 +52,7 @@ def add_authority(config_path: ConfigOption) -> None:
     """Start rotating the authority: trust a new one beside the old. Continue with renew, then retire-ca."""
     config = load_config(config_path)
     certificates.add_authority(config)
-    _update_bundles(
-        config, config_path, "Added an authority. Give subscribers the new ca.pem before `renew`."
-    )
+    update_bundles(config, config_path, "Added an authority. Give subscribers the new ca.pem before `renew`.")
 
 
 @app.command("retire-ca")
@@ -63,11 +60,27 @@ def retire_authorities(config_path: ConfigOption) -> None:
     """Finish rotating the authority: stop trusting every certificate that an earlier one signed."""
     config = load_config(config_path)
     certificates.retire_authorities(config)
-    _update_bundles(config, config_path, "Only the newest authority is trusted.")
+    update_bundles(config, config_path, "Only the newest authority is trusted.")
 
 
-def _update_bundles(config: ClusterConfig, config_path: Path, message: str) -> None:
+@app.command("add-reader")
+def add_reader(
+    name: Annotated[str, typer.Argument(help="Who the reader is.")], config_path: ConfigOption
+) -> None:
+    """Write a bundle with which one person downloads images and subscribes. It is valid at once."""
+    config = load_config(config_path)
+    certificates.add_reader(config, name)
     write_bundles(config, config_path.parent)
-    typer.echo(
-        f"{message}\nNext: install the bundles in {config_path.parent}/ and restart one node at a time."
-    )
+    typer.echo(f"Give {config_path.parent / 'clients' / READER_PREFIX / name}/ to the reader.")
+
+
+@app.command("revoke-reader")
+def revoke_reader(
+    name: Annotated[str, typer.Argument(help="A reader, or `reader` for the shared certificate.")],
+    config_path: ConfigOption,
+) -> None:
+    """Refuse a reader's certificate and token from now on. No node needs a restart."""
+    config = load_config(config_path)
+    revocation = certificates.revoke_reader(config, name)
+    write_bundles(config, config_path.parent)
+    publish_revocation(config, revocation)

@@ -44,10 +44,10 @@ def resolve_gateway_access(
 ) -> "GatewayAccess":
     """Combine the options. Explicit values take precedence over those from `config_path`."""
     # Deferred, because aiohttp and numpy would delay `--help` and the download of an image.
-    from polaris_relay.client.subscriber import GatewayAccess, get_gateway_access, read_line_file
+    from polaris_relay.client.subscriber import GatewayAccess, get_gateway_access, read_token_file
 
     if token_file is not None:
-        token = read_line_file(token_file, "token file")
+        token = read_token_file(token_file)
     if config_path is not None:
         defaults = get_gateway_access(load_config(config_path), token)
         return GatewayAccess(urls or defaults.urls, defaults.token, ca_certificate or defaults.ca_certificate)

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -9,6 +10,8 @@ import typer
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import print_json, print_table
 from polaris_relay.client.connections import ConnectionPool, Request
+from polaris_relay.deployment import token_keys
+from polaris_relay.deployment.bundles import write_bundles
 from polaris_relay.model import tokens
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.config_file import load_config
@@ -16,7 +19,7 @@ from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.stream import REVOCATIONS_PATH
 from polaris_relay.model.times import format_time
 
-app = create_app("Issue, list and revoke subscriber tokens.")
+app = create_app("Issue, list and revoke subscriber tokens, and rotate the key that signs them.")
 
 
 @app.command("issue")
@@ -50,10 +53,13 @@ def list_tokens(config_path: ConfigOption, as_json: JsonOption = False) -> None:
     """List the tokens that were issued with this credentials directory."""
     config = load_config(config_path)
     revoked_ids = tokens.read_revocations(config).keys()
+    outdated_ids = tokens.list_outdated_ids(config)
     columns = ["token_id", "subject", "state", "expiry_time", "max_streams", "requests_per_s", "is_broker"]
     rows = []
     for claims in sorted(tokens.list_tokens(config), key=lambda claims: claims.subject):
         state = "valid" if claims.expiry_time > time.time() else "expired"
+        if state == "valid" and claims.token_id in outdated_ids:
+            state = "old key"
         if claims.token_id in revoked_ids:
             state = "revoked"
         limits = claims.max_streams, claims.requests_per_s, claims.is_broker
@@ -70,10 +76,43 @@ def revoke_token(
 ) -> None:
     """End a token's streams and refuse it from now on. Unreachable gateways learn this from their peers."""
     config = load_config(config_path)
-    results = asyncio.run(send_revocation(config, tokens.revoke_token(config, token_id)))
+    publish_revocation(config, tokens.revoke_token(config, token_id))
+
+
+@app.command("add-key")
+def add_key(config_path: ConfigOption) -> None:
+    """Start rotating the signing key: trust a new one too. Continue with use-key and retire-key."""
+    token_keys.add_key(config := load_config(config_path))
+    update_bundles(config, config_path, "Added a key. It signs nothing until `use-key`.")
+
+
+@app.command("use-key")
+def use_key(config_path: ConfigOption) -> None:
+    """Sign with the added key. Then issue a new token to each subscriber that `list` shows as "old key"."""
+    token_keys.use_key(config := load_config(config_path))
+    write_bundles(config, config_path.parent)
+    typer.echo("New tokens have the new key. Replace the subscribers' tokens and the clients' bundles.")
+
+
+@app.command("retire-key")
+def retire_keys(config_path: ConfigOption) -> None:
+    """Finish rotating the signing key: refuse every token that an earlier key has signed."""
+    token_keys.retire_keys(config := load_config(config_path))
+    update_bundles(config, config_path, "Only the signing key is trusted.")
+
+
+def update_bundles(config: ClusterConfig, config_path: Path, message: str) -> None:
+    write_bundles(config, config_path.parent)
+    typer.echo(
+        f"{message}\nNext: install the bundles in {config_path.parent}/ and restart one node at a time."
+    )
+
+
+def publish_revocation(config: ClusterConfig, revocation: str) -> None:
+    results = asyncio.run(send_revocation(config, revocation))
     print_table(["GATEWAY", "RESULT"], [(name, error or "revoked") for name, error in results.items()])
     if all(results.values()):
-        raise RetryableError(f"no gateway has accepted the revocation of token {token_id}; run this again")
+        raise RetryableError("no gateway has accepted the revocation; run this again")
 
 
 async def send_revocation(config: ClusterConfig, revocation: str) -> dict[str, BaseException | None]:

@@ -86,6 +86,17 @@ def parse_header_value(text: str, parameter: str) -> str:
     return value
 
 
+class FileToken(str):
+    """A token that was read from `path`. Each request reads the file again, so it can be replaced."""
+
+    path: Path
+
+    def read_current(self) -> str:
+        with contextlib.suppress(OSError, InvalidInputError):  # The file is being replaced.
+            return parse_header_value(self.path.read_text("utf-8-sig", "replace"), "token")
+        return self
+
+
 class GatewayPool:
     """The known gateways and the connections to them. The first of `urls` is preferred."""
 
@@ -106,6 +117,7 @@ class GatewayPool:
             "Authorization": f"Bearer {parse_header_value(token, 'token')}",
             SCHEMA_VERSION_HEADER: str(STREAM_VERSION),
         }
+        self._token = token
         self._contexts = (
             ca_certificate if isinstance(ca_certificate, TlsContexts) else TlsContexts(ca_certificate)
         )
@@ -327,6 +339,8 @@ class GatewayPool:
         if self._session is None:
             connector = aiohttp.TCPConnector(keepalive_timeout=_KEEPALIVE_TIMEOUT_S)
             self._session = aiohttp.ClientSession(connector=connector)
+        if isinstance(self._token, FileToken):
+            self._headers["Authorization"] = f"Bearer {self._token.read_current()}"
         target, peer = URL(url + path, encoded=True).with_query(query), self._tls_peers[url]
         send_request = partial(
             self._session.request,

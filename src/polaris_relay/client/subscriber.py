@@ -20,7 +20,7 @@ from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.blocking import AsyncClient, BlockingClient, create_blocking_method
 from polaris_relay.client.event_stream import EventStream
 from polaris_relay.client.gateway_clock import GatewayClock
-from polaris_relay.client.gateways import GatewayPool, parse_header_value
+from polaris_relay.client.gateways import FileToken, GatewayPool, parse_header_value
 from polaris_relay.client.sky_selections import resolve_selection
 from polaris_relay.model import stream
 from polaris_relay.model.alerts import Packet, parse_alert_id
@@ -78,11 +78,18 @@ def read_line_file(path: Path, description: str) -> str:
         raise InvalidInputError(f"cannot read {description} {path}: {error.strerror}") from error
 
 
+def read_token_file(path: Path) -> FileToken:
+    """Return a token with which a subscriber follows later changes of the file at `path`."""
+    token = FileToken(read_line_file(path, "token file"))
+    token.path = path.absolute()
+    return token
+
+
 def get_gateway_access(config: ClusterConfig, token: str | None = None) -> GatewayAccess:
     """Return every gateway, the primary site's first. `token` defaults to the file subscriber.token."""
     gateways = [node for node in config.nodes.values() if node.role is NodeRole.GATEWAY]
     gateways.sort(key=lambda node: config.sites[node.site].role is not SiteRole.PRIMARY)
-    token = token or read_line_file(get_credential_path(config, SUBSCRIBER_TOKEN_FILE), "token file")
+    token = token or read_token_file(get_credential_path(config, SUBSCRIBER_TOKEN_FILE))
     return GatewayAccess([node.url for node in gateways], token, get_ca_path(config))
 
 

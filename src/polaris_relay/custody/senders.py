@@ -63,7 +63,7 @@ PERMITTED_SENDERS: dict[type[Message], Sender] = {
     gateway.CutoutRequest: Sender.GATEWAY,
     gateway.CutoutReply: Sender.RELAY,
     gateway.RevocationQuery: Sender.GATEWAY,
-    gateway.RevocationUpdate: Sender.LEDGER | Sender.GATEWAY,
+    gateway.RevocationUpdate: Sender.LEDGER | Sender.GATEWAY | Sender.RELAY,
 }
 """Only ledgers may send a message that is not listed."""
 

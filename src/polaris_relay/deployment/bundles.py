@@ -8,12 +8,14 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from polaris_relay.deployment.certificates import list_reader_names
 from polaris_relay.deployment.prometheus import RULES_FILE_NAME, format_scrape_config, read_alert_rules
 from polaris_relay.deployment.systemd import format_unit
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.config_file import write_config
 from polaris_relay.model.credentials import SUBSCRIBER_TOKEN_FILE, TOKEN_PUBLIC_KEY_FILE, get_credential_path
 from polaris_relay.model.durable import write_private_file
+from polaris_relay.model.tokens import get_trusted_keys_name, read_revocations
 
 CONFIG_FILE_NAME = "polaris.toml"
 
@@ -26,7 +28,7 @@ def group_nodes_by_host(config: ClusterConfig) -> dict[str, list[str]]:
 
 
 def write_bundles(config: ClusterConfig, output_directory: Path) -> None:
-    """Write hosts/HOST and clients/{admin,ingest,monitor,reader} under `output_directory`."""
+    """Write hosts/HOST and clients/{admin,ingest,monitor,reader,readers/NAME} under `output_directory`."""
     # A node may have moved or been removed since the last run. Only generated copies match these patterns.
     for pattern in ("credentials/*.key", "credentials/*.pem", "systemd/polaris-*.service"):
         for path in output_directory.glob(f"hosts/*/{pattern}"):
@@ -37,14 +39,27 @@ def write_bundles(config: ClusterConfig, output_directory: Path) -> None:
     _write_bundle(config, output_directory / "clients/admin", ["admin"], SUBSCRIBER_TOKEN_FILE)
     _write_bundle(config, output_directory / "clients/ingest", ["ingest"])
     _write_bundle(config, output_directory / "clients/reader", ["reader"])
+    for name in list_reader_names(config):
+        _write_reader_bundle(config, output_directory / "clients" / name, name)
     _write_monitor_bundle(config, output_directory / "clients/monitor")
 
 
 def _write_host_bundle(config: ClusterConfig, directory: Path, node_names: list[str]) -> None:
     _write_bundle(config, directory, node_names)
+    # A node then refuses a revoked reader from its start, also with an empty disk or after a key rotation.
+    for token_id, revocation in read_revocations(config).items():
+        (directory / "credentials/tokens").mkdir(exist_ok=True)
+        write_private_file(directory / f"credentials/tokens/{token_id}.revoked", revocation.encode())
     (directory / "systemd").mkdir(exist_ok=True)
     for name in node_names:
         (directory / "systemd" / f"polaris-{name}.service").write_text(format_unit(config, name))
+
+
+def _write_reader_bundle(config: ClusterConfig, directory: Path, name: str) -> None:
+    _write_bundle(config, directory, [])
+    for suffix, file_name in (("pem", "reader.pem"), ("key", "reader.key"), ("token", SUBSCRIBER_TOKEN_FILE)):
+        content = get_credential_path(config, f"{name}.{suffix}").read_bytes()
+        write_private_file(directory / "credentials" / file_name, content)
 
 
 def _write_monitor_bundle(config: ClusterConfig, directory: Path) -> None:
@@ -57,7 +72,13 @@ def _write_bundle(config: ClusterConfig, directory: Path, holder_names: list[str
     credentials_directory = directory / "credentials"
     credentials_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     holder_files = [f"{name}.{suffix}" for name in holder_names for suffix in ("pem", "key")]
-    for file_name in ("ca.pem", TOKEN_PUBLIC_KEY_FILE, *holder_files, *other_files):
+    for file_name in (
+        "ca.pem",
+        TOKEN_PUBLIC_KEY_FILE,
+        get_trusted_keys_name(config),
+        *holder_files,
+        *other_files,
+    ):
         write_private_file(
             credentials_directory / file_name, get_credential_path(config, file_name).read_bytes()
         )

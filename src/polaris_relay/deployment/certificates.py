@@ -21,6 +21,7 @@ from polaris_relay.model.config_file import LOOPBACK_HOSTS, get_link_address
 from polaris_relay.model.credentials import (
     CA_NAME,
     CLIENT_NAMES,
+    READER_PREFIX,
     SUBSCRIBER_TOKEN_FILE,
     TOKEN_PRIVATE_KEY_FILE,
     TOKEN_PUBLIC_KEY_FILE,
@@ -32,11 +33,14 @@ from polaris_relay.model.credentials import (
     get_key_path,
 )
 from polaris_relay.model.durable import write_atomically, write_private_file
-from polaris_relay.model.errors import ConfigError, ConflictError, InvalidInputError
-from polaris_relay.model.tokens import issue_token
+from polaris_relay.model.errors import ConfigError, ConflictError, InvalidInputError, NotFoundError
+from polaris_relay.model.identifiers import validate_identifier
+from polaris_relay.model.tokens import compute_holder_id, issue_token, read_revocations, revoke_token
 from polaris_relay.model.toml_tables import suggest_choice
 
 _PEM = serialization.Encoding.PEM
+_MAX_COMMON_NAME_LENGTH = 64
+"""RFC 5280, appendix A."""
 
 
 def create_credentials(config: ClusterConfig) -> None:
@@ -45,7 +49,10 @@ def create_credentials(config: ClusterConfig) -> None:
     if not get_ca_path(config).exists():
         _write_authority(config, create_authority(), [])
     if not get_credential_path(config, TOKEN_PUBLIC_KEY_FILE).exists():
-        _create_token_keys(config)
+        write_private_file(
+            get_credential_path(config, TOKEN_PUBLIC_KEY_FILE),
+            create_token_key(config, TOKEN_PRIVATE_KEY_FILE),
+        )
     issue_certificates(config, list_outdated_names(config))
     if not get_credential_path(config, SUBSCRIBER_TOKEN_FILE).exists():
         issue_operator_token(config)
@@ -58,7 +65,50 @@ def issue_operator_token(config: ClusterConfig) -> None:
 
 
 def list_holder_names(config: ClusterConfig) -> list[str]:
-    return [*config.nodes, *CLIENT_NAMES]
+    return [*config.nodes, *CLIENT_NAMES, *list_reader_names(config)]
+
+
+def list_reader_names(config: ClusterConfig) -> list[str]:
+    """Return the holder name of each named reader who is not revoked."""
+    paths = sorted(get_credential_path(config, READER_PREFIX).glob("*.pem"))
+    names, revoked_ids = (READER_PREFIX + path.stem for path in paths), read_revocations(config)
+    return [name for name in names if compute_holder_id(name) not in revoked_ids]
+
+
+def add_reader(config: ClusterConfig, reader_name: str) -> None:
+    validate_identifier(reader_name, "reader name")
+    name = READER_PREFIX + reader_name
+    if len(name) > _MAX_COMMON_NAME_LENGTH or reader_name == CredentialRole.READER:
+        limit = _MAX_COMMON_NAME_LENGTH - len(READER_PREFIX)
+        raise InvalidInputError(
+            f"invalid reader name {reader_name!r}: expected up to {limit} characters, other than 'reader'"
+        )
+    if get_certificate_path(config, name).exists():
+        raise ConflictError(f"reader {reader_name!r} exists or has been revoked: choose another name")
+    read_authority(config)
+    get_credential_path(config, READER_PREFIX).mkdir(mode=0o700, exist_ok=True)
+    issue_reader_token(config, name)
+    _issue_certificate(config, Identity(name, CredentialRole.READER))
+
+
+def issue_reader_token(config: ClusterConfig, name: str) -> None:
+    token = issue_token(config, name, token_id=compute_holder_id(name))
+    write_private_file(get_credential_path(config, f"{name}.token"), token.encode())
+
+
+def revoke_reader(config: ClusterConfig, reader_name: str) -> str:
+    """Return the signed revocation of a named reader, or of the shared certificate "reader"."""
+    if reader_name == CredentialRole.READER:
+        issue_token(config, name := reader_name, token_id=compute_holder_id(reader_name))
+    elif not get_certificate_path(config, name := READER_PREFIX + reader_name).exists():
+        raise NotFoundError(f"unknown reader {reader_name[:80]!r}: see `polaris certificates list`")
+    return revoke_token(config, compute_holder_id(name))
+
+
+def issue_bundled_tokens(config: ClusterConfig) -> None:
+    issue_operator_token(config)
+    for name in list_reader_names(config):
+        issue_reader_token(config, name)
 
 
 def list_installed_names(config: ClusterConfig) -> list[str]:
@@ -85,10 +135,14 @@ def is_certificate_current(config: ClusterConfig, name: str) -> bool:
 def issue_certificates(config: ClusterConfig, names: Iterable[str]) -> None:
     """Give each holder in `names` a new key and a certificate from the signing authority."""
     for identity in [_get_identity(config, name) for name in names]:
-        hosts, generation = _list_hosts(config, identity.name), _get_generation(config, identity.name)
-        issued = create_certificate(read_authority(config), identity, hosts, generation)
-        _write_private_key(get_key_path(config, identity.name), issued.private_key)
-        _write_certificates(get_certificate_path(config, identity.name), [issued.certificate])
+        _issue_certificate(config, identity)
+
+
+def _issue_certificate(config: ClusterConfig, identity: Identity) -> None:
+    hosts, generation = _list_hosts(config, identity.name), _get_generation(config, identity.name)
+    issued = create_certificate(read_authority(config), identity, hosts, generation)
+    _write_private_key(get_key_path(config, identity.name), issued.private_key)
+    _write_certificates(get_certificate_path(config, identity.name), [issued.certificate])
 
 
 def add_authority(config: ClusterConfig) -> None:
@@ -127,6 +181,8 @@ def _get_identity(config: ClusterConfig, name: str) -> Identity:
     if name not in list_holder_names(config):
         suggestion = suggest_choice(name, list_holder_names(config))
         raise InvalidInputError(f"unknown certificate holder {name!r}; {suggestion}")
+    if name.startswith(READER_PREFIX):
+        return Identity(name, CredentialRole.READER)
     return Identity(name, CredentialRole(config.nodes[name].role if name in config.nodes else name))
 
 
@@ -164,11 +220,17 @@ def _write_authority(config: ClusterConfig, authority: CertifiedKey, trusted: li
     _write_private_key(get_key_path(config, CA_NAME), authority.private_key)
 
 
-def _create_token_keys(config: ClusterConfig) -> None:
-    private_key = ed25519.Ed25519PrivateKey.generate()
-    _write_private_key(get_credential_path(config, TOKEN_PRIVATE_KEY_FILE), private_key)
-    public_pem = private_key.public_key().public_bytes(_PEM, serialization.PublicFormat.SubjectPublicKeyInfo)
-    write_private_file(get_credential_path(config, TOKEN_PUBLIC_KEY_FILE), public_pem)
+def create_token_key(config: ClusterConfig, file_name: str) -> bytes:
+    """Write a new private key to `file_name`, and return its public key."""
+    _write_private_key(get_credential_path(config, file_name), ed25519.Ed25519PrivateKey.generate())
+    return derive_public_key(config, file_name)
+
+
+def derive_public_key(config: ClusterConfig, file_name: str) -> bytes:
+    private_key = serialization.load_pem_private_key(
+        get_credential_path(config, file_name).read_bytes(), None
+    )
+    return private_key.public_key().public_bytes(_PEM, serialization.PublicFormat.SubjectPublicKeyInfo)
 
 
 def _write_certificates(path: Path, certificates: list[x509.Certificate]) -> None:

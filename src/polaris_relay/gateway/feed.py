@@ -25,7 +25,7 @@ from polaris_relay.model.errors import AuthenticationError
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.stream import Heartbeat
 from polaris_relay.model.times import format_time
-from polaris_relay.model.tokens import TOKEN_AUDIENCE, TokenClaims, read_public_key, verify_claims
+from polaris_relay.model.tokens import TOKEN_AUDIENCE, TokenClaims, read_public_keys, verify_claims
 from polaris_relay.runtime.rpc import RpcChannel
 
 BATCH_CACHE_BYTES = 80 * 1024**2
@@ -74,9 +74,9 @@ class WorkerState:
         self._gateway_urls = [node.url for node in others]
         self._standby_urls = [node.url for node in others if node.site != config.nodes[node_name].site]
         self.tickets = TicketIssuer(config, node_name)
-        self.public_key = read_public_key(config)
+        self.public_keys = read_public_keys(config)
         self._verify_token = lru_cache(maxsize=16_384)(
-            partial(verify_claims, public_key=self.public_key, audience=TOKEN_AUDIENCE)
+            partial(verify_claims, public_keys=self.public_keys, audience=TOKEN_AUDIENCE)
         )
         self._missed_update_count = 0
         self._delivery_delays_s = deque([0.0], maxlen=2)

@@ -1,4 +1,4 @@
-"""The grow-only set of revoked tokens, replicated among every gateway and ledger.
+"""The grow-only set of revoked tokens, replicated among all nodes. A reader's certificate has a token's ID.
 
 Invariants: only a revocation with a valid signature enters the set, and none ever leaves it. Gateways
 query their peers; after one exchange both sides hold the union. A wiped node therefore recovers the set
@@ -17,7 +17,7 @@ from polaris_relay.model.errors import AuthenticationError, CorruptDataError, Po
 from polaris_relay.model.gateway_messages import RevocationQuery, RevocationUpdate
 from polaris_relay.model.network import Envelope, Message, Priority
 from polaris_relay.model.records import decode_record, encode_record
-from polaris_relay.model.tokens import REVOCATION_AUDIENCE, read_public_key, read_revocations, verify_claims
+from polaris_relay.model.tokens import REVOCATION_AUDIENCE, read_public_keys, read_revocations, verify_claims
 
 logger = logging.getLogger(__name__)
 
@@ -27,17 +27,17 @@ class RevocationSet:
         self, config: ClusterConfig, node_name: str, send: Callable[[str, Message, Priority], None]
     ) -> None:
         self._send = send
-        self._public_key = read_public_key(config)
+        self._public_keys = read_public_keys(config)
         self._path = Path(config.nodes[node_name].data_directory, "revocations.record")
-        self._peers = [
-            name
-            for name, node in config.nodes.items()
-            if node.role is not NodeRole.RELAY and name != node_name
-        ]
+        self._peers = [name for name, node in config.nodes.items() if name != node_name]
         self._token_ids: dict[str, str] = {}
         """By signed revocation."""
         site = config.nodes[node_name].site
-        self._remote_peers = {name for name in self._peers if config.nodes[name].site != site}
+        self._remote_peers = {
+            name
+            for name in self._peers
+            if config.nodes[name].site != site and config.nodes[name].role is not NodeRole.RELAY
+        }
         self.has_remote_reply = False
         """Whether another site has answered. This site's other disks may have been lost with this one."""
         stored = self._read_file()
@@ -78,7 +78,7 @@ class RevocationSet:
 
     def _insert_revocation(self, revocation: str) -> None:
         self._token_ids[revocation] = verify_claims(
-            revocation, self._public_key, REVOCATION_AUDIENCE
+            revocation, self._public_keys, REVOCATION_AUDIENCE
         ).token_id
 
     def _merge_revocations(self, revocations: list[str]) -> None:

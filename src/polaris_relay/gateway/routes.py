@@ -296,6 +296,6 @@ async def _handle_upload(request: web.Request) -> web.Response:
 async def _handle_revocation(request: web.Request) -> web.Response:
     """The signature is the authorization. A bad one is refused here, at no cost to the main process."""
     feed, revocation = request.app[_FEED], (await request.read()).decode(errors="replace").strip()
-    verify_claims(revocation, feed.public_key, REVOCATION_AUDIENCE)
+    verify_claims(revocation, feed.public_keys, REVOCATION_AUDIENCE)
     await feed.backend.call_method(GatewayBackend.add_revocation, revocation)
     return web.Response(status=204)

@@ -19,6 +19,11 @@ from polaris_relay.model.errors import ConfigError, ProtocolError
 CA_NAME = "ca"
 TOKEN_PRIVATE_KEY_FILE = "token-signing.key"
 TOKEN_PUBLIC_KEY_FILE = "token-signing.pub"
+"""The first key of the cluster. It names the cluster's ingest journals, so a rotation leaves it in place."""
+TRUSTED_TOKEN_KEYS_FILE = "token-keys.pem"
+"""Exists after a rotation has begun, and then lists every key that tokens may be signed with."""
+READER_PREFIX = "readers/"
+"""Precedes the name of a reader who has a certificate of their own."""
 SUBSCRIBER_TOKEN_FILE = "subscriber.token"
 
 

@@ -1,4 +1,4 @@
-"""Messages that gateways exchange with relays (cutouts) and with ledgers and other gateways (revocations)."""
+"""Messages that gateways exchange with relays (cutouts) and with all nodes (revocations)."""
 
 from typing import Final
 
@@ -29,7 +29,7 @@ class CutoutReply(Message, frozen=True):
 
 
 class RevocationQuery(Message, frozen=True):
-    """Gateway to ledgers and gateways, periodically."""
+    """Gateway to every other node, periodically."""
 
     digest: bytes
     """Of the token IDs that the sender knows to be revoked."""

@@ -5,16 +5,24 @@ separates the two and carries the format version. The issuing host records each 
 credentials directory; a token itself is never stored.
 """
 
+import re
 import secrets
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
 import jwt
 import msgspec
+from blake3 import blake3
 
 from polaris_relay.model.config import ClusterConfig, PositiveInt
-from polaris_relay.model.credentials import TOKEN_PRIVATE_KEY_FILE, TOKEN_PUBLIC_KEY_FILE, get_credential_path
+from polaris_relay.model.credentials import (
+    TOKEN_PRIVATE_KEY_FILE,
+    TOKEN_PUBLIC_KEY_FILE,
+    TRUSTED_TOKEN_KEYS_FILE,
+    get_credential_path,
+)
 from polaris_relay.model.durable import write_atomically
 from polaris_relay.model.errors import (
     AuthenticationError,
@@ -45,16 +53,30 @@ class TokenClaims(
     """Whether the token may open the full-packet stream."""
 
 
-def _read_key(config: ClusterConfig, name: str) -> jwt.Key:
+def _read_keys(config: ClusterConfig, name: str) -> list[jwt.Key]:
     path = get_credential_path(config, name)
     try:
-        return jwt.Key.load(path.read_bytes(), _ALGORITHM)
+        return [jwt.Key.load(pem, _ALGORITHM) for pem in split_pem_blocks(path.read_bytes()) or [b""]]
     except (OSError, ValueError, jwt.InvalidKeyError) as error:
         raise ConfigError(f"cannot read the token key {path}: {error}") from error
 
 
-def read_public_key(config: ClusterConfig) -> jwt.Key:
-    return _read_key(config, TOKEN_PUBLIC_KEY_FILE)
+def split_pem_blocks(content: bytes) -> list[bytes]:
+    return [block + b"\n" for block in re.findall(rb"(?s)-----BEGIN .*?-----END [A-Z ]+-----", content)]
+
+
+def get_trusted_keys_name(config: ClusterConfig) -> str:
+    has_rotated = get_credential_path(config, TRUSTED_TOKEN_KEYS_FILE).exists()
+    return TRUSTED_TOKEN_KEYS_FILE if has_rotated else TOKEN_PUBLIC_KEY_FILE
+
+
+def read_public_keys(config: ClusterConfig) -> list[jwt.Key]:
+    return _read_keys(config, get_trusted_keys_name(config))
+
+
+def compute_holder_id(holder_name: str) -> str:
+    """Return the token ID whose revocation also revokes every certificate of `holder_name`."""
+    return blake3(holder_name.encode()).hexdigest(8)
 
 
 def _get_registry_directory(config: ClusterConfig) -> Path:
@@ -63,18 +85,20 @@ def _get_registry_directory(config: ClusterConfig) -> Path:
 
 def _sign_claims(config: ClusterConfig, claims: TokenClaims, audience: str) -> str:
     payload = msgspec.to_builtins(claims) | {"aud": audience}
-    return jwt.encode(payload, _read_key(config, TOKEN_PRIVATE_KEY_FILE), _ALGORITHM)
+    return jwt.encode(payload, _read_keys(config, TOKEN_PRIVATE_KEY_FILE)[0], _ALGORITHM)
 
 
-def verify_claims(signed_claims: str, public_key: jwt.Key, audience: str) -> TokenClaims:
+def verify_claims(signed_claims: str, public_keys: Sequence[jwt.Key], audience: str) -> TokenClaims:
     """Check the signature and `audience`. The caller checks `expiry_time`, also on open streams."""
-    try:
-        payload = jwt.decode(
-            signed_claims, public_key, [_ALGORITHM], {"verify_exp": False}, audience=audience
-        )
-        return msgspec.convert(payload, TokenClaims)
-    except (jwt.InvalidTokenError, msgspec.ValidationError, UnicodeError) as error:
-        raise AuthenticationError(f"invalid token: {error}") from error
+    for key in public_keys:
+        try:
+            payload = jwt.decode(signed_claims, key, [_ALGORITHM], {"verify_exp": False}, audience=audience)
+            return msgspec.convert(payload, TokenClaims)
+        except jwt.InvalidSignatureError:
+            continue
+        except (jwt.InvalidTokenError, msgspec.ValidationError, UnicodeError) as error:
+            raise AuthenticationError(f"invalid token: {error}") from error
+    raise AuthenticationError("invalid token: its signature is from another cluster's key, or a retired one")
 
 
 def issue_token(
@@ -85,10 +109,13 @@ def issue_token(
     max_streams: int = DEFAULT_MAX_STREAMS,
     requests_per_s: int = DEFAULT_REQUESTS_PER_S,
     is_broker: bool = False,
+    token_id: str | None = None,
 ) -> str:
     """Record a new token's claims and return the token."""
     expiry_time = int(time.time() + lifetime_s)
-    claims = TokenClaims(secrets.token_hex(8), subject, expiry_time, max_streams, requests_per_s, is_broker)
+    claims = TokenClaims(
+        token_id or secrets.token_hex(8), subject, expiry_time, max_streams, requests_per_s, is_broker
+    )
     record = msgspec.json.encode(claims)
     try:
         token = _sign_claims(config, msgspec.json.decode(record, type=TokenClaims), TOKEN_AUDIENCE)
@@ -97,12 +124,23 @@ def issue_token(
     directory = _get_registry_directory(config)
     directory.mkdir(mode=0o700, exist_ok=True)
     write_atomically(directory / f"{claims.token_id}.json", record)
+    (directory / f"{claims.token_id}.outdated").unlink(missing_ok=True)
     return token
 
 
 def list_tokens(config: ClusterConfig) -> list[TokenClaims]:
     paths = sorted(_get_registry_directory(config).glob("*.json"))
     return [msgspec.json.decode(path.read_bytes(), type=TokenClaims) for path in paths]
+
+
+def mark_tokens_outdated(config: ClusterConfig) -> None:
+    """Record that an earlier key than the signing one has signed every token so far."""
+    for claims in list_tokens(config):
+        write_atomically(_get_registry_directory(config) / f"{claims.token_id}.outdated", b"")
+
+
+def list_outdated_ids(config: ClusterConfig) -> set[str]:
+    return {path.stem for path in _get_registry_directory(config).glob("*.outdated")}
 
 
 def revoke_token(config: ClusterConfig, token_id: str) -> str:

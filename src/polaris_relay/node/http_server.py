@@ -9,6 +9,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from polaris_relay.gateway.revocations import RevocationSet
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.credentials import (
     CredentialRole,
@@ -19,6 +20,7 @@ from polaris_relay.model.credentials import (
 from polaris_relay.model.errors import InvalidInputError, ProtocolError
 from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.tokens import compute_holder_id
 from polaris_relay.runtime.http import create_error_middleware, serve_requests
 
 MAX_JSON_BODY_BYTES = 16 * 1024**2
@@ -87,6 +89,18 @@ def refuse_replaced_nodes(app: web.Application, get_generations: Callable[[], Ge
         return await handler(request)
 
     app.middlewares.append(check_generation)
+
+
+def refuse_revoked_readers(app: web.Application, revocations: RevocationSet) -> None:
+    @web.middleware
+    async def check_revocation(request: web.Request, handler: Handler) -> web.StreamResponse:
+        with contextlib.suppress(ProtocolError):  # `refuse_replaced_nodes` answers it.
+            name, role = get_peer_identity(request.get_extra_info("peercert"))
+            if role is CredentialRole.READER and compute_holder_id(name) in revocations.token_ids:
+                raise web.HTTPForbidden(text=f"the certificate has been revoked: {name=}")
+        return await handler(request)
+
+    app.middlewares.append(check_revocation)
 
 
 def serve_application(

@@ -20,7 +20,7 @@ from polaris_relay.model.membership_messages import AdmissionReply, AdmissionReq
 from polaris_relay.model.network import Envelope, NetworkView, Outgoing
 from polaris_relay.model.publication_messages import RecoveryReply
 from polaris_relay.node.admission import Admission
-from polaris_relay.node.http_server import create_application, serve_application
+from polaris_relay.node.http_server import create_application, refuse_revoked_readers, serve_application
 from polaris_relay.node.ledger_api import LedgerApi
 from polaris_relay.node.ledger_driver import LedgerDriver, LedgerStores, open_ledger_stores
 from polaris_relay.node.monitoring import add_monitoring_routes
@@ -40,7 +40,7 @@ class Ledger:
         self.mesh = Mesh(config, node_name, on_message=on_message, on_view=self._handle_view)
         self._site = config.nodes[node_name].site
         self._admission = Admission(config, node_name, self.mesh.generations, self.mesh.send)
-        self._revocations = RevocationSet(config, node_name, self.mesh.send)
+        self.revocations = RevocationSet(config, node_name, self.mesh.send)
         self._node_name = node_name
         self._telemetry: dict[str, RelayTelemetry] = {}
         self.is_summit = self._site == config.get_site(SiteRole.SOURCE)
@@ -100,7 +100,7 @@ class Ledger:
             return
         if not self._is_peer_permitted(envelope.source):
             return
-        self._revocations.handle_message(envelope)
+        self.revocations.handle_message(envelope)
         if isinstance(envelope.message, RelayTelemetry):
             self._telemetry[envelope.source] = envelope.message
         else:
@@ -128,6 +128,7 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     stores = await open_ledger_stores(Path(config.nodes[node_name].data_directory))
     ledger = Ledger(config, node_name, stores)
     app = create_application()
+    refuse_revoked_readers(app, ledger.revocations)
     app.add_routes(LedgerApi(ledger.driver, ledger.collect_status).list_routes())
     app.add_routes(ReferenceApi(ledger.driver).list_routes())
     add_monitoring_routes(

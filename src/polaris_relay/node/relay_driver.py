@@ -18,6 +18,7 @@ from polaris_relay.custody.relay.instructions import (
     VerifyFile,
 )
 from polaris_relay.custody.senders import filter_senders
+from polaris_relay.gateway.revocations import RevocationSet
 from polaris_relay.model.api import NodeStatus
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
@@ -78,6 +79,7 @@ class RelayDriver:
         self._cutouts = CutoutService(store, pool, self.mesh.send) if pool else None
         is_source = config.sites[config.nodes[node_name].site].role is SiteRole.SOURCE
         self.uploads = UploadService(config, node_name, store, self.mesh.send) if is_source else None
+        self.revocations = RevocationSet(config, node_name, self.mesh.send)
         self._has_output = asyncio.Event()
         self._defers_file_messages = False
         self._unfinished_lookups: dict[Hashable, set[FileKey]] = defaultdict(set)
@@ -146,6 +148,7 @@ class RelayDriver:
     def _handle_message(self, envelope: Envelope) -> None:
         self._core.handle_message(envelope, time.monotonic())
         self._has_output.set()
+        self.revocations.handle_message(envelope)
         if self.uploads is not None:
             self.uploads.handle_message(envelope)
         if self._cutouts is not None:

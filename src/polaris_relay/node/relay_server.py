@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from polaris_relay.model.config import ClusterConfig
-from polaris_relay.node.http_server import create_application, serve_application
+from polaris_relay.node.http_server import create_application, refuse_revoked_readers, serve_application
 from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.node.relay_api import RelayApi
 from polaris_relay.node.relay_driver import RelayDriver
@@ -24,6 +24,7 @@ async def serve_relay(
             stack.push_async_callback(driver.uploads.close)
         driver.start()
         app = create_application()
+        refuse_revoked_readers(app, driver.revocations)
         api = RelayApi(driver, store)
         stack.push_async_callback(api.close)
         app.add_routes(api.list_routes())

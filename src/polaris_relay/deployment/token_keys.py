@@ -1,0 +1,54 @@
+"""Rotates the key that signs subscriber tokens, in three steps that can each be repeated.
+
+Invariant: if the nodes are restarted after each step, every node trusts the signing key at all times.
+"""
+
+from polaris_relay.deployment import certificates
+from polaris_relay.model import tokens
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.credentials import (
+    TOKEN_PRIVATE_KEY_FILE,
+    TRUSTED_TOKEN_KEYS_FILE,
+    get_credential_path,
+)
+from polaris_relay.model.durable import write_private_file
+from polaris_relay.model.errors import ConflictError
+
+_NEXT_KEY_FILE = "token-signing-next.private"
+
+
+def add_key(config: ClusterConfig) -> None:
+    """Trust a new key beside the earlier ones. It signs nothing yet."""
+    certificates.read_authority(config)  # Raises ConfigError in a bundle.
+    if not get_credential_path(config, _NEXT_KEY_FILE).exists():
+        certificates.create_token_key(config, _NEXT_KEY_FILE)
+    trusted = tokens.split_pem_blocks(
+        get_credential_path(config, tokens.get_trusted_keys_name(config)).read_bytes()
+    )
+    _write_trusted_keys(config, [certificates.derive_public_key(config, _NEXT_KEY_FILE), *trusted])
+
+
+def use_key(config: ClusterConfig) -> None:
+    """Sign with the added key from now on, and sign the revocations and the bundles' tokens again."""
+    if (next_path := get_credential_path(config, _NEXT_KEY_FILE)).exists():
+        add_key(config)
+    else:
+        raise ConflictError("no key has been added: run `polaris token add-key` first")
+    write_private_file(get_credential_path(config, TOKEN_PRIVATE_KEY_FILE), next_path.read_bytes())
+    tokens.mark_tokens_outdated(config)
+    for token_id in tokens.read_revocations(config):
+        tokens.revoke_token(config, token_id)
+    certificates.issue_bundled_tokens(config)
+    next_path.unlink()
+
+
+def retire_keys(config: ClusterConfig) -> None:
+    """Trust only the signing key."""
+    certificates.read_authority(config)
+    if get_credential_path(config, _NEXT_KEY_FILE).exists():
+        raise ConflictError("the added key signs nothing yet: run `polaris token use-key` first")
+    _write_trusted_keys(config, [certificates.derive_public_key(config, TOKEN_PRIVATE_KEY_FILE)])
+
+
+def _write_trusted_keys(config: ClusterConfig, keys: list[bytes]) -> None:
+    write_private_file(get_credential_path(config, TRUSTED_TOKEN_KEYS_FILE), b"".join(dict.fromkeys(keys)))
