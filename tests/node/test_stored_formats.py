@@ -4,6 +4,15 @@ Each archive has the data directories of a local cluster of its release, which w
 three images and a restart of the summit. That release's stores then added a partial file and a register. It
 also has the camera's frames and journal, and the cursor of a subscriber after two images. Never write it
 again with later code.
+
+The archive of release 0.4.0 (b6d7635) has a retired reference, and these images of two files each:
+
+    whole           Complete.
+    supplemented    Its second file arrived after the batch, and has a supplementary image.
+    partial         Its second file is missing.
+    abandoned       Its second file is abandoned.
+    unpublished     Its second file was added at an empty summit, and that release never published its alerts.
+    open            Declared, with one file uploaded and no manifest.
 """
 
 import contextlib
@@ -18,9 +27,12 @@ import pytest
 
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.journal import IngestJournal
+from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.ledger.durable_sets import DurableSets
-from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.api import Milestone
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.catalog import SqliteCatalog
 from polaris_relay.storage.file_store import FileStore
@@ -32,6 +44,7 @@ from polaris_relay.storage.files.shares import confirm_share, get_manifest
 from polaris_relay.storage.register_store import FileRegisterStore
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
+from tests.references.survey import TIMEOUT_S, poll_until
 
 
 @pytest.fixture(params=["724a9bb", "12ba23a", "dfd21cb"])
@@ -115,3 +128,65 @@ async def test_shares_of_an_earlier_release_are_claimed_without_reading_a_file(
         held_count = sum(len(confirm_share(store, manifest, False, {}).held) for manifest in manifests)
         assert held_count == len([*directory.glob("images/*/*/*"), *directory.glob("references/*/*/*")]) > 0
         assert store.index.summary.claims.stored == store.index.summary.manifests
+
+
+@pytest.mark.parametrize("release", ["b6d7635"])
+async def test_every_kind_of_manifest_keeps_its_fields_and_its_batch(expected, tmp_path):
+    recorded = {
+        str(SequenceNumber(*m["sequence"])): m for items in expected["manifests"].values() for m in items
+    }
+
+    def check_manifest(manifest):
+        """Every field that the manifest's kind has is unchanged."""
+        fields, old_fields = json.loads(msgspec.json.encode(manifest)), recorded[str(manifest.sequence)]
+        for name in fields.keys() & {"entries", "parent_entries"}:
+            assert not any(any(entry[4:]) for entry in fields[name])  # Header names, which are new.
+            fields[name] = [entry[:4] for entry in fields[name]]
+        names = fields.keys() & old_fields.keys()
+        assert {name: fields[name] for name in names} == {name: old_fields[name] for name in names}
+        assert names >= {"entries", "exposure", "object_key"}
+        assert fields.get("is_supplement", False) == old_fields["is_supplement"]
+
+    with contextlib.closing(SqliteCatalog(tmp_path / "data" / "base-ledger")) as catalog:
+        manifests = list(map(catalog.get_manifest, DurableSets(catalog)["manifests"]))
+    async with await FileStore.open(tmp_path / "data" / "base-relay-0") as store:
+        manifests += [await store.get_manifest(sequence) for sequence in store.manifests]
+    assert len(manifests) == 2 * len(recorded)
+    for node_name in ("base-ledger", "main-gateway-0"):
+        with contextlib.closing(FileBatchStore(tmp_path / "data" / node_name)) as store:
+            batches = list(map(store.get_batch, store.sequences))
+        assert {batch.manifest.object_id: batch.digest for batch in batches} == expected["batch_digests"]
+        manifests += [batch.manifest for batch in batches]
+    for manifest in manifests:
+        check_manifest(manifest)
+
+
+@pytest.mark.parametrize("release", ["b6d7635"])
+async def test_cluster_completes_the_partial_images_of_release_0_4_0(expected, tmp_path):
+    late_path = tmp_path / "frames" / "science" / "E_D1.fits"
+    async with (
+        LocalCluster(tmp_path, ClusterOptions(profile="tiny")) as cluster,
+        AsyncIngestClient(cluster.config, tmp_path / "journal") as ingest,
+        AsyncOperatorClient(cluster.config) as operator,
+        AsyncSubscriber(*get_gateway_access(cluster.config)) as subscriber,
+    ):
+
+        async def list_detectors(image_id):
+            batch = await poll_until(lambda: subscriber.fetch_batch(image_id))
+            return [alert.detector for alert in batch.alerts]
+
+        abandoned = await ingest.get_object_status(ObjectKey(ObjectKind.IMAGE, "abandoned"))
+        assert (abandoned.abandoned_files, abandoned.missing_files) == ([late_path.name], [])
+        references = await operator.list_objects("base", ObjectKind.REFERENCE)
+        assert {item.object_key.object_id: item.retired for item in references} == {
+            "reference": False,
+            "retired": True,
+        }
+        for image_id in ("partial", "open"):
+            status = await ingest.ingest_image(late_path, image_id, wait=Milestone.SAVED, timeout_s=TIMEOUT_S)
+            assert not status.summary.partial
+        assert await list_detectors("open") == ["D0", "D1"]
+        for image_id in ("partial", "unpublished", "supplemented"):
+            assert await list_detectors(f"{image_id}+supp1") == ["D1"]
+        for image_id, digest in expected["batch_digests"].items():
+            assert (await subscriber.fetch_batch(image_id)).batch_digest == digest

@@ -185,7 +185,7 @@ def test_lost_late_file_does_not_withhold_the_alerts_of_another():
     cluster.cut_links("summit-base")
     submission.stalled_names.clear()
     cluster.camera.submit_once(submission)
-    cluster.wait_until(lambda: summit.contents.list_settled_sequences(submission.key), "the late files")
+    cluster.wait_until(lambda: summit.contents.list_complete_sequences(submission.key), "the late files")
     cluster.relays["summit-relay-0"].corrupt_file(submission.files["lost.fits"])
     cluster.cut_links()
     assert wait_for_alerts(cluster, image_id) == [image_id, f"{image_id}+supp1"]

@@ -160,3 +160,20 @@ def test_image_is_partial_until_it_has_the_declared_number_of_files(is_abandoned
         upload_once(cluster, create_subset(submission, NAMES[3:], adds_files=True))
     wait_until_saved(cluster, submission)
     assert get_status(cluster, submission).summary.partial == is_abandoned
+
+
+def test_resubmitted_copy_with_other_file_names_yields_no_second_alerts():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    submission = cluster.submit_object()
+    cluster.wait_for_convergence()
+    cluster.cut_links("summit-base", "public-internet")
+    for process in cluster.list_site_processes("summit"):
+        process.replace_disk(None)
+        process.start_process()
+    cluster.scheduler.advance_clock(25.0)
+    copies = {f"{name}.fz": replace(file, name=f"{name}.fz") for name, file in submission.files.items()}
+    upload_once(cluster, Submission(submission.key, copies, is_first=False))
+    cluster.cut_links()
+    cluster.scheduler.advance_clock(30.0)
+    status = get_status(cluster, submission, MAIN)
+    assert (status.rival_files, status.supplement_ids) == (sorted(copies), [])

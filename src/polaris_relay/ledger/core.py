@@ -17,6 +17,7 @@ from polaris_relay.ledger.images import ImageState
 from polaris_relay.ledger.ingest.contents import ContentsIndex
 from polaris_relay.ledger.ingest.core import INGEST_MESSAGES, IngestCore
 from polaris_relay.ledger.manifest_sync import ManifestSync
+from polaris_relay.ledger.migration import Migration, delete_obsolete_state
 from polaris_relay.ledger.outage_log import OutageLog
 from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
 from polaris_relay.ledger.references.resolution import PinResolver
@@ -36,6 +37,7 @@ from polaris_relay.model.custody_messages import (
     ProcessResults,
 )
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.ingest_messages import UploadReport
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
 from polaris_relay.model.supplements import is_supplement_id
@@ -58,6 +60,7 @@ class LedgerCore:
         get_wall_time: Callable[[], float],
         now: float,
     ) -> None:
+        delete_obsolete_state(catalog)
         incarnation = rng.randbytes(16)
         site = config.nodes[node_name].site
         self.batches = batches
@@ -97,6 +100,7 @@ class LedgerCore:
             self.ingest = IngestCore(
                 self.state, self.contents, self.acquirer, self.sequences, self.publisher.is_token_issuer
             )
+        self._migration = Migration(self.state, self.contents, self.ingest)
         self._references = ReferenceKnowledge(self.state)
         self.pins = PinResolver(self.state, self._references)
         self.supplements: SupplementSealer | None = None
@@ -115,6 +119,8 @@ class LedgerCore:
         match envelope.message:
             case message if self.ingest is not None and isinstance(message, INGEST_MESSAGES):
                 self.ingest.handle_message(envelope, now)
+                if isinstance(message, UploadReport):
+                    self._migration.handle_report(source, message, now)
             case ManifestRequest() as request:
                 self._manifest_sync.handle_request(source, request, now)
             case ManifestDelivery() as delivery:
@@ -136,7 +142,7 @@ class LedgerCore:
         self.state.images.record_known_batches(self.publisher.known_sequences)
         self._open_queued_images(now)
         self.state.images.required = self.pins.find_required_objects()
-        for machine in (self.ingest, self.contents, self.supplements, self._manifest_sync, self._custodian):
+        for machine in (self.ingest, self._migration, self.supplements, self._manifest_sync, self._custodian):
             if machine is not None:
                 machine.handle_tick(now)
         self._restorer.handle_tick(now)

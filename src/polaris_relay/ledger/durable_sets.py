@@ -6,8 +6,6 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, Sequen
 from polaris_relay.storage.catalog import Catalog
 
 _KEY_PREFIX = "set/"
-_STORED_RECEIPT_PREFIXES = ("set/complete", "set/share/", "set/placed/", "count/", "generations/")
-"""Release 0.3.0 stored receipts under these keys. They are deleted, so that it cannot reuse stale ones."""
 
 
 class DurableSets:
@@ -15,9 +13,6 @@ class DurableSets:
 
     def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
-        for prefix in _STORED_RECEIPT_PREFIXES:
-            for key in catalog.list_state(prefix):
-                catalog.delete_state(key)
         self._sets = {
             key.removeprefix(_KEY_PREFIX): msgspec.msgpack.decode(value, type=SequenceSet)
             for key, value in catalog.list_state(_KEY_PREFIX).items()

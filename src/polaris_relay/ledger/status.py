@@ -49,7 +49,7 @@ def list_milestones(state: SiteState, sequences: list[SequenceNumber]) -> list[M
 
 
 def has_reached(core: LedgerCore, key: ObjectKey, milestone: Milestone) -> bool:
-    return milestone in list_milestones(core.state, core.contents.list_settled_sequences(key))
+    return milestone in list_milestones(core.state, core.contents.list_complete_sequences(key))
 
 
 def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectStatus:
@@ -71,13 +71,13 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
         )
     elif contents.is_contested:
         reason = "two cameras sent different bytes; the committed batch will decide between them"
-    elif not contents.is_settled:
+    elif not contents.is_complete:
         reason = "the manifest is not sealed yet"
     waits = (_explain_wait(core, manifest.sequence) for manifest in manifests)
     return ObjectStatus(
         site=state.site,
         summary=_summarize_contents(core, key, exposure, contents, submission),
-        milestones=list_milestones(state, contents.sequences if contents.is_settled else []),
+        milestones=list_milestones(state, contents.sequences if contents.is_complete else []),
         manifests=manifests,
         missing_files=missing_names,
         abandoned_files=abandoned_names,
@@ -257,7 +257,7 @@ def _get_node_status(core: LedgerCore, name: str) -> NodeStatus:
 
 
 def _summarize_rows(core: LedgerCore, key: ObjectKey, rows: list[CatalogRow]) -> ObjectSummary:
-    if all(core.contents.is_whole(row.sequence) for row in rows):
+    if all(core.contents.has_single_complete_manifest(row.sequence) for row in rows):
         return _summarize_object(core, key, rows[0].exposure, [rows[0].sequence], rows[0].total_bytes)
     return _summarize_contents(core, key, rows[0].exposure, core.contents.get_contents(key), None)
 
@@ -271,7 +271,7 @@ def _summarize_contents(
 ) -> ObjectSummary:
     """No site holds an object that lacks a declared file, whatever receipts its manifests have."""
     missing_names, abandoned_names = list_absent_names(contents, submission)
-    sequences = contents.sequences if contents.is_settled else []
+    sequences = contents.sequences if contents.is_complete else []
     total_bytes = sum(entry.file.size for entry in contents.entries.values())
     summary = _summarize_object(core, key, exposure, sequences, total_bytes)
     summary.partial, summary.missing_file_count = bool(missing_names or abandoned_names), len(missing_names)

@@ -56,7 +56,7 @@ class DeclaredFile(msgspec.Struct, frozen=True):
 
 
 class Declaration(msgspec.Struct, frozen=True):
-    """Announces the files of an image or reference. If repeated, the first `exposure` stands."""
+    """Announces the files of an image or reference. If repeated, the first `exposure` applies."""
 
     object_key: ObjectKey
     exposure: Exposure

@@ -168,7 +168,7 @@ class FilesStored(Message, frozen=True):
 
     files: list[FileKey]
     sends_upload_reports: bool = False
-    """False from a relay of release 0.3.0. Only then does the summit ledger seal from this message."""
+    """Always true, and never read. A summit ledger of release 0.4 would otherwise seal from this message."""
 
 
 class ShareQuery(Message, frozen=True):

@@ -1,6 +1,6 @@
 """Keeps the active pipeline version the same on all of the summit's ledger replicas.
 
-Invariant: the activation with the highest time stands. Each replica repeats the newest one that it knows,
+Invariant: the activation with the highest time wins. Each replica repeats the newest one that it knows,
 and a new activation is confirmed only when a majority of the replicas has stored it.
 """
 
@@ -31,8 +31,8 @@ class ActivationExchange:
         self._send_time = -math.inf
 
     @property
-    def has_heard_siblings(self) -> bool:
-        """Whether this process has heard from a sibling, if it has any, and from each one that answers."""
+    def has_sibling_updates(self) -> bool:
+        """Whether this process has an update from a sibling, if there is one, and from each live one."""
         siblings, peers = self._state.replicas.siblings, self._state.view.responsive_peers
         has_majority = bool(self._sibling_updates) or not siblings
         return has_majority and all(name in self._sibling_updates for name in siblings if name in peers)

@@ -1,17 +1,13 @@
 """What all the manifests of an object add up to, and which images still lack declared files."""
 
-import itertools
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.manifest import FileEntry, Manifest
+from polaris_relay.model.manifest import FileEntry, Manifest, Provenance
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.unnamed_files import fit_placeholders
-
-_MAX_EXAMINED_PER_TICK = 8
-"""Bounds the work on a catalog of release 0.3.0, none of whose manifests has been examined."""
 
 
 @dataclass(frozen=True)
@@ -33,7 +29,7 @@ class ObjectContents:
         return bool(self.manifests)
 
     @property
-    def is_settled(self) -> bool:
+    def is_complete(self) -> bool:
         """Whether `manifests` are all that the camera waits for, so that their copies decide a milestone."""
         return self.is_sealed and not self.missing_names and not self.is_contested
 
@@ -42,8 +38,8 @@ class ObjectContents:
         return self.missing_names | self.abandoned_names
 
     @property
-    def declared_names(self) -> frozenset[str]:
-        return self.absent_names.union(self.entries)
+    def provenance(self) -> Provenance | None:
+        return self.manifests[0].provenance if self.manifests else None
 
     @property
     def sequences(self) -> list[SequenceNumber]:
@@ -55,6 +51,21 @@ def find_conflict(entries: dict[str, FileEntry], files: Iterable[FileKey]) -> Fi
     return next((file for file in files if file.name in entries and entries[file.name].file != file), None)
 
 
+def _is_continuation(manifest: Manifest, earlier: Manifest) -> bool:
+    """Return whether `manifest`, which has no science file in common with `earlier`, adds files to it."""
+    provenance, names = manifest.provenance, {entry.file.name for entry in manifest.entries}
+    is_declared = not names.isdisjoint(earlier.missing_files)
+    if provenance is None:
+        # Release 0.4 did not record `adds_files`. A file without a detector header may be a renamed copy.
+        has_unnamed_detector = any(entry.detector == entry.file.name for entry in manifest.entries)
+        return (
+            is_declared or manifest.is_supplement or (earlier.provenance is None and not has_unnamed_detector)
+        )
+    if provenance.adds_files or (manifest.is_supplement and provenance == earlier.provenance):
+        return True
+    return is_declared and provenance.continues(earlier.provenance)
+
+
 def _is_same_exposure(manifest: Manifest, manifests: list[Manifest], entries: dict[str, FileEntry]) -> bool:
     """Return whether `manifest` belongs with `manifests`, whose files are `entries`."""
     if find_conflict(entries, (entry.file for entry in manifest.entries)):
@@ -64,12 +75,8 @@ def _is_same_exposure(manifest: Manifest, manifests: list[Manifest], entries: di
     detectors = {(entry.detector, entry.header_names) for entry in entries.values() if entry.detector}
     if any((entry.detector, entry.header_names) in detectors for entry in manifest.entries):
         return False  # An exposure has each detector once.
-    provenance = manifest.provenance
-    return provenance is None or any(
-        other.provenance is None
-        or other.provenance == provenance
-        or provenance.continues(other.provenance)
-        or other.provenance.continues(provenance)
+    return any(
+        _is_continuation(manifest, other) or (not other.is_supplement and _is_continuation(other, manifest))
         for other in manifests
     )
 
@@ -120,37 +127,33 @@ class ContentsIndex:
     def get_contents(self, key: ObjectKey) -> ObjectContents:
         return get_object_contents(self._state, key, self._find_committed(key.object_id))
 
-    def is_whole(self, sequence: SequenceNumber) -> bool:
+    def has_single_complete_manifest(self, sequence: SequenceNumber) -> bool:
         """Whether `sequence` is known to be its object's only manifest, and to list every declared file."""
         return (
             sequence in self._state.sets["contents/examined"]
             and sequence not in self._state.sets["contents/irregular"]
         )
 
-    def list_settled_sequences(self, key: ObjectKey) -> list[SequenceNumber]:
+    def list_complete_sequences(self, key: ObjectKey) -> list[SequenceNumber]:
         """Return the manifests that make up `key`, or none while it lacks a file or is contested."""
         sequences = self._state.catalog.list_sequences(key)
-        if all(map(self.is_whole, sequences)):
+        if all(map(self.has_single_complete_manifest, sequences)):
             return sequences
         if any(sequence in self.incomplete for sequence in sequences):
             return []
         contents = self.get_contents(key)
-        return contents.sequences if contents.is_settled else []
+        return contents.sequences if contents.is_complete else []
 
     def examine_object(self, key: ObjectKey) -> None:
         """Call this when `key` has a new manifest."""
         contents, sets = self.get_contents(key), self._state.sets
         sequences = self._state.catalog.list_sequences(key)
-        is_irregular = len(sequences) > 1 or bool(contents.absent_names) or not contents.is_sealed
+        needs_manifest_merge = len(sequences) > 1 or bool(contents.absent_names) or not contents.is_sealed
         for sequence in sequences:
             sets.set_membership("contents/examined", sequence, True)
-            sets.set_membership("contents/irregular", sequence, is_irregular)
+            sets.set_membership("contents/irregular", sequence, needs_manifest_merge)
             is_incomplete = bool(contents.missing_names) and sequence == contents.manifests[0].sequence
             sets.set_membership("contents/incomplete", sequence, is_incomplete)
 
-    def handle_tick(self, now: float) -> None:
-        manifests = self._state.manifests
-        unexamined = manifests.sequences - self._state.sets["contents/examined"]
-        for sequence in itertools.islice(reversed(unexamined), _MAX_EXAMINED_PER_TICK):
-            if manifest := manifests.get_manifest(sequence):
-                self.examine_object(manifest.object_key)
+    def list_unexamined(self) -> SequenceSet:
+        return self._state.manifests.sequences - self._state.sets["contents/examined"]

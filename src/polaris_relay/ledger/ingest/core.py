@@ -6,8 +6,7 @@ Invariants:
 - A ledger that may be behind its peers or its relays accepts no new object that they could contradict.
 """
 
-import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -38,17 +37,14 @@ from polaris_relay.model.ingest_messages import (
     DeclarationReport,
     PipelineUpdate,
     SubmissionUpdate,
-    UploadQuery,
+    UnloggedFile,
     UploadReport,
 )
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.network import Envelope
-from polaris_relay.model.sequence import EMPTY_SEQUENCES
 from polaris_relay.model.unnamed_files import fit_placeholders
 
 INGEST_MESSAGES = (UploadReport, SubmissionUpdate, PipelineUpdate, DeclarationReport)
-_SEARCH_INTERVAL_S = 10.0
-"""Time between two passes over the partial images, in search of files that release 0.3.0 stored."""
 
 
 class IngestCore:
@@ -69,15 +65,13 @@ class IngestCore:
         self._space_grants = SpaceGrants(self._count_missing_files)
         self.activations = ActivationExchange(state)
         self._tick_time = state.start_time
-        self._unsearched = EMPTY_SEQUENCES
-        self._search_time = -math.inf
 
     def is_ready(self, now: float) -> bool:
         """Whether this ledger has its relays' declarations, and its peers' state or a timeout for that."""
-        has_heard_peers = (
-            bool(self._state.inventories.reachable_sites) and self.activations.has_heard_siblings
+        has_peer_state = (
+            bool(self._state.inventories.reachable_sites) and self.activations.has_sibling_updates
         )
-        return self._open_objects.has_recovered(now) and (has_heard_peers or self._has_waited_for_peers(now))
+        return self._open_objects.has_recovered(now) and (has_peer_state or self._has_waited_for_peers(now))
 
     def find_submission(self, key: ObjectKey) -> Submission | None:
         """Return the most advanced submission of `key`, if the object is waiting for files."""
@@ -128,11 +122,22 @@ class IngestCore:
             open_object.record_progress(now)
             self._open_objects.send_query(open_object, now)
 
+    def adopt_files(self, key: ObjectKey, files: Sequence[UnloggedFile], now: float) -> None:
+        """Seal those of `files` that the image lacks. The relays hold them, outside any submission."""
+        if not files:
+            return
+        contents = self._index.get_contents(key)
+        if found := [item for item in files if item.file.name in contents.missing_names]:
+            earlier = self.find_submission(key) or convert_contents(contents)
+            declaration = Declaration(key, earlier.exposure, [item.description for item in found])
+            submission = self._assign_new_files(derive_submission(earlier, b""), declaration)
+            submission.files = {item.file.name: item.file for item in found} | submission.files
+            self._open_objects.add_submission(submission, now).record_progress(now)
+
     def handle_message(self, envelope: Envelope, now: float) -> None:
         match envelope.message:
             case UploadReport() as report:
                 self._open_objects.handle_report(envelope.source, report, now)
-                self._adopt_unlogged_files(report, now)
             case SubmissionUpdate() as update:
                 self._open_objects.handle_update(update, envelope.sent_time, now)
             case PipelineUpdate() as activation:
@@ -149,7 +154,6 @@ class IngestCore:
         self._tick_time = now
         self.activations.handle_tick(now)
         self._open_objects.send_queries(now)
-        self._search_partial_image(now)
 
     def seal_due_objects(self, now: float) -> list[tuple[Manifest, bytes | None]]:
         return self._sealer.seal_due_objects(now)
@@ -234,7 +238,7 @@ class IngestCore:
         timeline.record_stage(key, "declared", now)
 
     def _plan_object(self, declaration: Declaration, now: float) -> Submission:
-        """Pin and pair an object that this ledger has not heard of."""
+        """Pin and pair an object that this ledger does not know."""
         state, key = self._state, declaration.object_key
         # A client asks for a token only before its first submission, so no older manifest is expected.
         is_first_submission = declaration.token is not None and self._is_token_issuer(declaration.token)
@@ -302,27 +306,3 @@ class IngestCore:
             )
             uploads.append(Upload(name, encode_ticket(ticket), ranking, stored, stored not in held_files))
         return UploadPlan(uploads)
-
-    def _search_partial_image(self, now: float) -> None:
-        """Ask the relays about the next partial image. Release 0.3.0 could omit files that they stored."""
-        state = self._state
-        if not self._unsearched and now >= self._search_time and state.holdings.reports:
-            self._unsearched, self._search_time = self._index.incomplete, now + _SEARCH_INTERVAL_S
-        if (sequence := next(reversed(self._unsearched), None)) is None:
-            return
-        self._unsearched = self._unsearched.without_number(sequence)
-        if manifest := state.manifests.get_manifest(sequence):
-            missing_names = self._index.get_contents(manifest.object_key).missing_names
-            for relay in state.holdings.reports:
-                state.outbox.send(relay, UploadQuery(manifest.object_key, tuple(sorted(missing_names))))
-
-    def _adopt_unlogged_files(self, report: UploadReport, now: float) -> None:
-        if not report.unlogged_files:
-            return
-        key, contents = report.object_key, self._index.get_contents(report.object_key)
-        if found := [item for item in report.unlogged_files if item.file.name in contents.missing_names]:
-            earlier = self.find_submission(key) or convert_contents(contents)
-            declaration = Declaration(key, earlier.exposure, [item.description for item in found])
-            submission = self._assign_new_files(derive_submission(earlier, b""), declaration)
-            submission.files = {item.file.name: item.file for item in found} | submission.files
-            self._open_objects.add_submission(submission, now).record_progress(now)

@@ -100,7 +100,7 @@ class Sealer:
         )
 
     def _compute_turn_time(self, open_object: OpenObject, submission: Submission, due_time: float) -> float:
-        """After a start or a pause, this replica waits to hear whether another has sealed an older object."""
+        """After a start or a pause, this replica waits in case another has sealed an older object."""
         node_name, peers = self._state.node_name, self._state.view.responsive_peers
         ranking = sorted(self._ledgers, key=lambda name: name != submission.declaring_ledger)
         ledgers = [name for name in ranking if name == node_name or name in peers]
@@ -141,7 +141,7 @@ class Sealer:
             reference_selection=submission.reference_selection,
             preceding_images=EMPTY_SEQUENCES if is_image else state.images.without_local_batch,
             partner=decode_partner(submission.token),
-            provenance=(contents.manifests[0] if contents.is_sealed else submission).provenance,
+            provenance=contents.provenance if contents.is_sealed else submission.provenance,
         )
         if absent_names:
             extra = {"image_id": key.object_id}

@@ -24,14 +24,14 @@ _OUTAGE_TIMEOUT_MULTIPLE = 3
 """After this many link timeouts without contact, a new reference no longer waits for the primary site."""
 
 
-def list_voting_sites(state: SiteState) -> list[str]:
+def list_other_voting_sites(state: SiteState) -> list[str]:
     """Return the summit and the processing sites, except this site."""
     sites = [state.config.get_site(SiteRole.SOURCE), *state.config.processing_sites]
     return [site for site in sites if site != state.site]
 
 
 def has_reached_all_voters(state: SiteState) -> bool:
-    return set(list_voting_sites(state)) <= set(state.inventories.reachable_sites)
+    return set(list_other_voting_sites(state)) <= set(state.inventories.reachable_sites)
 
 
 def _list_peer_inventories(state: SiteState) -> list[Inventory]:
@@ -63,7 +63,7 @@ class ReferenceKnowledge:
         stored = state.catalog.list_state(_HISTORY_KEY).get(_HISTORY_KEY)
         self._is_catalog_new = self._is_durable and stored is None
         self._reported_relays: set[str] = set()
-        self._forgotten = EMPTY_SEQUENCES
+        self._uncataloged = EMPTY_SEQUENCES
         """Manifests that the relays held when they first reported, and that the catalog still lacks."""
         self.has_history = self._is_durable and stored == b"1"
         if self._is_catalog_new:
@@ -83,7 +83,7 @@ class ReferenceKnowledge:
         state = self._state
         if not state.holdings.has_all_relays and now < state.start_time + state.config.cluster.link_timeout_s:
             return "this ledger has just started, and its relays have not all reported"
-        if find_unmerged_references(state) or self._forgotten & state.manifests.references:
+        if find_unmerged_references(state) or self._uncataloged & state.manifests.references:
             return "this ledger is fetching manifests that may be references"
         if not needs_history:
             return None
@@ -98,7 +98,7 @@ class ReferenceKnowledge:
         was_paused, self._update_time = now > self._update_time + 2 * timeout_s, now
         if self._standby_site in state.inventories.reachable_sites:
             self._standby_contact_time, self._is_standby_down = now, False
-        elif self._has_informed_peer(list_voting_sites(state)):
+        elif self._has_peer_with_history(list_other_voting_sites(state)):
             self._is_standby_down |= now > self._standby_contact_time + timeout_s
         elif not self._is_standby_down:
             # While a path is up, a running ledger of the standby site receives this site's inventory.
@@ -106,7 +106,7 @@ class ReferenceKnowledge:
             return was_paused or path is None
         return was_paused
 
-    def _has_informed_peer(self, sites: list[str]) -> bool:
+    def _has_peer_with_history(self, sites: list[str]) -> bool:
         inventories = self._state.inventories
         reachable_sites = (site for site in sites if site in inventories.reachable_sites)
         return any(inventories.get_inventory(site).has_reference_history for site in reachable_sites)
@@ -115,7 +115,7 @@ class ReferenceKnowledge:
         """The voting sites together know every reference, even if each one has started with empty disks."""
         state = self._state
         has_source = (
-            self._has_informed_peer(list_voting_sites(state))
+            self._has_peer_with_history(list_other_voting_sites(state))
             or any(
                 sibling.has_reference_history for sibling in state.inventories.sibling_inventories.values()
             )
@@ -131,9 +131,9 @@ class ReferenceKnowledge:
         state, reports = self._state, self._state.holdings.reports
         stored = [reports[relay].manifests for relay in reports.keys() - self._reported_relays]
         self._reported_relays.update(reports)
-        if state.role is not SiteRole.SOURCE and (stored or self._forgotten):
-            state.sets[RECOVERED_SET] |= self._forgotten & state.manifests.references
-            self._forgotten = reduce(or_, stored, self._forgotten) - state.manifests.sequences
+        if state.role is not SiteRole.SOURCE and (stored or self._uncataloged):
+            state.sets[RECOVERED_SET] |= self._uncataloged & state.manifests.references
+            self._uncataloged = reduce(or_, stored, self._uncataloged) - state.manifests.sequences
         return any(stored)
 
     def _record_history(self, has_history: bool) -> None:

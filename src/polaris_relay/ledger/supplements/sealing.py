@@ -18,12 +18,12 @@ from msgspec.structs import replace
 from polaris_relay.ledger.ingest.contents import get_object_contents
 from polaris_relay.ledger.ingest.pairing import has_lone_image, pair_entries
 from polaris_relay.ledger.ingest.pinning import get_active_pipeline
+from polaris_relay.ledger.migration import infer_detectors
 from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
 from polaris_relay.ledger.references.selection import find_named_reference, find_newest_reference
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.ledger.supplements.coverage import Coverage
-from polaris_relay.ledger.supplements.late_files import infer_detectors
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import SiteRole
 from polaris_relay.model.errors import ConflictError, NotFoundError, RetryableError
@@ -47,7 +47,7 @@ _PRIMARY_DELAY_S = 2.0
 """The standby site seals first, so that two sites rarely seal the same supplementary image."""
 
 
-class _Family(NamedTuple):
+class SupplementChain(NamedTuple):
     """An image with its supplementary images."""
 
     batches: list[CommittedBatch]
@@ -97,10 +97,10 @@ class SupplementSealer:
         if not (manifests := state.manifests.list_manifests(ObjectKey(ObjectKind.IMAGE, image_id))):
             raise NotFoundError(f"site {state.site} knows no image {image_id!r}")
         parent_id = manifests[0].parent_image_id or image_id
-        family = self._load_family(parent_id)
-        if family.is_pending:
-            return ReprocessReply(ReprocessState.PENDING, family.next_key.object_id)
-        parent, coverage = family.batches[0].manifest, Coverage(family.batches)
+        chain = self._load_chain(parent_id)
+        if chain.is_pending:
+            return ReprocessReply(ReprocessState.PENDING, chain.next_key.object_id)
+        parent, coverage = chain.batches[0].manifest, Coverage(chain.batches)
         if parent.exposure.is_calibration:
             raise ConflictError(f"image {parent_id} is a calibration frame, which yields no alerts")
         entries = [
@@ -119,9 +119,9 @@ class SupplementSealer:
                 f"no reference matches field={parent.exposure.field!r} band={parent.exposure.band!r} "
                 f"of image {parent_id}: add one, or name one with `polaris reprocess --reference-id`"
             )
-        manifest = self._seal_supplement(family, coverage, entries, reference, pipeline_id)
+        manifest = self._seal_supplement(chain, coverage, entries, reference, pipeline_id)
         detectors = sorted(entry.detector for entry in manifest.parent_entries if entry.detector)
-        return ReprocessReply(ReprocessState.CREATED, family.next_key.object_id, detectors)
+        return ReprocessReply(ReprocessState.CREATED, chain.next_key.object_id, detectors)
 
     def _examine_manifest(self, sequence: SequenceNumber, now: float) -> None:
         """Mark the manifest as examined only when the committed batches cover all of its science files."""
@@ -134,12 +134,9 @@ class SupplementSealer:
     def _publish_late_files(self, image_id: str, now: float) -> bool:
         """Seal a supplementary image if one is needed. Returns whether nothing remains to be done."""
         state = self._state
-        if (
-            self._batches.find_sequence(image_id) is None
-            or (family := self._load_family(image_id)).is_pending
-        ):
+        if self._batches.find_sequence(image_id) is None or (chain := self._load_chain(image_id)).is_pending:
             return False
-        parent, coverage = family.batches[0].manifest, Coverage(family.batches)
+        parent, coverage = chain.batches[0].manifest, Coverage(chain.batches)
         self._check_preconditions(now)
         if parent.exposure.is_calibration or not (entries := self._list_late_entries(parent, coverage, {})):
             return True
@@ -147,11 +144,11 @@ class SupplementSealer:
         # Without any reference, the batch names the files and the reason.
         reference = pinned or self._select_reference(parent, None)
         self._seal_supplement(
-            family, coverage, entries, reference, parent.pipeline_id or get_active_pipeline(state)
+            chain, coverage, entries, reference, parent.pipeline_id or get_active_pipeline(state)
         )
         return False
 
-    def _load_family(self, parent_id: str) -> _Family:
+    def _load_chain(self, parent_id: str) -> SupplementChain:
         batches: list[CommittedBatch] = []
         numbers, image_id = itertools.count(1), parent_id
         while (sequence := self._batches.find_sequence(image_id)) is not None:
@@ -162,7 +159,7 @@ class SupplementSealer:
                 batches.append(batch)
             image_id = format_supplement_id(parent_id, next(numbers))
         key = ObjectKey(ObjectKind.IMAGE, image_id)
-        return _Family(batches, key, not batches or bool(self._state.manifests.list_manifests(key)))
+        return SupplementChain(batches, key, not batches or bool(self._state.manifests.list_manifests(key)))
 
     def _list_late_entries(
         self, parent: Manifest, coverage: Coverage, detectors: dict[str, str]
@@ -197,20 +194,20 @@ class SupplementSealer:
 
     def _seal_supplement(
         self,
-        family: _Family,
+        chain: SupplementChain,
         coverage: Coverage,
         entries: list[FileEntry],
         reference: Manifest | None,
         pipeline_id: str,
     ) -> Manifest:
-        parent = family.batches[0].manifest
+        parent = chain.batches[0].manifest
         is_lone_image = has_lone_image([*coverage.attempted.values(), *entries], parent.missing_files)
         published = coverage.list_published_entries()
         paired = pair_entries(entries, reference, is_lone_image=is_lone_image, published=published)
         extensions = {e.detector: coverage.list_retried_extensions(e) for e in paired if e.detector}
         manifest = Manifest(
             sequence=self._sequences.create_sequence(needs_batch=True),
-            object_key=family.next_key,
+            object_key=chain.next_key,
             exposure=parent.exposure,
             entries=(),
             reference_id=reference.object_id if reference else None,
@@ -223,5 +220,5 @@ class SupplementSealer:
         )
         self._state.manifests.add_manifest(manifest)
         extra = {"image_id": parent.object_id}
-        logger.warning("sealed %s: detector_count=%d", family.next_key, len(entries), extra=extra)
+        logger.warning("sealed %s: detector_count=%d", chain.next_key, len(entries), extra=extra)
         return manifest
