@@ -5,10 +5,21 @@ import os
 from pathlib import Path
 
 
+def read_machine_cpu_time() -> float:
+    """Return the seconds in which any core was busy, also with interrupts."""
+    user, nice, system, _, _, hard, soft = map(int, Path("/proc/stat").read_text().split()[1:8])
+    return (user + nice + system + hard + soft) / os.sysconf("SC_CLK_TCK")
+
+
+def read_process_cpu_time(pid: int) -> float:
+    """Return the user and system seconds of process `pid`."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def read_cpu_time(pid: int) -> float:
     """Return the user and system seconds of process `pid` and of its running children."""
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    cpu_s = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    cpu_s = read_process_cpu_time(pid)
     for children_path in Path(f"/proc/{pid}/task").glob("*/children"):  # Any thread can be the parent.
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             for child_pid in children_path.read_text().split():

@@ -7,7 +7,6 @@ Example: python benchmarks/ingest.py --file-count 189 --file-kb 8000 --relays 4
 
 import argparse
 import asyncio
-import filecmp
 import os
 import resource
 import tempfile
@@ -36,7 +35,7 @@ def check_stored_files(cluster: LocalCluster, site: str, image_id: str, paths: l
     directories = cluster.list_data_directories(site)
     stored = {path.name: path for directory in directories for path in directory.rglob(f"{image_id}/*")}
     for path in paths:
-        if not filecmp.cmp(path, stored[path.name], shallow=False):
+        if path.read_bytes() != stored[path.name].read_bytes():
             raise AssertionError(f"stored file differs: image_id={image_id} name={path.name}")
     return list(stored.values())
 
