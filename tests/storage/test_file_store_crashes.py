@@ -10,7 +10,7 @@ import pytest
 from polaris_relay.model.ranges import EMPTY_RANGES
 from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.shares import confirm_share
-from polaris_relay.storage.files.upload import Upload
+from polaris_relay.storage.files.staging import StagedFile, WholeFileWriter
 from tests.storage.samples import SampleFile, create_manifest, read_content
 
 SAMPLES = [
@@ -80,13 +80,15 @@ class CrashRecorder:
 def run_workload(recorder):
     store = ChunkStore(recorder.root, None)
     chunked, whole, ingested, grouped = SAMPLES
-    chunks = [*(chunked.create_chunk(index, index + 1) for index in (2, 0, 1)), whole.create_chunk()]
-    for chunk, data in chunks:
-        recorder.acknowledged[chunk.file] = store.write_chunks([(chunk, data)])[0].blocks
+    for index in (2, 0, 1):
+        recorder.acknowledged[chunked.key] = store.write_chunks([chunked.create_chunk(index, index + 1)])[
+            0
+        ].blocks
+    recorder.acknowledged[whole.key] = WholeFileWriter(store).write_chunks([whole.create_chunk()])[0].blocks
     for indexes in ((3, 0), (1, 2)):
         writes = [grouped.create_chunk(index, index + 1) for index in indexes]
         recorder.acknowledged[grouped.key] = store.write_chunks(writes)[0].blocks
-    Upload(store, ingested.key).finish_file(ingested.content)
+    StagedFile(store, ingested.key).finish_file(ingested.content)
     recorder.acknowledged[ingested.key] = ingested.key.all_blocks
     recorder.acknowledged[MANIFEST.sequence] = confirm_share(store, MANIFEST, False, {})
     recorder.take_snapshot()

@@ -51,6 +51,6 @@ async def test_blocks_of_a_file_that_failed_its_digest_are_not_forwarded(open_st
 async def test_unread_blocks_expire(open_store, monkeypatch):
     monkeypatch.setattr(chunk_cache, "BLOCK_TIMEOUT_S", 0)
     store = await open_store()
-    await write_and_cache_chunk(store, *SampleFile().create_chunk())
+    await write_and_cache_chunk(store, *SampleFile(size=2 * BLOCK_BYTES).create_chunk(0, 1))
     assert store._cache.used_bytes
     await wait_until(lambda: not store._cache.used_bytes)

@@ -27,8 +27,7 @@ from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.direct_io import MIN_DIRECT_BYTES
 from polaris_relay.storage.files.maintenance import Maintenance
 from polaris_relay.storage.files.memory_copies import MemoryCopy
-from polaris_relay.storage.files.small_files import SmallFileWriter
-from polaris_relay.storage.files.upload import Upload
+from polaris_relay.storage.files.staging import StagedFile, WholeFile, WholeFileWriter
 from polaris_relay.storage.reserve import SpaceReserve
 from polaris_relay.storage.thread_pools import PoolName, ThreadPools
 
@@ -61,7 +60,7 @@ class FileStore:
             self._resources = resources.pop_all()
         self.memory = self._store.memory
         self._pools = pools
-        self._small_files = SmallFileWriter(self._store)
+        self._whole_files = WholeFileWriter(self._store)
         self._cache = self._store.forwarding_cache
         self._readouts: ReadoutTracker[ObjectKey] = ReadoutTracker()
         self._tasks = TaskSet(is_essential=True)
@@ -133,10 +132,11 @@ class FileStore:
         if chunk.urgency is Urgency.FRESH:
             pool, image_key = PoolName.URGENT_WRITE, chunk.file.object_key
             order = self._readouts.record_readout(image_key, time.monotonic() - chunk.age_s)
-        is_small = chunk.size == chunk.file.size < MIN_DIRECT_BYTES
+        is_whole = chunk.size == chunk.file.size
+        is_small = is_whole and chunk.size < MIN_DIRECT_BYTES
         return await self._pools.submit_item(
             pool,
-            self._small_files.write_files if is_small else self._store.write_chunks,
+            self._whole_files.write_chunks if is_whole else self._store.write_chunks,
             (chunk, data),
             batch_key=(image_key if is_small else chunk.file, chunk.urgency),
             payload_bytes=chunk.size,
@@ -154,7 +154,7 @@ class FileStore:
 
         Raises CorruptDataError if their size or digest differs. Other bytes under the name are kept too.
         """
-        upload, pool = Upload(self._store, file), PoolName.URGENT_WRITE
+        upload, pool = StagedFile(self._store, file), PoolName.URGENT_WRITE
         last_part: Buffer = b""
         last_call: asyncio.Future[None] | None = None
         received_bytes = 0
@@ -166,13 +166,13 @@ class FileStore:
                 if last_call is not None:
                     await asyncio.shield(last_call)
                 if received_bytes < file.size:
-                    last_call = self._pools.submit_call(pool, upload.write_part, part)
+                    last_call = self._pools.submit_call(pool, upload.append_part, part)
                 elif part:
                     last_part = part
             if last_call is not None:
                 await asyncio.shield(last_call)
-            elif file.size < MIN_DIRECT_BYTES and await self._write_small_upload(file, last_part):
-                return
+            elif file.size < MIN_DIRECT_BYTES:
+                return await self._write_small_upload(file, last_part)
             last_call = self._pools.submit_call(pool, upload.finish_file, last_part)
             await asyncio.shield(last_call)
         except BaseException:
@@ -246,18 +246,18 @@ class FileStore:
         self._cache.remove_keys(files)
         await self._pools.submit_call(PoolName.QUERY, shares.delete_files, self._store, files, evicted)
 
-    async def _write_small_upload(self, file: FileKey, content: Buffer) -> bool:
-        """Store `file` in a batch. Returns False if it is invalid or known, or if the batch failed."""
-        return await self._pools.submit_item(
+    async def _write_small_upload(self, file: FileKey, content: Buffer) -> None:
+        if error := await self._pools.submit_item(
             PoolName.URGENT_WRITE,
-            self._small_files.write_uploads,
-            (file, content),
+            self._whole_files.write_files,
+            WholeFile(file, content),
             payload_bytes=file.size,
             max_running_count=_SMALL_FILE_THREADS,
             order=0.0,
-        )
+        ):
+            raise error
 
-    async def _abort_upload(self, upload: Upload, last_call: "asyncio.Future[None]") -> None:
+    async def _abort_upload(self, upload: StagedFile, last_call: "asyncio.Future[None]") -> None:
         with contextlib.suppress(PolarisError):
             await last_call
         with contextlib.suppress(PolarisError):  # The next start deletes the temporary file.

@@ -242,7 +242,7 @@ class ThreadPools:
         try:
             result = call.function(*call.arguments)
         except OSError as error:
-            return convert_os_error(error, f"files ({call.function.__name__})")
+            return convert_os_error(error, "files")
         except Exception as error:
             return error
         return [result] if call.batch_key is None else list(result)

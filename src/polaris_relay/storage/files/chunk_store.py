@@ -27,7 +27,7 @@ from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.ranges import EMPTY_RANGES
 from polaris_relay.runtime.memory_budget import MemoryBudget, MemoryUse
 from polaris_relay.storage.files.chunk_cache import ChunkCache
-from polaris_relay.storage.files.complete_files import CompleteFiles
+from polaris_relay.storage.files.complete_files import CompleteFiles, VerifiedFile
 from polaris_relay.storage.files.counters import StoreCounters
 from polaris_relay.storage.files.digests import (
     hash_file,
@@ -95,11 +95,6 @@ class ChunkStore:
         self.counters.increment("refused_chunks", sum(custody.refusal is not None for custody in custodies))
         return custodies
 
-    def cache_whole_file(self, chunk: Chunk, data: ChunkData) -> None:
-        """Keep a file that has just been installed from one chunk for the next hop."""
-        if self.is_forwarding and chunk.forwarding is not None:
-            self.forwarding_cache.add_chunk(chunk.file, 0, data)
-
     def get_custody(self, files: list[FileKey], accepts_transit: bool) -> list[FileCustody]:
         held, absent = self.presence.check_files(files)
         custodies = {file: FileCustody(file, EMPTY_RANGES) for file in absent}
@@ -152,7 +147,7 @@ class ChunkStore:
         """Read `path` from the device, and return the current path of `file` if it is intact.
 
         Requires the lock of `file`, and releases it during the read, which would otherwise stall transfers.
-        Only a second read under the lock condemns the file.
+        Only a second read under the lock quarantines the file.
         """
         is_intact = False
         with self.locks.get_lock(file).release_temporarily(), contextlib.suppress(OSError):
@@ -192,18 +187,22 @@ class ChunkStore:
         manifests = (read_manifest(self.layout, sequence) for sequence in sequences)
         return any(entry.file == file for manifest in manifests if manifest for entry in manifest.entries)
 
-    def is_upload_needed(self, file: FileKey) -> bool:
-        """Return False if `file` is held. Other bytes under its name do not count, and are kept."""
+    def is_indexed_and_held(self, file: FileKey) -> bool:
+        """Other bytes under the name of `file` do not count. An unknown file costs no system call."""
+        if self.complete.get_indexed_path(file) is None:
+            return False
         with self.locks.get_lock(file):
-            return self.complete.find_path(file) is None
+            return self.complete.find_path(file) is not None
 
-    def install_upload(self, file: FileKey, source: Path, block_digests: bytes) -> None:
-        with self.locks.get_lock(file):
-            if self.complete.find_path(file) is None:
-                self.complete.install_file(file, source, block_digests)
-                self.counters.increment("stored_bytes", file.size)
-                if self.partials.get_loaded(file):
-                    self.partials.delete_partial(file)
+    def install_files(self, verified_files: Sequence[VerifiedFile]) -> set[str]:
+        """Install the files that are not held yet, and return their source paths."""
+        with self.locks.lock_files(item.file for item in verified_files):
+            installed = self.complete.install_files(verified_files)
+            self.counters.increment("stored_bytes", sum(item.file.size for item in installed))
+            for item in installed:
+                if self.partials.may_exist(item.file):
+                    self.partials.delete_partial(item.file)
+        return {item.source for item in installed}
 
     def close(self) -> None:
         self.transit.evict_idle_files(idle_s=0)
@@ -228,10 +227,7 @@ class ChunkStore:
             if not self.partials.get_loaded(file) and self.complete.find_path(file):
                 self.counters.increment("duplicate_bytes", total_bytes)
                 return FileCustody(file, file.all_blocks)
-            partial = self.partials.find_partial(file)
-            if partial is None and len(writes) == 1 and total_bytes == file.size:
-                return self._write_whole_file(*writes[0])
-            partial = partial or self._create_partial(writes[0][0])
+            partial = self.partials.find_partial(file) or self._create_partial(writes[0][0])
             written_bytes = partial.write_chunks(
                 writes, self.forwarding_cache if self.is_forwarding else None
             )
@@ -241,33 +237,16 @@ class ChunkStore:
         except _STORAGE_ERRORS as error:
             return replace(self._get_durable_custody(file), refusal=self._report_failure(error, file))
 
-    def _write_whole_file(self, chunk: Chunk, data: ChunkData) -> FileCustody:
-        file = chunk.file
-        if blake3(data.payload).digest() != file.digest:
-            raise CorruptDataError(f"the received chunk does not have the digest of file {file}")
-        with self.space.admit_file(file, chunk.urgency):
-            try:
-                path = self.partials.write_whole_file(
-                    file, data.payload, is_direct=not self._is_read_by_workers(chunk)
-                )
-                self.complete.install_file(file, path, data.block_digests)
-            except _STORAGE_ERRORS:
-                self.partials.delete_partial(file)
-                raise
-        self.cache_whole_file(chunk, data)
-        self.counters.increment("stored_bytes", file.size)
-        return FileCustody(file, file.all_blocks)
-
     def _create_partial(self, chunk: Chunk) -> PartialFile:
         with self.space.admit_file(chunk.file, chunk.urgency):
             partial = self.partials.create_partial(chunk.file)
-        if self._is_read_by_workers(chunk):
+        if self.is_read_by_workers(chunk):
             if chunk.forwarding is not None and chunk.forwarding.task is not None:
                 partial.memory_copy = self.memory_copies.allocate_copy(chunk.file.size)
             partial.is_direct = partial.memory_copy is not None
         return partial
 
-    def _is_read_by_workers(self, chunk: Chunk) -> bool:
+    def is_read_by_workers(self, chunk: Chunk) -> bool:
         """Return whether the file should stay in memory: as a copy, or else in the page cache."""
         is_calibration = chunk.forwarding is not None and chunk.forwarding.task is None
         is_reference = chunk.file.object_key.kind is ObjectKind.REFERENCE
@@ -285,12 +264,12 @@ class ChunkStore:
             if not is_valid:
                 raise CorruptDataError(f"received blocks do not have the digest of file {file}")
             partial.remove_table()
-            self.complete.install_file(file, partial.path, bytes(partial.block_digests))
+            self.complete.install_files([VerifiedFile(file, str(partial.path), bytes(partial.block_digests))])
         except _STORAGE_ERRORS:
             self.forwarding_cache.remove_keys([file])
             self.partials.delete_partial(file)
             raise
-        self.partials.unload_partial(file)
+        self.partials.delete_partial(file)
         if partial.memory_copy is not None:
             self.memory_copies.offer_copy(file, partial.memory_copy)
         return FileCustody(file, file.all_blocks)

@@ -3,7 +3,7 @@
 Invariants:
 - A file gets its final name only after its content is synced and has matched the file digest.
 - An existing path is never overwritten, and a copy that fails its digest is quarantined, not deleted.
-- Only the file digest can condemn a file. Block digests of complete files are not stored on disk: they
+- Only the file digest can prove a file corrupt. Block digests of complete files are not stored on disk: they
   are cached in memory, or recomputed in the same pass that checks the file digest.
 """
 
@@ -12,15 +12,16 @@ import errno
 import logging
 import os
 import threading
-from collections import OrderedDict
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from cachetools import FIFOCache
 from msgspec.structs import replace
 
 from polaris_relay.model import durable
-from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.storage.files.counters import StoreCounters
 from polaris_relay.storage.files.digests import FileDigests, hash_file
 from polaris_relay.storage.files.file_index import FileIndex
@@ -29,37 +30,16 @@ from polaris_relay.storage.files.layout import StoreLayout
 logger = logging.getLogger(__name__)
 
 _DIGEST_CACHE_BYTES = 32 * 1024**2
-_DIGEST_CACHE_ENTRY_BYTES = 600
-"""Approximate memory of one cache entry, without its digests."""
-_DIGEST_CACHE_FILES = 2048
-"""Limits the cache for small files, whose digests are cheap to compute again."""
+_MIN_DIGEST_CACHE_ENTRY_BYTES = 16 * 1024
+"""Limits the cache to 2,048 files. The digests of small files are cheap to compute again."""
 _MAX_KNOWN_DIRECTORIES = 256
 
 
-class StagedFile(NamedTuple):
+class VerifiedFile(NamedTuple):
     file: FileKey
-    source: Path
+    source: str
+    """The path of synced content that has the digest of `file`."""
     block_digests: bytes
-    is_alternate: bool = False
-    """Whether other bytes occupy the primary path."""
-
-
-class _BlockDigestCache:
-    def __init__(self) -> None:
-        self._entries: OrderedDict[FileKey, bytes] = OrderedDict()
-        self._size = 0
-        self._mutex = threading.Lock()
-
-    def get_digests(self, file: FileKey) -> bytes | None:
-        return self._entries.get(file)
-
-    def put_digests(self, file: FileKey, block_digests: bytes) -> None:
-        with self._mutex:
-            if file not in self._entries:
-                self._size += len(block_digests) + _DIGEST_CACHE_ENTRY_BYTES
-            self._entries[file] = block_digests
-            while self._size > _DIGEST_CACHE_BYTES or len(self._entries) > _DIGEST_CACHE_FILES:
-                self._size -= len(self._entries.popitem(last=False)[1]) + _DIGEST_CACHE_ENTRY_BYTES
 
 
 class CompleteFiles:
@@ -69,7 +49,10 @@ class CompleteFiles:
         self._layout = layout
         self._index = index
         self._counters = counters
-        self._digest_cache = _BlockDigestCache()
+        self._digest_cache = FIFOCache[FileKey, bytes](
+            _DIGEST_CACHE_BYTES, lambda digests: max(len(digests), _MIN_DIGEST_CACHE_ENTRY_BYTES)
+        )
+        self._digest_cache_mutex = threading.Lock()
         self._synced_directories: set[Path] = set()
         self._directory_mutex = threading.Lock()
 
@@ -95,35 +78,40 @@ class CompleteFiles:
 
     def get_block_digests(self, file: FileKey, path: Path) -> bytes | None:
         """Return None if the file had to be read for them, and was corrupt."""
-        return self._digest_cache.get_digests(file) or self._check_content(file, path, from_device=False)
+        with self._digest_cache_mutex:
+            block_digests = self._digest_cache.get(file)
+        return block_digests or self._check_content(file, path, from_device=False)
 
     def verify_file(self, file: FileKey, path: Path) -> bool:
         return self._check_content(file, path, from_device=True) is not None
 
-    def install_file(self, file: FileKey, source: Path, block_digests: bytes) -> None:
-        """Give the synced, verified content at `source` its final name. `file` must not be held yet."""
-        is_alternate = self.find_primary_content(file) is not None
-        self.install_files([StagedFile(file, source, block_digests, is_alternate)])
-
-    def install_files(self, staged_files: Sequence[StagedFile]) -> None:
-        """Like `install_file`, with one sync of each directory."""
-        paths: list[Path] = []
+    def install_files(self, verified_files: Sequence[VerifiedFile]) -> list[VerifiedFile]:
+        """Give each file its final name, with one sync of each directory. Returns the new ones."""
+        moves: dict[FileKey, tuple[VerifiedFile, Path, bool]] = {}
+        moved_names: set[tuple[ObjectKey, str]] = set()
         try:
-            for file, source, _, is_alternate in staged_files:
+            for item in verified_files:
+                file, name = item.file, (item.file.object_key, item.file.name)
+                is_alternate = name in moved_names or self.find_primary_content(file) is not None
+                may_be_held = is_alternate or self._index.get_entry(file, True) is not None
                 path = self._layout.get_file_path(file, is_alternate)
-                self._move_file(source, path)
-                paths.append(path)
-            for directory in set(map(os.path.dirname, paths)):
+                if file in moves or (may_be_held and self._is_held(file, skips_primary=name in moved_names)):
+                    continue
+                self._move_file(item.source, path)
+                moves[file] = item, path, is_alternate
+                moved_names.add(name)
+            for directory in {os.path.dirname(path) for _, path, _ in moves.values()}:
                 durable.sync_directory(Path(directory))
-        except OSError:
+        except (OSError, RetryableError):
             # The names may not be on the device, and a later sync would not say so.
-            for path in paths:
+            for _, path, _ in moves.values():
                 path.unlink(missing_ok=True)
             raise
-        for (file, _, block_digests, is_alternate), path in zip(staged_files, paths, strict=True):
+        for file, (item, path, is_alternate) in moves.items():
             self._index.add_entry(file, is_alternate, path.stat().st_mtime_ns)
-            self._digest_cache.put_digests(file, block_digests)
-            self._counters.increment("stored_files")
+            self._cache_digests(file, item.block_digests)
+        self._counters.increment("stored_files", len(moves))
+        return [item for item, _, _ in moves.values()]
 
     def claim_primary_path(self, file: FileKey) -> None:
         """Move `file` from its alternate path to its primary path, and any bytes there to their alternate."""
@@ -139,6 +127,16 @@ class CompleteFiles:
             with self._directory_mutex, contextlib.suppress(OSError):
                 path.parent.rmdir()
                 self._synced_directories.discard(path.parent)
+
+    def _is_held(self, file: FileKey, *, skips_primary: bool) -> bool:
+        """With `skips_primary`, the primary path has another file of the batch, which is not indexed yet."""
+        if skips_primary:
+            return self._identify_content(self._layout.get_file_path(file, True), file, True) == file
+        return self.find_path(file) is not None
+
+    def _cache_digests(self, file: FileKey, block_digests: bytes) -> None:
+        with self._digest_cache_mutex:
+            self._digest_cache[file] = block_digests
 
     def _is_alternate(self, file: FileKey, path: Path) -> bool:
         return path != self._layout.get_file_path(file)
@@ -162,7 +160,7 @@ class CompleteFiles:
         self._sync_existing_file(path)
         actual = self._hash_file(path, from_device=True)
         content = replace(file, size=actual.size, digest=actual.digest) if actual else None
-        # Unindexed bytes at a primary path may be another version of the name, so they are not condemned.
+        # Unindexed bytes at a primary path may be another version of the name, so they are not quarantined.
         has_expected_digest = indexed is not None or is_alternate
         if not (actual and content) or (has_expected_digest and content not in (indexed, file)):
             self._quarantine_file(file, path)
@@ -171,7 +169,7 @@ class CompleteFiles:
             self._index.remove_entry(file, is_alternate)
             self._counters.increment("adopted_files")
         self._index.add_entry(content, is_alternate, status.st_mtime_ns)
-        self._digest_cache.put_digests(content, actual.block_digests)
+        self._cache_digests(content, actual.block_digests)
         return content
 
     def _sync_existing_file(self, path: Path) -> None:
@@ -196,7 +194,7 @@ class CompleteFiles:
         if actual is None or not actual.matches_file(file):
             self._quarantine_file(file, path)
             return None
-        self._digest_cache.put_digests(file, actual.block_digests)
+        self._cache_digests(file, actual.block_digests)
         return actual.block_digests
 
     def _quarantine_file(self, file: FileKey, path: Path) -> None:
@@ -217,7 +215,7 @@ class CompleteFiles:
         durable.sync_directory(path.parent)
         self._index.add_entry(file, to_alternate, path.stat().st_mtime_ns)
 
-    def _move_file(self, source: Path, destination: Path) -> None:
+    def _move_file(self, source: Path | str, destination: Path) -> None:
         directory = destination.parent
         with self._directory_mutex:
             self._prepare_directory(directory)

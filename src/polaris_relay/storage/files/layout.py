@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from polaris_relay.model.durable import TEMPORARY_SUFFIX, create_directory
+from polaris_relay.model.durable import create_directory
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.sequence import SequenceNumber
 
@@ -45,13 +45,13 @@ def list_directory(directory: Path | str) -> set[str]:
 
 
 @contextmanager
-def create_file(path: Path) -> Iterator[int]:
+def create_file(path: Path | str) -> Iterator[int]:
     """Open a new file for writing. Its directory is created durably if it is missing."""
     flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
     try:
         descriptor = os.open(path, flags, 0o666)
     except FileNotFoundError:
-        create_directory(path.parent)
+        create_directory(Path(path).parent)
         descriptor = os.open(path, flags, 0o666)
     try:
         yield descriptor
@@ -85,10 +85,8 @@ class StoreLayout:
         """Return the primary path of `file`, or the one used while other bytes occupy the primary path."""
         return _create_file_path(self.root, file, is_alternate)
 
-    def get_partial_path(self, file: FileKey, *, is_temporary: bool = False) -> Path:
-        """The next start deletes a file at the path with `is_temporary`, and recovers one at the other."""
-        suffix = TEMPORARY_SUFFIX if is_temporary else ""
-        return self.partial_directory / f"{format_partial_name(file)}{suffix}"
+    def get_partial_path(self, file: FileKey) -> Path:
+        return self.partial_directory / format_partial_name(file)
 
     def get_manifest_path(self, sequence: SequenceNumber) -> Path:
         group = sequence.counter // _MANIFESTS_PER_DIRECTORY

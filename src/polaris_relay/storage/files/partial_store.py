@@ -3,17 +3,13 @@
 import contextlib
 import threading
 import time
-from pathlib import Path
 
-from polaris_relay.model.block_digests import Buffer
 from polaris_relay.model.durable import (
     TEMPORARY_SUFFIX,
     sync_directory,
-    sync_file,
 )
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.storage.files.chunk_cache import ChunkCache
-from polaris_relay.storage.files.direct_io import write_payload
 from polaris_relay.storage.files.layout import StoreLayout, create_file, format_partial_name
 from polaris_relay.storage.files.locks import FileLocks
 from polaris_relay.storage.files.partial_file import PartialFile
@@ -61,14 +57,6 @@ class PartialStore:
             sync_directory(path.parent)
             self._add_partial(partial)
         return partial
-
-    def write_whole_file(self, file: FileKey, content: Buffer, *, is_direct: bool) -> Path:
-        """Write and sync `content`. It gets no table and its name is not synced, as it is renamed at once."""
-        path = self._layout.get_partial_path(file)
-        with create_file(path) as descriptor:
-            write_payload(descriptor, content, 0, is_direct=is_direct)
-            sync_file(descriptor)
-        return path
 
     def create_partial(self, file: FileKey) -> PartialFile:
         path = self._layout.get_partial_path(file)
