@@ -92,10 +92,12 @@ class PacketProgress:
         elif not self._has_timed_out():
             self.failure_time = None
 
+    def record_failure(self) -> None:
+        self.failure_time = self.failure_time or time.monotonic()
+
     def check_failure(self, error: PolarisError) -> None:
         """Raise `error` unless the packet should go without its cutouts."""
         if isinstance(error, RetryableError) and not self._has_timed_out():
-            self.failure_time = self.failure_time or time.monotonic()
             raise error
 
     def _has_timed_out(self) -> bool:
@@ -125,12 +127,12 @@ async def generate_packets(
             requests += itertools.islice(unstarted, _REQUESTS_IN_FLIGHT - len(requests))
             for index, record in enumerate(group_records):
                 try:
-                    cutouts = list(map(feed.cutout_ring.read_value, (await requests[0])[index]))
+                    spans = (await requests[0])[index]
                 except (NotFoundError, RetryableError) as error:
                     progress.check_failure(error)
                     yield record, [None] * len(CUTOUT_KINDS), error
-                else:
-                    yield record, cutouts, None
+                else:  # A cutout that the ring has evicted is always requested again.
+                    yield record, list(map(feed.cutout_ring.read_value, spans)), None
             requests.popleft()
     finally:
         for request in requests:

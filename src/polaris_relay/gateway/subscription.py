@@ -255,6 +255,7 @@ class Subscription:
                     self._feed.counters["packets_without_cutouts"] += error is not None
                     await self._transport.drain()
         except RetryableError:
+            progress.record_failure()
             self._preempt_bulk_work()
             await asyncio.sleep(_CUTOUT_RETRY_INTERVAL_S)
             return None
