@@ -162,6 +162,26 @@ def test_each_defect_fails_exactly_its_checks(values, expected):
     assert all(map(str.startswith, failed_names, expected)), failed_names
 
 
+@pytest.mark.parametrize(
+    ("method", "is_renamed", "problems", "is_violation"),
+    [
+        (IngestMethod.WATCHER, True, {"2": MISSING}, False),
+        (IngestMethod.WATCHER, True, {}, True),
+        (IngestMethod.WATCHER, True, {"2": MISSING, "3": MISSING}, True),
+        (IngestMethod.WATCHER, False, {"2": MISSING}, True),
+        (IngestMethod.PYTHON, True, {"2": MISSING}, True),
+    ],
+)
+def test_only_a_late_file_of_unknown_name_may_be_missing_under_another_name(
+    method, is_renamed, problems, is_violation
+):
+    values = add_supplement()
+    values["batches"][IMAGE_ID] = replace(values["batches"][IMAGE_ID], problems=problems)
+    submission = replace(SUBMISSION, plan=replace(PLAN, method=method, is_renamed=is_renamed))
+    record = replace(RECORD, submissions={IMAGE_ID: submission}, **values)
+    assert any(CHECKS["Alerts of each detector exactly once"](record)) == is_violation
+
+
 def test_seed_fixes_a_schedule_with_every_kind_of_fault():
     faults = draw_faults(CONFIG, 1, 220, 500)
     assert faults == draw_faults(CONFIG, 1, 220, 500) != draw_faults(CONFIG, 2, 220, 500)

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.testbed.audit.paths import compute_uptime_s
-from polaris_relay.testbed.audit.record import AuditRecord, BatchRecord
+from polaris_relay.testbed.audit.record import AuditRecord, BatchRecord, SubmissionRecord
 from polaris_relay.testbed.audit.schedule import FaultKind
-from polaris_relay.testbed.audit.workload import Disturbance
+from polaris_relay.testbed.audit.workload import Disturbance, IngestMethod
 from polaris_relay.testbed.scenario import checker
 from polaris_relay.testbed.scenario.record import ImageRecord, RunRecord
 
@@ -133,10 +133,9 @@ def check_detectors(record: AuditRecord) -> Iterator[str]:
             "no alerts": expected_names - counts.keys(),
         }
         if batch := record.batches.get(image_id):
-            accounted_names = {*batch.correct_detectors, *batch.wrong_detectors, *batch.problems}
-            findings["neither alerts nor a reason in the image's batch"] = {
-                *submission.detectors
-            } - accounted_names
+            findings["neither alerts nor a reason in the image's batch"] = _list_omitted_detectors(
+                submission, batch
+            )
         true_reasons = _list_true_reasons(record, record.run.images[image_id])
         for batch in batches:
             for name, status in batch.problems.items():
@@ -150,6 +149,15 @@ def check_detectors(record: AuditRecord) -> Iterator[str]:
                     f"{image_id} ({plan.method}, {plan.disturbance}) has {finding}: "
                     f"detector_count={len(names)} first={min(names)}"
                 )
+
+
+def _list_omitted_detectors(submission: SubmissionRecord, batch: BatchRecord) -> set[str]:
+    """A watcher knows only the number of renamed files, so the batch must list that many as missing."""
+    declared_names = set(submission.detectors)
+    names = declared_names - {*batch.correct_detectors, *batch.wrong_detectors, *batch.problems}
+    statuses = [status for name, status in batch.problems.items() if name not in declared_names]
+    is_count_only = submission.plan.method is IngestMethod.WATCHER and submission.plan.is_renamed
+    return set() if is_count_only and statuses == [DetectorStatus.MISSING] * len(names) else names
 
 
 def _list_true_reasons(record: AuditRecord, image: ImageRecord) -> list[DetectorStatus]:

@@ -84,6 +84,8 @@ class ImagePlan(msgspec.Struct, frozen=True):
     """Duration of the disturbance."""
     reference_id: str | None = None
     """The reference that the camera names."""
+    is_renamed: bool = False
+    """Whether the file names have random prefixes, so that nobody can predict the name of a late file."""
 
     @property
     def field(self) -> str:
@@ -200,7 +202,7 @@ class Workload:
         if name_rng:
             paths = [path.rename(directory / f"{name_rng.randbytes(3).hex()}_{path.name}") for path in paths]
         self.originals[key] = paths
-        return ImagePlan(key, field_index, method, disturbance, delay_s)
+        return ImagePlan(key, field_index, method, disturbance, delay_s, is_renamed=name_rng is not None)
 
     def add_mosaic_reference(self) -> Reference:
         key = _create_reference_key(next(self._spare_indexes) + len(self.references))

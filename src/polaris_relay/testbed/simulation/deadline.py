@@ -2,13 +2,12 @@
 
 from collections.abc import Iterable, Iterator
 
-from polaris_relay.model.config import Settings
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
 from polaris_relay.testbed.simulation.cluster import SimulatedCluster
 
-DEADLINE_S = Settings().deadline_s
+DEADLINE_S = 60.0
 """A schedule's shorter `deadline_s` only exercises the sealing of partial images."""
 _POLL_INTERVAL_S = 0.5
 
