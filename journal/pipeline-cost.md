@@ -100,3 +100,32 @@ With 40,000 alerts on four detectors, a subtraction takes 0.35 s, at 99.7% compl
 gateway's main process, 11 in its worker and 12 in the broker. Eight requests run at once, so no stage needs more than a
 35 s cadence, provided that a gateway worker serves at most three brokers. That was not seen end to end: the whole cluster
 ran on two cores, and took 81 and 115 s. A cache of decoded images would save only the workers' time, and was not built.
+
+## Why a cluster's workers cost twice as much
+
+A site's workers took 55 to 67 core-seconds an image in a cluster on one machine, against about 30 in the benchmark. The
+suspects were page faults, thread pools, the copies in shared memory and the reference.
+
+Each job logged its resource usage, in a four-site cluster with 24 full-size files on a RAM disk and in a bare pool. Both ran
+at load average 100 to 150. Times are CPU milliseconds a file.
+
+| | Whole job | In the kernel | Map and hash | Decode both | Filters | Page faults | Threads |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Cluster, three later images | 194 to 232 | 23 to 31 | 16 | 83 to 109 | 61 to 69 | 960 to 1,160 | 1 |
+| Bare pool, four later images | 186 to 212 | 16 to 21 | 21 to 24 | 72 to 87 | 61 to 68 | 940 to 1,000 | 1 |
+
+A job does the same work in both. The difference is how many run at once. `benchmarks/pipeline.py --profile full` on an idle
+32-core virtual machine, without any cluster, gave these core-seconds an image in six runs, three each of b6d7635 and f54bf19:
+
+| Workers, and files | First image | Second image |
+| --- | --- | --- |
+| One file at a time | | 38 to 56 |
+| 4, 16 | 47 to 88 | 42 to 53 |
+| 32, 128 | 74 to 127 | 76 to 81 |
+
+A cluster on one machine runs 16 workers at each of two sites beside the relays, so it lies between those rows. Shared physical
+cores and memory bandwidth both fit this, and the machine has no counters to separate them. A worker's first use of its memory
+adds 0.66 s, or 11 core-seconds for 16 workers, to the first image and to one after two idle minutes.
+
+Not built: filtering in strips that stay in the cache, which would show whether bandwidth is the limit; and decoding the
+reference before its science file arrives, which would take a quarter of a job off the critical path for 64 MB a detector.
