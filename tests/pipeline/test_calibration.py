@@ -67,6 +67,7 @@ def test_zero_point_is_the_magnitude_of_one_count(cards, keywords, expected):
         (RATE_COMMENT | {"EXPTIME": None}, KeywordMap(zero_point="MAGZERO"), "zero_point_per_second"),
         (RATE_COMMENT | {"FLUXMAG0": 1e11}, COMMON_KEYWORDS, "FLUXMAG0=.* and MAGZERO="),
         ({"MAGZERO": 25.0, "FLUXMAG0": 1e12, "EXPTIME": 100}, COMMON_KEYWORDS, "MAGZERO=.* and FLUXMAG0="),
+        (RATE_COMMENT | {"MAGZERO": (25.0, "for unit exposure time")}, COMMON_KEYWORDS, "per_second"),
         ({"MAGZP": 25.0, "BUNIT": "nJy"}, COMMON_KEYWORDS, "MAGZP=.* and BUNIT="),
         ({"MAGZERO": 25.0, "MAGZPT": 25.0, "EXPTIME": 100}, COMMON_KEYWORDS, "zero_point_per_second"),
         ({"ZP": 25.0, "EXPTIME": 100}, COMMON_KEYWORDS, "ZP=.*zero_point_per_second"),

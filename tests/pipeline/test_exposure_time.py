@@ -103,6 +103,8 @@ def test_time_of_an_extension_supersedes_the_primary_header():
         (DURATION | DATE | {"DATE-AVG": "2024-12-19T03:05:00"}, MIDPOINT, "DATE-AVG"),
         (DURATION | DATE | {"DATE-AVG": "2024-12-21T03:05:00"}, MIDPOINT + 1 * units.day, "DATE-AVG"),
         (DATE | {"DATE-AVG": MIDPOINT.isot, "DATE-END": "2024-12-20T03:01:00"}, MIDPOINT, "DATE-END"),
+        (DATE | {"DATE-END": "2024-12-21T03:00:00"}, START + 12 * units.hour, "DATE-END"),
+        (DATE | {"DATE-AVG": "2024-12-21T03:00:00"}, START + 1 * units.day, "DATE-AVG"),
         (DATE | {"EXPOSURE": (10, "Exposure time minutes")}, START, "keywords.exposure_unit"),
         (DATE | {"EXPOSURE": (600_000, "Exposure time, msec")}, START, "keywords.exposure_unit"),
         (DATE | {"EXPTIME": (600_000, "Exposure time (ms)")}, START, "keywords.exposure_unit"),

@@ -34,6 +34,8 @@ _MIN_MJD, _MAX_MJD = 3_000, 125_000
 """The years 1867 and 2201. A value outside them is a placeholder or has another origin."""
 _MAX_DURATION_S = 365 * _SECONDS_PER_DAY
 _MAX_DISAGREEMENT_S = 60
+_MAX_UNCONFIRMED_INTERVAL_S = 3600
+"""Between two instants of an exposure whose duration is unknown."""
 _TAI_MINUS_GPS_S = 19
 
 _SCALE_SYNONYMS = {
@@ -338,14 +340,14 @@ def _collect_instants(
 def _compare_phases(header: Header, times: dict[ExposurePhase, _Instant], duration_days: float) -> str | None:
     """Name two of the start, middle and end that are not as far apart as `duration_days` implies.
 
-    If `duration_days` is 0, which includes an unknown duration, only their order is checked.
+    If `duration_days` is 0, which includes an unknown duration, their order and a limit are checked.
     """
     phases = [(index, times[phase]) for index, phase in enumerate(ExposurePhase) if phase in times]
     for (first_index, first), (second_index, second) in itertools.combinations(phases, 2):
         interval_s = (second.mjd_tai - first.mjd_tai) * _SECONDS_PER_DAY
         expected_s = (second_index - first_index) / 2 * duration_days * _SECONDS_PER_DAY
-        error_s = abs(interval_s - expected_s) if duration_days else -interval_s
-        if error_s > _MAX_DISAGREEMENT_S:
+        max_excess_s = _MAX_DISAGREEMENT_S if duration_days else _MAX_UNCONFIRMED_INTERVAL_S
+        if not -_MAX_DISAGREEMENT_S <= interval_s - expected_s <= max_excess_s:
             return (
                 f"{header.describe_card(second.keyword)} is {abs(interval_s):.0f} s "
                 f"{'before' if interval_s < 0 else 'after'} {header.describe_card(first.keyword)}"

@@ -27,6 +27,7 @@ _AB_MAGNITUDE_OF_JANSKY = 8.9
 _AB_MAGNITUDE_OF_FLAM = -2.408
 """Of 1 erg/s/cm2/Angstrom at a pivot wavelength of 1 Angstrom."""
 _RATE_PATTERN = re.compile(r"(/\s*|\bper[\s-]+|\b(1|one)[\s-]*)s(ec|econd)?\b|\bs(ec)?\W{0,3}-1", re.I)
+_DURATION_PATTERN = re.compile(r"\b(exp(osure)?[\s_-]*time|unit (exposure|time)|(count)?rate|[ce]ps)\b", re.I)
 _COUNT_UNIT_PATTERN = re.compile(r"(adu|dn|count|ct|electron|e-?)s?\b", re.IGNORECASE)
 _UNIT_SYNONYMS = {"nanomaggy": "3.631 uJy", "nanomaggies": "3.631 uJy", "nmgy": "3.631 uJy"}
 
@@ -99,7 +100,7 @@ def _read_card(header: Header, keyword: str, keywords: KeywordMap) -> list[float
         # This is MAGZPT itself, or a copy of it.
         or abs(zero_point - (header.get_number(_NOMINAL_KEYWORD) or 0)) < _MAX_DISAGREEMENT
         # Real comments say "per second" both rightly and wrongly, so one never selects a value.
-        or _RATE_PATTERN.search(header.get_comment(keyword))
+        or any(pattern.search(header.get_comment(keyword)) for pattern in (_RATE_PATTERN, _DURATION_PATTERN))
     )
     return _list_alternatives(zero_point, header, keywords) if is_ambiguous else [zero_point]
 
