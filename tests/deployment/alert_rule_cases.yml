@@ -45,6 +45,8 @@ tests:
       - {series: 'polaris_problems{site="good", kind="ledger_not_recovered"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="bad", kind="disk_full"}', values: "1x40"}
       - {series: 'polaris_problems{site="good", kind="disk_full"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="second_copies_missing"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="second_copies_missing"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="bad", kind="images_partial"}', values: "1x40"}
       - {series: 'polaris_problems{site="good", kind="images_partial"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="bad", kind="detectors_lost"}', values: "1x40"}
@@ -59,6 +61,7 @@ tests:
           - {labels: '{alertname="PolarisBatchesLate"}', value: 1}
           - {labels: '{alertname="PolarisPublicationStalled"}', value: 1}
           - {labels: '{alertname="PolarisSitePartitioned"}', value: 1}
+          - {labels: '{alertname="PolarisSecondCopiesMissing"}', value: 1}
           - {labels: '{alertname="PolarisLedgerNotRecovered"}', value: 1}
           - {labels: '{alertname="PolarisNodeDown"}', value: 1}
           - {labels: '{alertname="PolarisNodeRestarting"}', value: 1}

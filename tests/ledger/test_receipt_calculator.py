@@ -20,7 +20,8 @@ from polaris_relay.testbed.simulation.ledger_stores import LedgerDisk, MemoryCat
 PLACEMENT = Placement(create_config(SimulationOptions(Scope.SYSTEM, relays_per_site=3)))
 RELAYS = tuple(PLACEMENT.list_relays("base"))
 DIVISIONS = [(RELAYS, ()), (RELAYS[:2], ()), *((RELAYS, (relay,)) for relay in RELAYS)]
-"""Pairs of a layout and its absent relays."""
+DIVISIONS += [(*division, True) for division in DIVISIONS]
+"""A layout, its absent relays and, if present, that each file has a second copy."""
 
 
 def create_manifest(counter, file_count, kind=ObjectKind.IMAGE):
@@ -91,3 +92,13 @@ def test_ten_years_of_regular_images_need_no_manifest(division):
         claims | {owner: replace(claims[owner], by_rule={rule: history.without_number(lost)})}
     )
     assert list(history - calculator.complete) == [lost] and not calculator.unevaluated
+
+
+def test_ten_years_of_second_copies_outlast_a_host_without_a_manifest():
+    history = SequenceSet({epoch: RangeSet.from_range(0, 3650) for epoch in range(1000)})
+    rule, _ = PLACEMENT.assign_shares("base", create_manifest(0, 189), RELAYS, (), True)
+    calculator = ReceiptCalculator(PLACEMENT, "base", create_index([]))
+    for relays, is_complete, is_duplicated in ((RELAYS, 1, 1), (RELAYS[1:], 1, 0), (RELAYS[2:], 0, 0)):
+        calculator.update_claims({relay: ShareClaims(by_rule={rule: history}) for relay in relays})
+        assert len(calculator.complete) == 3_650_000 * is_complete
+        assert len(calculator.find_duplicated()) == 3_650_000 * is_duplicated

@@ -64,10 +64,10 @@ class Observatory:
 
         async def has_identical_copies():
             copies = (await self.get_summary("summit", image_id)).copies
-            return all(
-                copies[site] is CopyState.HELD
-                and [path.read_bytes() for path in self.list_copies(site, image_id)] == expected
-                for site in sites
+            stored = [[path.read_bytes() for path in self.list_copies(site, image_id)] for site in sites]
+            with_second_copy = [content for content in expected for _ in range(2)]
+            return all(copies[site] is CopyState.HELD for site in sites) and (
+                [contents for contents in stored if contents != expected] in ([], [with_second_copy])
             )
 
         await wait_until(has_identical_copies)

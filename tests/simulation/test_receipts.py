@@ -1,4 +1,4 @@
-"""A receipt is withdrawn when its files are lost or deleted. The scrubber is disabled in every test."""
+"""A receipt is withdrawn when its files are lost or deleted. Scrubbing and second copies are disabled."""
 
 import itertools
 from functools import partial
@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from polaris_relay.custody.relay.instructions import ConfirmShare, DeleteFiles
+from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.verification import Scrubber
 from polaris_relay.model.custody_messages import (
     FileRequest,
@@ -25,7 +26,8 @@ SETTLING_TIME_S = 5.0
 
 
 @pytest.fixture(autouse=True)
-def disable_scrubber(monkeypatch):
+def disable_background_queries(monkeypatch):
+    monkeypatch.setattr(SecondCopyPlanner, "handle_tick", lambda self, stalled, now: None)
     monkeypatch.setattr(Scrubber, "handle_tick", lambda self, now: None)
 
 

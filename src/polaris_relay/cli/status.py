@@ -38,6 +38,7 @@ def _describe_site(name: str, site: SiteHealth) -> list[object]:
         site.state,
         f"{sum(node.is_up for node in site.nodes)}/{len(site.nodes)}",
         status and f"{status.held_count:,}/{status.image_count:,}",
+        status and f"{status.second_copy_count:,}",
         status and f"{status.evicted_count:,}",
         site.backlog and _format_backlog(site.backlog),
         status and f"{status.batch_count:,}",
@@ -80,7 +81,18 @@ def _print_health(health: ClusterHealth) -> None:
         }
     )
     print_table(
-        ["SITE", "STATE", "NODES", "IMAGES HELD", "EVICTED", "BACKLOG", "BATCHES", "UNPROCESSED", "MIN FREE"],
+        [
+            "SITE",
+            "STATE",
+            "NODES",
+            "IMAGES HELD",
+            "TWO HOSTS",
+            "EVICTED",
+            "BACKLOG",
+            "BATCHES",
+            "UNPROCESSED",
+            "MIN FREE",
+        ],
         (_describe_site(name, site) for name, site in health.sites.items()),
     )
     typer.echo()

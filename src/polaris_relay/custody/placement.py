@@ -5,16 +5,18 @@ the files that the new relay takes. See journal/placement.md.
 """
 
 import functools
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
+
+from msgspec.structs import replace
 
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
+from polaris_relay.model.config_file import LOOPBACK_HOSTS
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import FileEntry, Manifest
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.shares import ShareRule
 
-REFERENCE_COPY_COUNT = 2
-"""At a processing site, the relay that takes over a detector already has its reference."""
+_MAX_CACHED_DIVISIONS = 64
 _MAX_STRIDED_RELAYS = 16
 """Beyond this, a relay has fewer of a camera's files than the stride, so striding is uneven."""
 _TABLE_SIZE = 4096
@@ -69,10 +71,33 @@ def interleave_index(placement_index: int) -> int:
     return block * _INTERLEAVED_BLOCK_SIZE + (offset + block) % _INTERLEAVED_BLOCK_SIZE
 
 
+@functools.lru_cache(_MAX_CACHED_DIVISIONS)
+def _divide_files(rule: ShareRule, placement_indexes: tuple[int, ...]) -> Mapping[str, RangeSet]:
+    """Return the positions in `placement_indexes` that each relay gets. Most images have the same input."""
+    hosts = {relay: rule.get_host(relay) for relay in rule.layout if relay not in rule.absent}
+    shares: dict[str, list[int]] = {relay: [] for relay in hosts}
+    for index, placement_index in enumerate(placement_indexes):
+        ranking = (rule.layout[position] for position in rank_positions(placement_index, len(rule.layout)))
+        owners = [relay for relay in ranking if relay in hosts]
+        if rule.is_replicated:
+            owners[1:] = [relay for relay in owners if hosts[relay] != hosts[owners[0]]] or owners[1:]
+        for relay in owners[: 1 + rule.is_replicated]:
+            shares[relay].append(index)
+    return {relay: RangeSet.from_values(share) for relay, share in shares.items() if share}
+
+
+def _find_relay_hosts(config: ClusterConfig) -> dict[str, str]:
+    """A cluster with one loopback address emulates a deployment, so each of its relays stands for a host."""
+    hosts = {name: node.host for name, node in config.nodes.items() if node.role is NodeRole.RELAY}
+    is_emulated = set(hosts.values()) <= {"", *LOOPBACK_HOSTS}
+    return {name: name for name in hosts} if is_emulated else hosts
+
+
 class Placement:
     def __init__(self, config: ClusterConfig) -> None:
         self._processing_sites = config.processing_sites
         self._source_site = config.get_site(SiteRole.SOURCE)
+        self._hosts = _find_relay_hosts(config)
         self._relays = {
             site: [
                 name for name in config.list_nodes(site, NodeRole.RELAY) if not config.nodes[name].draining
@@ -84,8 +109,23 @@ class Placement:
         """Return the relays of `site` that take files."""
         return self._relays[site]
 
+    def count_hosts(self, site: str, absent: Container[str] = ()) -> int:
+        """Return the number of hosts that run a relay of `site` which takes files and is not `absent`."""
+        return len({self._hosts[relay] for relay in self._relays[site] if relay not in absent})
+
+    def number_hosts(self, layout: tuple[str, ...]) -> tuple[int, ...]:
+        """Return `ShareRule.hosts` for `layout`."""
+        hosts = [self._hosts.get(relay, relay) for relay in layout]
+        return tuple(map(hosts.index, hosts)) if len(set(hosts)) < len(hosts) else ()
+
+    def is_always_replicated(self, site: str, key: ObjectKey) -> bool:
+        """At a processing site, the relay that takes over a detector must already have its reference."""
+        return key.kind is ObjectKind.REFERENCE and site in self._processing_sites
+
     def rank_relays(self, site: str, placement_index: int) -> list[str]:
-        return self._rank_layout(site, self._relays[site], placement_index)
+        layout = self._relays[site]
+        positions = rank_positions(self._get_site_index(site, placement_index), len(layout))
+        return [layout[position] for position in positions]
 
     def choose_relay(self, site: str, placement_index: int, live_relays: Container[str]) -> str | None:
         return next(
@@ -103,36 +143,43 @@ class Placement:
         return files_by_relay
 
     def list_owners(self, site: str, entry: FileEntry) -> list[str]:
-        """Return the relays that hold `entry` when every relay of `site` is up."""
-        return self.rank_relays(site, entry.placement_index)[
-            : self._count_copies(site, entry.file.object_key)
-        ]
+        """Return the relays that must hold `entry` when every relay of `site` is up, most preferred first."""
+        rule = self._create_rule(site, entry.file.object_key, tuple(self._relays[site]), (), False)
+        owners = _divide_files(rule, (self._get_site_index(site, entry.placement_index),))
+        return [relay for relay in self.rank_relays(site, entry.placement_index) if relay in owners]
 
     def assign_shares(
-        self, site: str, manifest: Manifest, layout: tuple[str, ...], absent: tuple[str, ...]
-    ) -> tuple[ShareRule, dict[str, RangeSet]]:
+        self,
+        site: str,
+        manifest: Manifest,
+        layout: tuple[str, ...],
+        absent: tuple[str, ...],
+        has_second_copy: bool = False,
+    ) -> tuple[ShareRule, Mapping[str, RangeSet]]:
         """Divide the entries of `manifest` among the relays of `layout` that are not `absent`.
 
         Returns the rule that names this division, and the entry indexes of each relay that gets any.
-        Relays store rules, so the result for given arguments must never change.
         """
-        if not manifest.entries:
-            return ShareRule(), {}
-        copy_count = self._count_copies(site, manifest.object_key)
-        indexes: dict[str, list[int]] = {relay: [] for relay in layout if relay not in absent}
-        for index, entry in enumerate(manifest.entries):
-            ranking = self._rank_layout(site, layout, entry.placement_index)
-            for relay in [relay for relay in ranking if relay in indexes][:copy_count]:
-                indexes[relay].append(index)
-        shares = {relay: RangeSet.from_values(share) for relay, share in indexes.items() if share}
-        return ShareRule(layout, absent, tuple(shares), copy_count > 1), shares
+        rule = self._create_rule(site, manifest.object_key, layout, absent, has_second_copy)
+        shares = self.apply_rule(site, manifest, rule)
+        return (replace(rule, owners=tuple(shares)) if manifest.entries else ShareRule()), shares
 
-    def _count_copies(self, site: str, key: ObjectKey) -> int:
-        return (
-            REFERENCE_COPY_COUNT if key.kind is ObjectKind.REFERENCE and site in self._processing_sites else 1
-        )
+    def apply_rule(self, site: str, manifest: Manifest, rule: ShareRule) -> Mapping[str, RangeSet]:
+        """Return each owner's entry indexes. Relays store rules, so the result must never change."""
+        indexes = tuple(self._get_site_index(site, entry.placement_index) for entry in manifest.entries)
+        return _divide_files(rule, indexes)
 
-    def _rank_layout(self, site: str, layout: Sequence[str], placement_index: int) -> list[str]:
-        if site == self._source_site:
-            placement_index = interleave_index(placement_index)
-        return [layout[position] for position in rank_positions(placement_index, len(layout))]
+    def _create_rule(
+        self,
+        site: str,
+        key: ObjectKey,
+        layout: tuple[str, ...],
+        absent: tuple[str, ...],
+        has_second_copy: bool,
+    ) -> ShareRule:
+        if has_second_copy or self.is_always_replicated(site, key):
+            return ShareRule(layout, absent, is_replicated=True, hosts=self.number_hosts(layout))
+        return ShareRule(layout, absent)
+
+    def _get_site_index(self, site: str, placement_index: int) -> int:
+        return interleave_index(placement_index) if site == self._source_site else placement_index

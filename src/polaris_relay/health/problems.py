@@ -28,6 +28,7 @@ class ProblemKind(enum.StrEnum):
     NODE_DOWN = "node_down"
     LINK_DOWN = "link_down"
     DISK_FULL = "disk_full"
+    SECOND_COPIES_MISSING = "second_copies_missing"
     IMAGES_PARTIAL = "images_partial"
     DETECTORS_LOST = "detectors_lost"
 
@@ -73,6 +74,9 @@ PROBLEM_DEFINITIONS = {
         Severity.WARNING, "Repair the link. Transfers resume by themselves."
     ),
     ProblemKind.DISK_FULL: ProblemDefinition(Severity.WARNING, "Add space or a relay."),
+    ProblemKind.SECOND_COPIES_MISSING: ProblemDefinition(
+        Severity.WARNING, "Add space. Until then, one dead host at every site at once can lose files."
+    ),
     ProblemKind.IMAGES_PARTIAL: ProblemDefinition(
         Severity.WARNING, "`polaris status IMAGE_ID` names the missing files. Ingest them under the same ID."
     ),

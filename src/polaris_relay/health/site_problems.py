@@ -33,6 +33,11 @@ def find_site_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[He
         yield create_problem(ProblemKind.LEDGER_NOT_RECOVERED, site, message)
     if status.is_full:
         yield create_problem(ProblemKind.DISK_FULL, site, f"Site {site} has no space for its backlog")
+    if count := status.second_copies_lacking_space:
+        message = (
+            f"Site {site} is short of space, and keeps no second copy of {format_count(count, 'object')}"
+        )
+        yield create_problem(ProblemKind.SECOND_COPIES_MISSING, site, message)
 
 
 def find_batch_problems(status: SiteStatus) -> Iterator[HealthProblem]:

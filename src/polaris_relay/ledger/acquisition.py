@@ -1,11 +1,16 @@
 """Obtains the files that a site lacks: the backlog after an outage, repairs, and the refill of a disk.
 
-Each object in the window repeats one cycle until the site holds it: query the relays, then request the
-missing files from a neighbor. Every urgency class has its own window, so memory and work per tick do not
-depend on the size of the backlog, and a long class never hides a more urgent one.
+Each object in a window repeats one cycle until the site holds it: query the relays, then request the
+missing files from a neighbor. Windows bound the memory and the work per tick, whatever the backlog.
+
+Invariants:
+- Only a copy that a reachable site reports now counts, and objects with the fewest copies go first.
+- Objects share a window only if they have the same urgency, the same number of copies and the same state
+  of search. Neither a long class nor an unobtainable file can therefore hide another object.
 """
 
 import itertools
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import partial, reduce
 from operator import and_
@@ -24,19 +29,18 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.ledger.source_selection import SourceSelector
 from polaris_relay.ledger.timeline import Timeline
-from polaris_relay.model.config import NodeRole
 from polaris_relay.model.custody_messages import FileRequest, Urgency
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
 from polaris_relay.model.network import NetworkView
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
-from polaris_relay.model.shares import join_sequences
+from polaris_relay.model.shares import group_by_count, join_sequences
 
 WINDOW_OBJECTS = 128
 WINDOW_FILES = 6000
 MAX_CONCURRENT_REFILLS = 32
-MAX_UNSAVED_OBJECTS = 64
-"""A client may be waiting for this many of the newest objects to be saved."""
+MIN_SITES_TO_WAIT = 3
+"""A site waits for an absent relay only while this many other sites report the object."""
 PUSH_GRACE_S = 1.0
 """A fresh image's files are pushed. Requests for them start this long after its manifest arrives."""
 DISRUPTION_WINDOW_S = 3.0
@@ -44,9 +48,10 @@ DISRUPTION_WINDOW_S = 3.0
 FRESH_RETRY_S = 1.0
 MIN_RETRY_S = 2.0
 MAX_RETRY_S = 16.0
-DEFERRAL_FAILURE_COUNT = 4
-DEFERRAL_S = 30.0
-"""An object that no routable site holds leaves the window for this long, after that many requests."""
+MAX_FAILURE_COUNT = 4
+"""The search for an object that no routable site lists ends after this many requests without a file."""
+SEARCH_INTERVAL_S = 30.0
+"""Minimum time between two passes over the objects whose search has failed."""
 
 
 @dataclass(eq=False)
@@ -62,6 +67,7 @@ class Acquisition:
     """Files stored since the last share query started."""
     queued_file_count: int = 0
     """Files of this object and of those before it in its window."""
+    is_first_in_window: bool = False
     failure_count: int = 0
     source: str | None = None
     holders: list[str] = field(default_factory=list)
@@ -87,11 +93,16 @@ class Acquirer:
         self._inventories = inventories
         self._timeline = timeline
         self._losses = losses
-        self._sources = SourceSelector(context.config, context.site, inventories)
+        self._sources = SourceSelector(context, inventories)
         self._is_active = False
         self.acquisitions: dict[SequenceNumber, Acquisition] = {}
+        self._incomplete = EMPTY_SEQUENCES
+        """Objects that a share query has found incomplete while no reachable site reported them."""
+        self._exhausted = EMPTY_SEQUENCES
+        """Those of `_incomplete` whose search has failed. They are searched again in passes."""
         self._deferred = EMPTY_SEQUENCES
-        self._deferral_expiry_time = 0.0
+        """Those of `_exhausted` that the current pass has searched."""
+        self._next_pass_time = 0.0
         self._topology: object = None
         self._disruption_time = context.start_time
         self._window_inputs: object = None
@@ -104,7 +115,7 @@ class Acquirer:
         acquisition = self.acquisitions.get(sequence)
         if acquisition and self._is_active:
             return list(acquisition.missing)
-        if (acquisition or sequence in self._deferred) and (
+        if (acquisition or sequence in self._incomplete) and (
             manifest := self._manifests.get_manifest(sequence)
         ):
             return [entry.file for entry in self._holdings.list_missing_entries(manifest)]
@@ -114,8 +125,10 @@ class Acquirer:
         object_keys = dict.fromkeys(file.object_key for file in files)
         if self._is_active:
             self._stored_keys |= object_keys
-        for key in object_keys if self._deferred else ():
-            self._deferred -= SequenceSet.from_numbers(self._manifests.list_sequences(key))
+        for key in object_keys if self._incomplete else ():
+            sequences = self._manifests.list_sequences(key)
+            self._exhausted -= SequenceSet.from_numbers(sequences)
+            self._incomplete -= SequenceSet.from_numbers(s for s in sequences if s not in self.acquisitions)
         for acquisition in self.acquisitions.values() if self._is_active else ():
             if acquisition.manifest.object_key in object_keys:
                 self._record_arrivals(acquisition, files, now)
@@ -126,8 +139,8 @@ class Acquirer:
         startup_deadline = self._context.start_time + self._context.config.cluster.link_timeout_s
         if not self._holdings.has_all_relays and now < startup_deadline:
             return
-        if now >= self._deferral_expiry_time:
-            self._deferred, self._deferral_expiry_time = EMPTY_SEQUENCES, now + DEFERRAL_S
+        if now >= self._next_pass_time:
+            self._start_next_pass(now)
         self._follow_topology(view, now)
         self._update_window(now)
         if now >= self._next_confirmation_time:
@@ -135,6 +148,13 @@ class Acquirer:
         for acquisition in self.acquisitions.values() if is_active else ():
             if acquisition.query_time is not None and acquisition.query_time <= now:
                 self._start_cycle(acquisition)
+
+    def _start_next_pass(self, now: float) -> None:
+        """Each urgency has its own pass, which runs to its end, so that every object gets its turn."""
+        self._next_pass_time = now + SEARCH_INTERVAL_S
+        for sequences in self._split_by_alert_urgency(self._exhausted).values():
+            if not any(sequence in sequences for sequence in self.acquisitions):
+                self._deferred -= sequences
 
     def _confirm_stored_objects(self, now: float) -> None:
         """Query the evicted objects that have received files outside the windows, to claim those files."""
@@ -182,13 +202,14 @@ class Acquirer:
         inputs = (
             (inventories, self._inventories.reachable_sites, self._topology, refills, holdings.receipts),
             (images.without_local_batch, images.without_known_batch, images.required),
-            (list(images.fresh_manifests), self._deferred, len(self.acquisitions)),
+            (list(images.fresh_manifests), self._incomplete, self._exhausted, self._deferred),
+            (holdings.unavailable, holdings.evicted, self._manifests.sequences),
         )
         if inputs == self._window_inputs:
             return
         self._window_inputs = inputs
         previous, self.acquisitions = self.acquisitions, {}
-        for urgency, sequences in self._classify_needed(refills).items():
+        for urgency, sequences in self._list_windows(self._find_needed(refills)):
             self._fill_window(urgency, sequences, previous, now)
 
     def _select_refills(self) -> SequenceSet:
@@ -210,45 +231,54 @@ class Acquirer:
             selected.append(sequence)
         return SequenceSet.from_numbers(selected)
 
-    def _find_postponed(self, held_elsewhere: SequenceSet) -> SequenceSet:
-        """Return the objects that can wait for an absent relay, because nothing needs its files now."""
-        unavailable = self._holdings.unavailable
-        newest = itertools.islice(reversed(unavailable), MAX_UNSAVED_OBJECTS)
-        unsaved = SequenceSet.from_numbers(itertools.filterfalse(self._inventories.is_saved, newest))
-        urgent = (
-            unsaved,
-            self._images.without_local_batch,
-            self._images.required,
-            self._manifests.references,
-        )
-        return (unavailable & held_elsewhere) - join_sequences(urgent)
+    def _find_postponed(self) -> SequenceSet:
+        """Return the objects that can wait for an absent relay, because they are safe and not needed."""
+        images, peers = self._images, self._inventories.list_reachable_inventories()
+        urgent = join_sequences([images.without_local_batch, images.required, self._manifests.references])
+        groups = group_by_count(self._holdings.unavailable - urgent, (peer.receipts for peer in peers))
+        safe = join_sequences(groups[MIN_SITES_TO_WAIT:])
+        return reduce(and_, (peer.receipts | peer.unavailable | peer.evicted for peer in peers), safe)
 
-    def _classify_needed(self, refills: SequenceSet) -> dict[Urgency, SequenceSet]:
-        images, holdings = self._images, self._holdings
-        needed = self._manifests.sequences - holdings.receipts
-        needed -= holdings.evicted - images.required - refills
-        if not needed:
-            return {}
-        peers = self._inventories.list_reachable_inventories()
-        held_elsewhere = reduce(
-            and_, (peer.receipts | peer.unavailable | peer.evicted for peer in peers), needed
-        )
-        # Two sites that both wait for a relay may lack the same files, so neither can rely on the other.
-        needed -= self._find_postponed(held_elsewhere - join_sequences(peer.unavailable for peer in peers))
-        obtainable = (self._inventories.get_inventory(site).receipts for site in self._sources.routable_sites)
-        needed -= self._deferred - join_sequences(obtainable)
+    def _find_needed(self, refills: SequenceSet) -> SequenceSet:
+        needed = self._manifests.sequences - self._holdings.receipts
+        self._incomplete &= needed
+        needed -= self._holdings.evicted - self._images.required - refills
+        return needed and needed - self._find_postponed()
+
+    def _split_by_alert_urgency(self, sequences: SequenceSet) -> dict[Urgency, SequenceSet]:
+        """Partition `sequences`. BACKLOG has all those that no batch depends on."""
+        images = self._images
         members = {
             Urgency.FRESH: SequenceSet.from_numbers(images.fresh_manifests),
             Urgency.UNPROCESSED: images.without_known_batch | (images.required & self._manifests.references),
             Urgency.REFERENCE: self._manifests.references | images.required,
-            Urgency.BACKLOG: needed - held_elsewhere,
-            Urgency.REFILL: needed,
+            Urgency.BACKLOG: sequences,
         }
         classes = {}
-        for urgency, sequences in members.items():
-            classes[urgency] = needed & sequences
-            needed -= sequences
+        for urgency, selection in members.items():
+            classes[urgency] = sequences & selection
+            sequences -= selection
         return classes
+
+    def _list_windows(self, needed: SequenceSet) -> Iterator[tuple[Urgency, SequenceSet]]:
+        """Yield the candidates of each window, in the order in which they are requested."""
+        inventories = self._inventories
+        for site in self._sources.routable_sites if self._incomplete else ():
+            self._exhausted -= inventories.get_inventory(site).receipts
+            if site in inventories.reachable_sites:
+                self._incomplete -= inventories.get_inventory(site).receipts
+        self._exhausted &= self._incomplete
+        self._deferred &= self._exhausted
+        for urgency, sequences in self._split_by_alert_urgency(needed).items() if needed else ():
+            if urgency is Urgency.FRESH:
+                yield urgency, sequences
+                continue
+            unreported, *reported = inventories.group_by_copy_count(sequences)
+            yield urgency, unreported - self._incomplete
+            yield urgency, (unreported & self._incomplete) - self._exhausted
+            for index, group in enumerate(filter(None, reported)):
+                yield Urgency.REFILL if index and urgency is Urgency.BACKLOG else urgency, group
+            yield urgency, (unreported & self._exhausted) - self._deferred
 
     def _fill_window(
         self,
@@ -273,7 +303,7 @@ class Acquirer:
             acquisition.urgency, acquisition.holders = urgency, holders
             self.acquisitions[sequence] = acquisition
             file_count += len(acquisition.manifest.entries)
-            acquisition.queued_file_count = file_count
+            acquisition.queued_file_count, acquisition.is_first_in_window = file_count, not object_count
 
     def _start_cycle(self, acquisition: Acquisition) -> None:
         acquisition.query_time = None
@@ -284,6 +314,10 @@ class Acquirer:
         manifest = acquisition.manifest
         missing_entries = result.missing_entries
         acquisition.missing = {e.file: e for e in missing_entries if e.file not in acquisition.arrived}
+        if acquisition.missing and not any(
+            manifest.sequence in peer.receipts for peer in self._inventories.list_reachable_inventories()
+        ):
+            self._incomplete = self._incomplete.with_number(manifest.sequence)
         if not acquisition.missing:
             acquisition.query_time = now if missing_entries else now + FRESH_RETRY_S
         elif now < acquisition.request_time:
@@ -298,11 +332,12 @@ class Acquirer:
         backoff_s = min(MIN_RETRY_S * 2 ** min(acquisition.failure_count - 1, 10), MAX_RETRY_S)
         interval_s = FRESH_RETRY_S if is_fresh or not acquisition.holders else backoff_s
         acquisition.query_time = now + scale_retry_interval(interval_s, acquisition.queued_file_count)
-        if not acquisition.holders and acquisition.failure_count >= DEFERRAL_FAILURE_COUNT:
+        if not acquisition.holders and acquisition.failure_count >= MAX_FAILURE_COUNT:
             if acquisition.source is not None:
                 sequence, age_s = acquisition.manifest.sequence, self._estimate_age(acquisition, now)
                 self._losses.record_failed_search(sequence, list(acquisition.missing), age_s)
             if not is_fresh:
+                self._exhausted = self._exhausted.with_number(acquisition.manifest.sequence)
                 self._deferred = self._deferred.with_number(acquisition.manifest.sequence)
 
     def _estimate_age(self, acquisition: Acquisition, now: float) -> float:
@@ -316,12 +351,20 @@ class Acquirer:
         has_space = acquisition.urgency <= Urgency.REFERENCE or holdings.has_free_space(BULK_SPACE_MULTIPLE)
         if acquisition.source is None or not has_space:
             return
-        targets = context.placement.assign_files(context.site, acquisition.missing.values(), holdings.reports)
-        request = FileRequest(targets, acquisition.urgency, self._estimate_age(acquisition, now))
         sources: list[str | None] = [acquisition.source]
         if acquisition.urgency is Urgency.FRESH:
             # The first choice may only have been reconnecting, and alerts cannot wait for its next turn.
             sources.append(self._sources.choose_source(sequence, 0))
+        urgency, age_s = acquisition.urgency, self._estimate_age(acquisition, now)
+        # Only the first object of a window shows that its source is stalled. The others are queued behind it.
+        is_stalled = acquisition.is_first_in_window and acquisition.failure_count >= MAX_FAILURE_COUNT - 1
         for site in filter(None, dict.fromkeys(sources)):
-            for relay in context.config.list_nodes(site, NodeRole.RELAY):
-                context.outbox.send(relay, request, acquisition.urgency.request_priority)
+            entries_by_relay = self._sources.address_requests(
+                site,
+                sequence,
+                acquisition.missing.values(),
+                is_broadcast=is_stalled or urgency is Urgency.FRESH,
+            )
+            for relay, entries in entries_by_relay.items():
+                targets = context.placement.assign_files(context.site, entries, holdings.reports)
+                context.outbox.send(relay, FileRequest(targets, urgency, age_s), urgency.request_priority)

@@ -95,7 +95,10 @@ class BackupScheduler:
                 )
 
     def _find_owners(self, entries: list[FileEntry]) -> set[str]:
-        return {self._context.placement.list_owners(self._context.site, entry)[0] for entry in entries}
+        return {
+            self._context.placement.rank_relays(self._context.site, entry.placement_index)[0]
+            for entry in entries
+        }
 
     def _request_files(
         self, manifest: Manifest, entries: list[FileEntry], targets: set[str], now: float

@@ -46,7 +46,7 @@ class Custodian:
         self.acquirer = Acquirer(*common, state.inventories, state.timeline, state.losses)
         self.verifier = Verifier(state.site, manifests, holdings, queries, check_batch)
         self._evictor = Evictor(*common, state.inventories, state.replicas)
-        self._rebalancer = Rebalancer(*common, state.timeline)
+        self._rebalancer = Rebalancer(*common, state.timeline, state.second_copies)
         self._scrubber = Scrubber(context, manifests, holdings, state.sets, self.verifier)
 
     def handle_message(self, envelope: Envelope, now: float) -> None:
@@ -75,7 +75,8 @@ class Custodian:
         state.holdings.handle_tick(now)
         state.losses.handle_tick()
         self.acquirer.handle_tick(state.view, now, is_active=state.replicas.is_active)
-        self._evictor.handle_tick(now)
+        state.second_copies.handle_tick(self._rebalancer.stalled, now)
+        self._evictor.handle_tick(now, has_second_copies=state.second_copies.can_free_space)
         if state.replicas.is_active:
             self._rebalancer.handle_tick(state.inventories.get_inventory(state.site).under_replicated, now)
             self._scrubber.handle_tick(now)

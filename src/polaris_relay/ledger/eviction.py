@@ -26,7 +26,6 @@ from polaris_relay.model.custody_messages import ReleaseFiles, VerificationReply
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.publication.replicas import ReplicaMonitor
-from polaris_relay.storage.space import get_reserved_bytes
 
 logger = logging.getLogger(__name__)
 
@@ -75,7 +74,10 @@ class Evictor:
         self._round: _Round | None = None
         self._next_round_time = 0.0
 
-    def handle_tick(self, now: float) -> None:
+    def handle_tick(self, now: float, *, has_second_copies: bool) -> None:
+        """No round starts while the site `has_second_copies` that it can release instead."""
+        if has_second_copies and not self._round:
+            self._next_round_time = now + ROUND_INTERVAL_S
         if self._round and not self._round.pending_ledgers.items() <= self._list_verifiers().items():
             self._finish_round(now)
         if now < self._next_round_time:
@@ -123,11 +125,7 @@ class Evictor:
 
     def _select_oldest(self, evictable: SequenceSet) -> SequenceSet:
         """Return as many of the oldest images as the fullest relay needs to release."""
-        reports = self._holdings.reports.values()
-        needed_bytes = len(reports) * max(
-            EVICTION_SPACE_MULTIPLE * get_reserved_bytes(report.capacity_bytes) - report.free_bytes
-            for report in reports
-        )
+        needed_bytes = -self._holdings.compute_spare_bytes(EVICTION_SPACE_MULTIPLE)
         selected: list[SequenceNumber] = []
         for sequence in itertools.islice(evictable, MAX_IMAGES_PER_ROUND):
             if needed_bytes > 0 and (manifest := self._manifests.get_manifest(sequence)):

@@ -5,6 +5,8 @@ or replaced that relay's report, or if it has a higher version than such a repor
 before a reconnection or from an earlier process, therefore gives no receipt.
 """
 
+import math
+from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -27,6 +29,9 @@ BULK_SPACE_MULTIPLE = 1.25
 EVICTION_SPACE_MULTIPLE = 2.0
 REFILL_SPACE_MULTIPLE = 4.0
 """Free space, in multiples of a relay's reserve, below which bulk stops, eviction runs and refill stops."""
+
+_MAX_IMMEDIATE_EVALUATIONS = 64
+"""Up to this many held objects keep their receipts while their claims pass from one rule to another."""
 
 _MIGRATED_EVICTIONS = "evicted"
 """Release 0.3.0 recorded evictions at the ledger. The set is kept until every relay has recorded it."""
@@ -70,6 +75,14 @@ class _Derived:
     def misplaced(self) -> SequenceSet:
         return self.receipts - self.calculator.find_placed()
 
+    @cached_property
+    def duplicated(self) -> SequenceSet:
+        return self.receipts & self.calculator.find_duplicated()
+
+    @cached_property
+    def with_second_copies(self) -> SequenceSet:
+        return self.receipts & self.calculator.find_with_second_copies()
+
 
 class SiteHoldings:
     def __init__(self, context: LedgerContext, manifests: ManifestIndex, sets: DurableSets) -> None:
@@ -81,6 +94,8 @@ class SiteHoldings:
         self._calculator = ReceiptCalculator(context.placement, context.site, manifests)
         self.reports: dict[str, RelayReport] = {}
         """The current report of each relay that is answering."""
+        self.expected_bytes = 0
+        """Size of the uploads that the summit is waiting for. It counts as used space."""
         self._nonces = {relay: context.rng.getrandbits(63) for relay in self._relays}
         self._echoed_incarnations: dict[str, bytes] = {}
         self._request_times: dict[str, float] = {}
@@ -111,6 +126,16 @@ class SiteHoldings:
     @property
     def misplaced(self) -> SequenceSet:
         return self._get_derived().misplaced
+
+    @property
+    def duplicated(self) -> SequenceSet:
+        """The objects of which answering relays hold each file on two hosts."""
+        return self._get_derived().duplicated
+
+    @property
+    def with_second_copies(self) -> SequenceSet:
+        """The held objects of which all or some files have a second copy."""
+        return self._get_derived().with_second_copies
 
     @property
     def stored(self) -> SequenceSet:
@@ -147,12 +172,11 @@ class SiteHoldings:
             return []
         return self._calculator.list_unclaimed_entries(manifest)
 
-    def assign_shares(self, manifest: Manifest) -> dict[str, RangeSet]:
+    def assign_shares(self, manifest: Manifest, has_second_copy: bool = False) -> Mapping[str, RangeSet]:
         """Return the share that each answering relay should hold."""
         placement, site = self._context.placement, self._context.site
-        return placement.assign_shares(
-            site, manifest, tuple(placement.list_relays(site)), self.absent_relays
-        )[1]
+        layout = tuple(placement.list_relays(site))
+        return placement.assign_shares(site, manifest, layout, self.absent_relays, has_second_copy)[1]
 
     def find_under_replicated(self, references: SequenceSet) -> SequenceSet:
         """Return those of `references` that are held, and of which an answering relay lacks its own copy."""
@@ -172,11 +196,22 @@ class SiteHoldings:
 
     def has_free_space(self, reserve_multiple: float, added_bytes: int = 0) -> bool:
         """Whether each answering relay keeps `reserve_multiple` reserves free if they share `added_bytes`."""
-        return all(
-            report.free_bytes - added_bytes / len(self.reports)
-            >= reserve_multiple * get_reserved_bytes(report.capacity_bytes)
+        return self.compute_spare_bytes(reserve_multiple) >= added_bytes
+
+    def compute_spare_bytes(self, reserve_multiple: float, free_fraction: float = 0.0) -> float:
+        """Return the bytes that the answering relays can share and stay above both limits of free space.
+
+        A negative result is the amount that they must delete together for the fullest to reach the limits.
+        """
+        spare_sizes = [
+            report.free_bytes
+            - max(
+                reserve_multiple * get_reserved_bytes(report.capacity_bytes),
+                free_fraction * report.capacity_bytes,
+            )
             for report in self.reports.values()
-        )
+        ]
+        return len(spare_sizes) * min(spare_sizes) - self.expected_bytes if spare_sizes else math.inf
 
     def handle_report(self, relay: str, report: RelayReport, now: float) -> None:
         if relay not in self._live_peers:
@@ -263,7 +298,10 @@ class SiteHoldings:
             for relay in current.keys() & self._releases.keys():
                 released = self._releases[relay]
                 current[relay] = current[relay].without_shares(released).with_evictions(released)
+            was_complete = calculator.complete
             calculator.update_claims(current)
+            if 0 < len(moving := calculator.unevaluated & was_complete) <= _MAX_IMMEDIATE_EVALUATIONS:
+                calculator.evaluate_irregular(moving)
         elif (
             derived.complete is calculator.complete
             and derived.unevaluated is calculator.unevaluated

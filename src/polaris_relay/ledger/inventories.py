@@ -17,6 +17,7 @@ from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.custody_messages import Inventory, InventoryAcknowledgement, InventoryUpdate
 from polaris_relay.model.network import Outbox
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.shares import group_by_count
 
 HEARTBEAT_INTERVAL_S = 0.5
 SILENCE_FACTOR = 1.5
@@ -83,6 +84,13 @@ class InventoryExchange:
 
     def list_reachable_inventories(self) -> list[Inventory]:
         return [self.get_inventory(site) for site in self.reachable_sites]
+
+    def group_by_copy_count(self, sequences: SequenceSet) -> list[SequenceSet]:
+        """Element i has those of `sequences` with i complete copies on the live relays of other sites."""
+        peers = self.list_reachable_inventories()
+        return group_by_count(
+            sequences, (held for peer in peers for held in (peer.receipts, peer.duplicated))
+        )
 
     def is_saved(self, sequence: SequenceNumber) -> bool:
         """Whether the last inventories of two sites have a receipt for `sequence`."""

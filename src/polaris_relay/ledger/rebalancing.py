@@ -1,28 +1,48 @@
-"""Moves files to the relays that placement assigns, after a relay failure, a resize or a drain.
+"""Copies and releases files inside a site until each relay holds the share that placement assigns.
+
+That makes and removes second copies, and moves files after a relay failure, a resize or a drain.
 
 Invariants:
 - A relay releases a file only after the file's owners have read their copies from disk again.
-- A ledger releases files only if every relay has replied with that ledger's own layout. Two replicas whose
-  configurations differ therefore cannot each delete the copy that the other relies on.
-- While a relay is absent, only references are copied, and nothing is released.
+- A ledger releases files only if every answering relay has replied with that ledger's own layout. The first
+  owner then precedes the releasing relay in a ranking that all replicas share, so no two of them can each
+  delete the copy that the other relies on.
+- While a relay is absent, no file is moved only because of its placement.
 """
 
 import itertools
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
 from functools import partial
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.custody_messages import FileRequest, ReleaseFiles, Urgency
 from polaris_relay.model.identifiers import FileKey, ObjectKind
+from polaris_relay.model.manifest import scale_retry_interval
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 
 WINDOW_OBJECTS = 16
 QUERY_INTERVAL_S = 0.5
+STALL_TIMEOUT_S = 30.0
+"""An object gives its place in the window to the next if no file is copied or released for this long."""
+
+
+@dataclass
+class _Job:
+    has_second_copy: bool
+    urgency: Urgency
+    progress_time: float
+    query_time: float | None = 0.0
+    """None while a share query runs."""
+    file_counts: tuple[int, ...] = ()
+    """How many files each relay held at the last query."""
 
 
 class Rebalancer:
@@ -34,6 +54,7 @@ class Rebalancer:
         holdings: SiteHoldings,
         share_queries: ShareQueryTracker,
         timeline: Timeline,
+        second_copies: SecondCopyPlanner,
     ) -> None:
         self._context = context
         self._manifests = manifests
@@ -42,48 +63,90 @@ class Rebalancer:
         self._share_queries = share_queries
         self._timeline = timeline
         self._layout = tuple(context.placement.list_relays(context.site))
-        self._running: set[SequenceNumber] = set()
-        self._next_query_time = 0.0
+        self._second_copies = second_copies
+        self._jobs: dict[SequenceNumber, _Job] = {}
+        self._next_tick_time = self._next_retry_time = 0.0
         self._absent_relays: tuple[str, ...] = ()
         self._copied = EMPTY_SEQUENCES
         """References that have all the copies that are possible without `_absent_relays`."""
+        self.stalled = EMPTY_SEQUENCES
 
     def handle_tick(self, under_replicated: SequenceSet, now: float) -> None:
         """`under_replicated` are new references, whose second copies do not wait for an absent relay."""
-        if now < self._next_query_time:
+        if now < self._next_tick_time:
             return
-        self._next_query_time = now + QUERY_INTERVAL_S
-        holdings, misplaced = self._holdings, EMPTY_SEQUENCES
-        if holdings.absent_relays != self._absent_relays:
-            self._absent_relays, self._copied = holdings.absent_relays, EMPTY_SEQUENCES
+        self._next_tick_time = now + QUERY_INTERVAL_S
+        if self._holdings.absent_relays != self._absent_relays:
+            self._absent_relays, self._copied = self._holdings.absent_relays, EMPTY_SEQUENCES
+            self._next_retry_time = now
+        if now >= self._next_retry_time:
+            self.stalled = EMPTY_SEQUENCES
+        previous, self._jobs = self._jobs, {}
+        for sequence, has_second_copy, urgency in self._list_work(under_replicated):
+            job = self._jobs.setdefault(
+                sequence, previous.get(sequence) or _Job(has_second_copy, urgency, now)
+            )
+            job.has_second_copy, job.urgency = has_second_copy, urgency
+        for sequence, job in self._jobs.items():
+            is_due = job.query_time is not None and job.query_time <= now
+            if is_due and (manifest := self._manifests.get_manifest(sequence)):
+                job.query_time = None
+                self._share_queries.start_query(manifest, partial(self._handle_shares, job, False))
+
+    def _list_work(self, under_replicated: SequenceSet) -> Iterator[tuple[SequenceNumber, bool, Urgency]]:
+        """Yield each object to work on, whether it is to have a second copy, and its urgency."""
+        holdings, planner, references = self._holdings, self._second_copies, self._manifests.references
+        misplaced = EMPTY_SEQUENCES
         if holdings.has_all_relays:
-            misplaced = holdings.misplaced - self._images.without_local_batch
+            misplaced = holdings.misplaced
         elif holdings.is_settled and self._context.site in self._context.config.processing_sites:
             self._copied &= holdings.receipts
-            misplaced = (holdings.misplaced & self._manifests.references) - self._copied
-        ordered = itertools.chain(under_replicated, misplaced & self._manifests.references, misplaced)
+            misplaced = (holdings.misplaced & references) - self._copied
+        misplaced = (misplaced | planner.redundant) - self._images.without_local_batch - self.stalled
+        ordered = itertools.chain(under_replicated - self.stalled, misplaced & references, misplaced)
         for sequence in itertools.islice(ordered, WINDOW_OBJECTS):
-            if sequence not in self._running and (manifest := self._manifests.get_manifest(sequence)):
-                self._running.add(sequence)
-                self._share_queries.start_query(manifest, partial(self._handle_shares, False))
+            yield sequence, planner.keeps_second_copy(sequence), Urgency.REFILL
+        for sequence in planner.releases:
+            yield sequence, False, Urgency.REFILL
+        for sequence, urgency in planner.additions.items():
+            yield sequence, True, urgency
 
-    def _handle_shares(self, is_verified: bool, result: ShareQueryResult, now: float) -> None:
+    def _handle_shares(self, job: _Job, is_verified: bool, result: ShareQueryResult, now: float) -> None:
         manifest, shares = result.manifest, result.shares
-        self._running.discard(manifest.sequence)
+        if self._jobs.get(manifest.sequence) is not job:
+            return
+        job.query_time = now + scale_retry_interval(0.0, len(manifest.entries))
+        self._record_progress(job, result, now)
         if any(reply.report.layout != self._layout for reply in result.replies.values()):
             return
-        assigned = self._holdings.assign_shares(manifest)
+        if not (assigned := self._holdings.assign_shares(manifest, job.has_second_copy)):
+            return
         if not all(set(indexes) <= set(shares.get(relay, ())) for relay, indexes in assigned.items()):
-            self._request_copies(result, assigned, now)
-        elif not self._holdings.has_all_relays:
-            self._copied = self._copied.with_number(manifest.sequence)
+            self._request_copies(result, assigned, job.urgency, now)
+        elif sum(map(len, shares.values())) == sum(map(len, assigned.values())):
+            if not self._holdings.has_all_relays:
+                self._copied = self._copied.with_number(manifest.sequence)
         elif is_verified:
             self._release_surplus(result, assigned)
-        elif manifest.sequence in self._holdings.misplaced:
-            self._running.add(manifest.sequence)
-            self._share_queries.start_query(manifest, partial(self._handle_shares, True), verify=True)
+        else:
+            job.query_time = None
+            self._share_queries.start_query(manifest, partial(self._handle_shares, job, True), verify=True)
 
-    def _request_copies(self, result: ShareQueryResult, assigned: dict[str, RangeSet], now: float) -> None:
+    def _record_progress(self, job: _Job, result: ShareQueryResult, now: float) -> None:
+        """Jobs queue behind each other at the relays, so the progress of one renews the timeout of all."""
+        file_counts = tuple(map(len, result.shares.values()))
+        if job.file_counts and file_counts != job.file_counts:
+            for other in self._jobs.values():
+                if other.urgency >= job.urgency:
+                    other.progress_time = now
+        elif now > job.progress_time + STALL_TIMEOUT_S:
+            self.stalled = self.stalled.with_number(result.manifest.sequence)
+            self._next_retry_time = now + 2 * STALL_TIMEOUT_S
+        job.file_counts = file_counts
+
+    def _request_copies(
+        self, result: ShareQueryResult, assigned: Mapping[str, RangeSet], urgency: Urgency, now: float
+    ) -> None:
         manifest, shares = result.manifest, result.shares
         holders = {index: relay for relay, indexes in shares.items() for index in indexes}
         requests: dict[str, dict[str, list[FileKey]]] = {}
@@ -92,12 +155,12 @@ class Rebalancer:
                 requests.setdefault(holders[index], {}).setdefault(owner, []).append(
                     manifest.entries[index].file
                 )
-        urgency = Urgency.REFERENCE if manifest.object_key.kind is ObjectKind.REFERENCE else Urgency.REFILL
+        urgency = Urgency.REFERENCE if manifest.object_key.kind is ObjectKind.REFERENCE else urgency
         age_s = self._timeline.estimate_manifest_age(manifest, now)
         for holder, files_by_target in requests.items():
             self._context.outbox.send(holder, FileRequest(files_by_target, urgency, age_s))
 
-    def _release_surplus(self, result: ShareQueryResult, assigned: dict[str, RangeSet]) -> None:
+    def _release_surplus(self, result: ShareQueryResult, assigned: Mapping[str, RangeSet]) -> None:
         for relay, indexes in result.shares.items():
             if surplus := sorted(set(indexes).difference(assigned.get(relay, ()))):
                 files = [result.manifest.entries[index].file for index in surplus]

@@ -4,13 +4,12 @@ Invariant: a sequence is in `complete` only if the claims last passed to `update
 its manifest. Nothing else is an input and nothing is stored, so neither a ledger's history nor the order in
 which it saw earlier reports can give a false receipt.
 
-An object is regular if all the owners of one rule claim it, which set operations decide for any number of
-objects. Only the other objects need their manifests, and each is evaluated once per change of its claims.
+An object is regular if all the owners of one rule claim it, or all but those of one host if each file is on
+two. Set operations decide that for any number of objects. Only the other objects need their manifests, and
+each is evaluated once per change of its claims.
 """
 
-import operator
-from collections.abc import Iterable, Mapping
-from functools import reduce
+from collections.abc import Callable, Iterable, Mapping
 
 from polaris_relay.custody.placement import Placement
 from polaris_relay.ledger.manifest_index import ManifestIndex
@@ -49,6 +48,8 @@ class ReceiptCalculator:
         self._site = site
         self._manifests = manifests
         self._claims: Mapping[str, ShareClaims] = {}
+        self._claimed_by_all: dict[ShareRule, SequenceSet] = {}
+        """The objects that every owner of each rule claims under it."""
         self._regular = self._evaluated_complete = EMPTY_SEQUENCES
         self.complete = EMPTY_SEQUENCES
         self.unevaluated = EMPTY_SEQUENCES
@@ -63,7 +64,10 @@ class ReceiptCalculator:
         if not changes:
             return
         claimed = {rule: self._join_claims(rule) for rule in self._list_rules()}
-        self._regular = join_sequences(map(self._find_regular, claimed))
+        self._claimed_by_all, self._regular = {}, EMPTY_SEQUENCES
+        for rule, sequences in claimed.items():
+            self._claimed_by_all[rule], claimed_by_all_but_one = self._intersect_claims(rule, sequences)
+            self._regular |= claimed_by_all_but_one if rule.has_two_hosts else self._claimed_by_all[rule]
         irregular = join_sequences(
             [
                 _find_repeated(claimed.values()),
@@ -75,10 +79,10 @@ class ReceiptCalculator:
         self.unevaluated = ((self.unevaluated | changes) & irregular) - self._regular
         self.complete = self._regular | self._evaluated_complete
 
-    def evaluate_irregular(self) -> None:
-        """Evaluate the newest of `unevaluated`, up to a limit that keeps the ledger's step short."""
+    def evaluate_irregular(self, selection: SequenceSet | None = None) -> None:
+        """Evaluate the newest of `selection` or `unevaluated`, up to a limit that keeps the step short."""
         file_count = 0
-        for sequence in reversed(self.unevaluated and self.unevaluated & self._manifests.sequences):
+        for sequence in reversed((selection or self.unevaluated) & self._manifests.sequences):
             if file_count >= MAX_EVALUATED_FILES_PER_STEP:
                 return
             if (manifest := self._manifests.get_manifest(sequence)) is None:
@@ -98,25 +102,48 @@ class ReceiptCalculator:
     def list_shares(self, manifest: Manifest) -> dict[str, RangeSet]:
         """Return the indexes of the entries that each relay claims."""
         claimed: dict[str, RangeSet] = {}
-        shares_by_rule: dict[ShareRule, dict[str, RangeSet]] = {}
+        shares_by_rule: dict[ShareRule, Mapping[str, RangeSet]] = {}
         for relay, claims in self._claims.items():
             claimed[relay] = claims.itemized.get(manifest.sequence, EMPTY_RANGES)
             for rule in claims.list_rules(manifest.sequence)[:1]:
                 if rule not in shares_by_rule:
-                    _, shares = self._placement.assign_shares(self._site, manifest, rule.layout, rule.absent)
-                    shares_by_rule[rule] = shares
+                    shares_by_rule[rule] = self._placement.apply_rule(self._site, manifest, rule)
                 claimed[relay] = shares_by_rule[rule].get(relay, EMPTY_RANGES)
         return claimed
 
     def find_placed(self) -> SequenceSet:
         """Return the objects of which each relay holds exactly the share that the configuration assigns."""
         layout = tuple(self._placement.list_relays(self._site))
-        rules = [r for r in self._list_rules() if not r.owners or (r.layout == layout and not r.absent)]
-        placed = join_sequences(map(self._find_regular, rules))
+        rules = [
+            rule
+            for rule in self._claimed_by_all
+            if not rule.owners
+            or (rule.layout == layout and not rule.absent and self._has_current_hosts(rule))
+        ]
+        placed = self._join_unanimous(rules.__contains__)
         for claims in self._claims.values():
             assigned = join_sequences(claims.by_rule.get(rule, EMPTY_SEQUENCES) for rule in rules)
             placed -= claims.stored - assigned
         return placed
+
+    def find_duplicated(self) -> SequenceSet:
+        """Return the objects of which each file is on two hosts."""
+        return self._join_unanimous(
+            lambda rule: not rule.owners or (rule.has_two_hosts and self._has_current_hosts(rule))
+        )
+
+    def find_with_second_copies(self) -> SequenceSet:
+        """Return the objects of which at least some files are stored under a rule with two hosts."""
+        claimed = join_sequences(self._join_claims(rule) for rule in self._list_rules() if rule.has_two_hosts)
+        # A relay that gets no second copy of a small object has the same share under both kinds of rule.
+        single = self._join_unanimous(lambda rule: not rule.is_replicated)
+        return (claimed - single) | self._join_unanimous(lambda rule: rule.has_two_hosts)
+
+    def _has_current_hosts(self, rule: ShareRule) -> bool:
+        return not rule.is_replicated or rule.hosts == self._placement.number_hosts(rule.layout)
+
+    def _join_unanimous(self, is_selected: Callable[[ShareRule], bool]) -> SequenceSet:
+        return join_sequences(claimed for rule, claimed in self._claimed_by_all.items() if is_selected(rule))
 
     def _list_rules(self) -> list[ShareRule]:
         return list(dict.fromkeys(rule for claims in self._claims.values() for rule in claims.by_rule))
@@ -124,8 +151,13 @@ class ReceiptCalculator:
     def _join_claims(self, rule: ShareRule) -> SequenceSet:
         return join_sequences(claims.by_rule.get(rule, EMPTY_SEQUENCES) for claims in self._claims.values())
 
-    def _find_regular(self, rule: ShareRule) -> SequenceSet:
-        if not rule.owners:
-            return self._join_claims(rule)
-        owner_claims = (self._claims.get(relay, NO_CLAIMS) for relay in rule.owners)
-        return reduce(operator.and_, (claims.by_rule.get(rule, EMPTY_SEQUENCES) for claims in owner_claims))
+    def _intersect_claims(self, rule: ShareRule, claimed: SequenceSet) -> tuple[SequenceSet, SequenceSet]:
+        """Return those of `claimed` that all hosts of the owners claim, and that at most one does not."""
+        claims_by_host: dict[int, SequenceSet] = {}
+        for relay in rule.owners:
+            host, sequences = rule.get_host(relay), self._claims.get(relay, NO_CLAIMS).by_rule.get(rule)
+            claims_by_host[host] = claims_by_host.get(host, claimed) & (sequences or EMPTY_SEQUENCES)
+        by_all = by_all_but_one = claimed
+        for sequences in claims_by_host.values():
+            by_all, by_all_but_one = by_all & sequences, (by_all_but_one & sequences) | by_all
+        return by_all, by_all_but_one

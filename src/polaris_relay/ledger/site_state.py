@@ -11,6 +11,7 @@ from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.losses import LossDetector
 from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.share_queries import ShareQueryTracker
 from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.camera_clock import CameraClock
@@ -68,6 +69,9 @@ class SiteState:
             self.is_fresh,
             is_processing_site=site in config.processing_sites,
         )
+        self.second_copies = SecondCopyPlanner(
+            self.context, self.manifests, self.holdings, self.inventories, self.sets
+        )
         self.losses = LossDetector(self.context, self.images, self.holdings, self.inventories, replicas)
 
     @property
@@ -116,6 +120,9 @@ class SiteState:
             is_full=not self.holdings.has_free_space(BULK_SPACE_MULTIPLE),
             references=self.manifests.references,
             has_reference_history=has_reference_history,
+            duplicated=self.holdings.duplicated,
+            duplicating=self.second_copies.planned,
+            absent_relays=self.holdings.absent_relays,
         )
         self.inventories.publish_inventory(inventory, self._list_inventory_recipients(), now)
 

@@ -1,7 +1,11 @@
 """Chooses the neighboring site from which a ledger requests the files of an object."""
 
+from collections.abc import Collection
+
+from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.inventories import InventoryExchange
-from polaris_relay.model.config import ClusterConfig, SiteRole
+from polaris_relay.model.config import NodeRole, SiteRole
+from polaris_relay.model.manifest import FileEntry
 from polaris_relay.model.network import NetworkView
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.transport.routing import find_tree_path, list_neighbors
@@ -10,9 +14,10 @@ from polaris_relay.transport.routing import find_tree_path, list_neighbors
 class SourceSelector:
     """Requests follow the routing tree, so an object crosses the ocean once however many sites lack it."""
 
-    def __init__(self, config: ClusterConfig, site: str, inventories: InventoryExchange) -> None:
-        self._config = config
-        self._site = site
+    def __init__(self, context: LedgerContext, inventories: InventoryExchange) -> None:
+        self._config = context.config
+        self._site = context.site
+        self._placement = context.placement
         self._inventories = inventories
         self._paths: dict[str, list[str]] = {}
         """The sites from the first hop to each site that has a route, nearest site first."""
@@ -45,6 +50,22 @@ class SourceSelector:
         direct_holders = [site for site in self._neighbors if site in holders]
         candidates = list(dict.fromkeys(direct_holders + upstream + self._neighbors))
         return candidates[failure_count % len(candidates)] if candidates else None
+
+    def address_requests(
+        self, site: str, sequence: SequenceNumber, entries: Collection[FileEntry], *, is_broadcast: bool
+    ) -> dict[str, Collection[FileEntry]]:
+        """Return the relays of `site` to ask for `entries`. Both holders of a file would send all of it."""
+        relays = self._config.list_nodes(site, NodeRole.RELAY)
+        inventory = self._inventories.get_inventory(site)
+        has_second_copy = sequence in inventory.duplicated or sequence in inventory.duplicating
+        if is_broadcast or not has_second_copy or site not in self._inventories.reachable_sites:
+            return dict.fromkeys(relays, entries)
+        live_relays = set(relays).difference(inventory.absent_relays)
+        entries_by_relay: dict[str, list[FileEntry]] = {}
+        for entry in entries:
+            if relay := self._placement.choose_relay(site, entry.placement_index, live_relays):
+                entries_by_relay.setdefault(relay, []).append(entry)
+        return {**entries_by_relay}
 
     def _will_forward(self, site: str, sequence: SequenceNumber) -> bool:
         inventory = self._inventories.get_inventory(site)

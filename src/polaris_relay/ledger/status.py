@@ -152,6 +152,9 @@ def get_site_status(core: LedgerCore) -> SiteStatus:
         ),
         is_full=inventory.is_full,
         lost_files=_list_lost_files(state),
+        second_copy_count=len((inventory.duplicated & state.manifests.images) - state.images.superseded),
+        single_host_count=len(state.second_copies.unprotected),
+        second_copies_lacking_space=len(state.second_copies.lacking_space),
         has_live_gateway=core.deliveries.has_live_gateway,
         recent_batches={header.image_id: header.summary for header in newest_headers},
     )

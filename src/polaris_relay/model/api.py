@@ -282,6 +282,12 @@ class SiteStatus(msgspec.Struct):
     """The newest batches by image ID, newest first."""
     active_ledger: str | None = None
     """The site's active replica, as the answering ledger sees it."""
+    second_copy_count: int = 0
+    """Images of which this site holds each file on two hosts."""
+    single_host_count: int = 0
+    """Saved objects held here that no reachable site holds on two hosts."""
+    second_copies_lacking_space: int = 0
+    """Those of `single_host_count` that this site has no space to copy, and no other site plans to copy."""
 
 
 class VerifyRequest(msgspec.Struct):

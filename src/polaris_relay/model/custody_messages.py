@@ -28,6 +28,7 @@ class Urgency(enum.IntEnum):
     REFERENCE = 2
     """A reference, or an image whose files a supplementary image needs."""
     BACKLOG = 3
+    """Among the other objects that a site lacks, those with the fewest copies."""
     REFILL = 4
 
     @property
@@ -269,6 +270,11 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     """New references that have a receipt, and of which a file still waits for its second copy."""
     lost: SequenceSet = EMPTY_SEQUENCES
     """Objects that lack a file which the site has searched for at every neighbor."""
+    duplicated: SequenceSet = EMPTY_SEQUENCES
+    """Each file is on two hosts of the site."""
+    duplicating: SequenceSet = EMPTY_SEQUENCES
+    """Objects of which the site is about to make a second copy."""
+    absent_relays: tuple[str, ...] = ()
 
 
 class InventoryUpdate(Message, frozen=True):

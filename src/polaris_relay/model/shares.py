@@ -20,6 +20,18 @@ def join_sequences(sets: Iterable[SequenceSet]) -> SequenceSet:
     return reduce(operator.or_, sets, EMPTY_SEQUENCES)
 
 
+def group_by_count(sequences: SequenceSet, sets: Iterable[SequenceSet]) -> list[SequenceSet]:
+    """Partition `sequences`. Element i of the result has those that are in exactly i of `sets`."""
+    groups = [sequences]
+    for members in sets:
+        promoted = [EMPTY_SEQUENCES, *(group & members for group in groups)]
+        groups = [
+            (group - members) | added
+            for group, added in zip([*groups, EMPTY_SEQUENCES], promoted, strict=True)
+        ]
+    return groups
+
+
 class ShareRule(msgspec.Struct, frozen=True, array_like=True):
     """The inputs of the placement function for one manifest, and the relays that it gives files to."""
 
@@ -30,7 +42,18 @@ class ShareRule(msgspec.Struct, frozen=True, array_like=True):
     owners: tuple[str, ...] = ()
     """Together these relays have every file. The tuple is empty for a manifest without files."""
     is_replicated: bool = False
-    """Each file has two owners, so fewer than all of them may have every file."""
+    """Each file has two owners, which are on different hosts if the relays have more than one."""
+    hosts: tuple[int, ...] = ()
+    """For a replicated rule, a host number for each relay of `layout`. Empty if no two share a host."""
+
+    def get_host(self, relay: str) -> int:
+        index = self.layout.index(relay)
+        return self.hosts[index] if self.hosts else index
+
+    @property
+    def has_two_hosts(self) -> bool:
+        """Whether each file is on two hosts."""
+        return self.is_replicated and len(set(map(self.get_host, self.owners))) > 1
 
 
 class ShareClaims(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -67,7 +90,7 @@ class ShareClaims(msgspec.Struct, frozen=True, omit_defaults=True):
         """Claim the entries `held` of a manifest. `candidates` has this relay's share under some rules."""
         single = SequenceSet.from_numbers([sequence])
         claims = self.without_shares(single)
-        if held or not any(candidates.values()):
+        if held or not any(share for rule, share in candidates.items() if not rule.is_replicated):
             claims = replace(claims, evicted=claims.evicted - single)
         rules = [rule for rule, share in candidates.items() if share == held and (held or not rule.owners)]
         if rules:

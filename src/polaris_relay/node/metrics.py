@@ -109,6 +109,7 @@ def _collect_site(site: SiteStatus) -> Iterator[Metric]:
             ("held_images", "Images that this site holds completely.", site.held_count),
             ("evicted_images", "Images that this site evicted.", site.evicted_count),
             ("misplaced_objects", "Objects with files to move between relays.", site.misplaced_count),
+            ("single_host_objects", "Objects that no site has on two hosts.", site.single_host_count),
             ("backlog_objects", "Images and references that this site lacks.", site.backlog_count),
             ("backlog_bytes", "Size of the images and references that this site lacks.", site.backlog_bytes),
             ("batches", "Committed batches that this site holds.", site.batch_count),

@@ -76,7 +76,7 @@ class RelayDriver:
             chunk_handler=self,
             memory=store.memory,
         )
-        self._cutouts = CutoutService(store, pool, self.mesh.send) if pool else None
+        self._cutouts = CutoutService(config, node_name, store, pool, self.mesh.send) if pool else None
         is_source = config.sites[config.nodes[node_name].site].role is SiteRole.SOURCE
         self.uploads = UploadService(config, node_name, store, self.mesh.send) if is_source else None
         self.revocations = RevocationSet(config, node_name, self.mesh.send)

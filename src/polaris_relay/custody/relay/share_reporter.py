@@ -150,14 +150,17 @@ class ShareReporter:
         self, manifest: Manifest, absent: tuple[str, ...]
     ) -> dict[ShareRule, RangeSet]:
         """Return this relay's share under the rules that may describe it, including those that did so far."""
-        earlier = [(rule.layout, rule.absent) for rule in self._store.claims.list_rules(manifest.sequence)]
-        absent = tuple(relay for relay in self._layout if relay in absent)
-        candidates = {}
-        for layout, excluded in dict.fromkeys([(self._layout, ()), (self._layout, absent), *earlier]):
-            if len(excluded) < len(layout):
-                rule, shares = self._placement.assign_shares(self._site, manifest, layout, excluded)
-                candidates[rule] = shares.get(self._node_name, EMPTY_RANGES)
-        return candidates
+        placement, site, layout = self._placement, self._site, self._layout
+        divisions = {}
+        for excluded in dict.fromkeys([(), tuple(relay for relay in layout if relay in absent)]):
+            host_count = placement.count_hosts(site, excluded)
+            for has_second_copy in (False, True)[:host_count]:
+                rule, shares = placement.assign_shares(site, manifest, layout, excluded, has_second_copy)
+                divisions[rule] = shares
+        for rule in self._store.claims.list_rules(manifest.sequence):
+            if rule not in divisions:
+                divisions[rule] = placement.apply_rule(site, manifest, rule)
+        return {rule: shares.get(self._node_name, EMPTY_RANGES) for rule, shares in divisions.items()}
 
     def _record_query(self, ledger: str, query: ShareQuery, now: float) -> None:
         key = query.manifest.object_key

@@ -153,7 +153,9 @@ class TransferQueue:
         else:
             existing.available |= transfer.available
             existing.forwarding = existing.forwarding or transfer.forwarding
-            self._set_urgency(existing, min(existing.urgency, transfer.urgency))
+            urgency = min(existing.urgency, transfer.urgency)
+            # The receiving site reassigns the last two classes whenever the numbers of copies change.
+            self._set_urgency(existing, urgency if urgency < Urgency.BACKLOG else transfer.urgency)
 
     def remove_transfer(self, file: FileKey) -> None:
         transfers = self._transfers.get(file.object_key, {})

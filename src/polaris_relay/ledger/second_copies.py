@@ -1,0 +1,207 @@
+"""Decides which objects this site holds on two hosts, so that one dead host at every site loses no file.
+
+Sites are ranked: archives, primary, source, standby. An object's second copy belongs at the first site that
+is reachable and has the object, two hosts and space. No message assigns it: each site decides from the
+current inventories. See journal/second-copy.md.
+
+Invariants:
+- A site releases a second copy only for lack of space, or while a preceding site reports one.
+- Second copies never take the space that any other file needs, and go before any object is evicted.
+"""
+
+import itertools
+from typing import NamedTuple
+
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.durable_sets import DurableSets
+from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.inventories import InventoryExchange
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.model.config import SiteRole
+from polaris_relay.model.custody_messages import Urgency
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.shares import join_sequences
+
+PLAN_INTERVAL_S = 0.5
+ALERT_DELAY_S = 5.0
+"""No site copies a new object sooner, so that its alerts have the disks and the network to themselves."""
+DELAY_PER_SITE_S = 10.0
+"""Time for each preceding site to make the copy, up to MAX_PRECEDING_SITES of them."""
+MAX_PRECEDING_SITES = 3
+RESTART_DELAY_S = 10.0
+"""A second copy that is no longer reported is replaced this much later than a new one is made."""
+NEW_WINDOW_OBJECTS = 16
+OLD_WINDOW_OBJECTS = 4
+MAX_CONCURRENT_RELEASES = 16
+RECENT_OBJECT_COUNT = 64
+"""This many of the newest images from before an upgrade, and of the other objects, count as new."""
+
+_ROLE_ORDER = (SiteRole.ARCHIVE, SiteRole.PRIMARY, SiteRole.SOURCE, SiteRole.STANDBY)
+_ADMITTED = "second-copy-admitted"
+"""The objects to which COPY_LIMIT applies. The others were stored by a release without second copies."""
+
+
+class SpaceLimit(NamedTuple):
+    """Each relay keeps free the larger of a multiple of its reserve and a fraction of its capacity."""
+
+    reserve_multiple: float
+    free_fraction: float
+
+
+RELEASE_LIMIT = SpaceLimit(3.0, 0.10)
+COPY_LIMIT = SpaceLimit(4.0, 0.15)
+UPGRADE_LIMIT = SpaceLimit(4.0, 0.50)
+_REFILL_RESERVES = 2.0
+"""Added to each limit while objects are evicted, so that their refill comes first."""
+
+
+class SecondCopyPlanner:
+    def __init__(
+        self,
+        context: LedgerContext,
+        manifests: ManifestIndex,
+        holdings: SiteHoldings,
+        inventories: InventoryExchange,
+        sets: DurableSets,
+    ) -> None:
+        self._context = context
+        self._manifests = manifests
+        self._holdings = holdings
+        self._inventories = inventories
+        self._sets = sets
+        sites = context.config.sites
+        ranking = sorted(sites, key=lambda site: (_ROLE_ORDER.index(sites[site].role), site))
+        self._preceding_sites = ranking[: ranking.index(context.site)]
+        self._before_upgrade = manifests.sequences - sets[_ADMITTED]
+        for known in (manifests.images, manifests.sequences - manifests.images):
+            self._before_upgrade -= SequenceSet.from_numbers(
+                itertools.islice(reversed(known), RECENT_OBJECT_COUNT)
+            )
+        self._once_protected = EMPTY_SEQUENCES
+        self._candidates = self._superseded = self._stalled = EMPTY_SEQUENCES
+        self._delays: list[tuple[float, SequenceSet]] = []
+        """Candidates that are not copied before the given time."""
+        self._next_plan_time = context.start_time
+        self.additions: dict[SequenceNumber, Urgency] = {}
+        """The objects to copy now."""
+        self.releases = EMPTY_SEQUENCES
+        """The second copies to release now, for lack of space."""
+        self.planned = EMPTY_SEQUENCES
+        """The objects that this site is copying or will copy."""
+        self.unprotected = EMPTY_SEQUENCES
+        """The saved objects of this site that no reachable site holds on two hosts."""
+        self.lacking_space = EMPTY_SEQUENCES
+        """Those of `unprotected` that this site has no space for, and no reachable site plans to copy."""
+
+    @property
+    def redundant(self) -> SequenceSet:
+        """The second copies that this site holds although a preceding site has one."""
+        return self._superseded & self._find_optional_copies()
+
+    @property
+    def can_free_space(self) -> bool:
+        return bool(self._find_optional_copies() - self._stalled)
+
+    def keeps_second_copy(self, sequence: SequenceNumber) -> bool:
+        return sequence in self._holdings.with_second_copies and sequence not in self._superseded
+
+    def handle_tick(self, stalled: SequenceSet, now: float) -> None:
+        """`stalled` are objects whose files cannot be copied or released at present."""
+        if now < self._next_plan_time:
+            return
+        self._next_plan_time, self._stalled = now + PLAN_INTERVAL_S, stalled
+        self._sets[_ADMITTED] = self._manifests.sequences - self._before_upgrade
+        self._update_candidates(now)
+        previous, self.additions = self.additions, {}
+        self.planned = self.releases = self.lacking_space = EMPTY_SEQUENCES
+        if (spare_bytes := self._compute_spare_bytes(RELEASE_LIMIT)) < 0:
+            self.releases, previous = self._select_releases(-spare_bytes), {}
+        if self._context.placement.count_hosts(self._context.site, self._holdings.absent_relays) > 1:
+            self._select_additions(previous)
+
+    def _update_candidates(self, now: float) -> None:
+        context, inventories, holdings = self._context, self._inventories, self._holdings
+        self._superseded = protected = EMPTY_SEQUENCES
+        for site in inventories.reachable_sites:
+            inventory = inventories.get_inventory(site)
+            protected |= inventory.duplicated
+            if site in self._preceding_sites:
+                self._superseded |= inventory.duplicated
+            elif site in context.config.processing_sites:
+                self._superseded |= inventory.duplicated & inventory.references
+        held = holdings.receipts - holdings.duplicated
+        if context.role is SiteRole.SOURCE:
+            other_sites = context.config.sites.keys() - {context.site}
+            held &= join_sequences(inventories.get_inventory(site).receipts for site in other_sites)
+        self.unprotected, candidates = held - protected, held - self._superseded
+        capable_count = sum(
+            context.placement.count_hosts(site, inventories.get_inventory(site).absent_relays) > 1
+            for site in self._preceding_sites
+            if site in inventories.reachable_sites
+        )
+        due_time = now + ALERT_DELAY_S + DELAY_PER_SITE_S * min(capable_count, MAX_PRECEDING_SITES)
+        added, self._candidates = candidates - self._candidates, candidates
+        self._delays += [
+            (due_time, added - self._once_protected),
+            (due_time + RESTART_DELAY_S, added & self._once_protected),
+        ]
+        self._delays = [
+            (end_time, delayed) for end_time, delayed in self._delays if delayed and end_time > now
+        ]
+        self._once_protected |= self._superseded | holdings.duplicated
+
+    def _select_additions(self, previous: dict[SequenceNumber, Urgency]) -> None:
+        """A new object does not rely on another site's plan, because its copy is due within a minute."""
+        inventories = self._inventories
+        plans = {site: inventories.get_inventory(site).duplicating for site in inventories.reachable_sites}
+        new = self._candidates - self._once_protected - self._before_upgrade
+        old = (
+            self._candidates
+            - new
+            - join_sequences(plans.get(s, EMPTY_SEQUENCES) for s in self._preceding_sites)
+        )
+        delayed = join_sequences(sequences for _, sequences in self._delays)
+        added_bytes = 0
+        for candidates, limit, urgency, window_size in (
+            (new, COPY_LIMIT, Urgency.BACKLOG, NEW_WINDOW_OBJECTS),
+            (old - self._before_upgrade, COPY_LIMIT, Urgency.REFILL, OLD_WINDOW_OBJECTS),
+            (old & self._before_upgrade, UPGRADE_LIMIT, Urgency.REFILL, OLD_WINDOW_OBJECTS),
+        ):
+            candidates -= self._stalled
+            # A copy that has started is finished, although its own files have reduced the free space.
+            started = SequenceSet.from_numbers(sequence for sequence in previous if sequence in candidates)
+            due = inventories.group_by_copy_count(candidates - started - delayed)
+            ordered = itertools.chain(started, *map(reversed, due), candidates & (delayed - started))
+            spare_bytes, fitting = self._compute_spare_bytes(limit), EMPTY_SEQUENCES
+            for manifest in filter(
+                None, map(self._manifests.get_manifest, itertools.islice(ordered, window_size))
+            ):
+                sequence = manifest.sequence
+                if sequence not in started and added_bytes + manifest.total_bytes > spare_bytes:
+                    break
+                fitting = candidates
+                if sequence in started or sequence not in delayed:
+                    self.additions[sequence] = urgency
+                    added_bytes += manifest.total_bytes
+            self.planned |= fitting
+            self.lacking_space |= candidates - fitting
+        self.lacking_space = (self.lacking_space & self.unprotected) - join_sequences(plans.values())
+
+    def _select_releases(self, needed_bytes: float) -> SequenceSet:
+        """Return second copies of `needed_bytes` in all, those of objects with the most copies first."""
+        groups = self._inventories.group_by_copy_count(self._find_optional_copies() - self._stalled)
+        selected = []
+        for sequence in itertools.islice(itertools.chain(*reversed(groups)), MAX_CONCURRENT_RELEASES):
+            if needed_bytes > 0 and (manifest := self._manifests.get_manifest(sequence)):
+                selected.append(sequence)
+                needed_bytes -= manifest.total_bytes
+        return SequenceSet.from_numbers(selected)
+
+    def _find_optional_copies(self) -> SequenceSet:
+        copies = self._holdings.with_second_copies
+        is_processing_site = self._context.site in self._context.config.processing_sites
+        return copies - self._manifests.references if is_processing_site else copies
+
+    def _compute_spare_bytes(self, limit: SpaceLimit) -> float:
+        multiple = limit.reserve_multiple + _REFILL_RESERVES * bool(self._holdings.evicted)
+        return self._holdings.compute_spare_bytes(multiple, limit.free_fraction)

@@ -1,0 +1,230 @@
+"""Second copies, and the order in which a site repairs its objects."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.deployment.topology import STANDARD_SITES
+from polaris_relay.ledger import acquisition, second_copies
+from polaris_relay.ledger.status import get_site_status
+from polaris_relay.model.custody_messages import FileRequest, Urgency
+from polaris_relay.testbed.simulation import cluster as simulation
+from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
+from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions
+from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
+
+OCEAN_LINKS = ("base-main-primary", "base-main-backup", "base-archive")
+SMALL_FILES = {f"D{index}.fits": 1000 for index in range(2)}
+
+
+@pytest.fixture
+def create_cluster(monkeypatch):
+    def create(hosts_by_site=None, relay_count=2):
+        """`hosts_by_site` has one character for each relay of a site, which names its host."""
+        options = SimulationOptions(Scope.SYSTEM, relay_count, gateways_per_site=0, tick_interval_s=0.1)
+        config = simulation.create_config(options)
+        for site in STANDARD_SITES:
+            for index, host in enumerate((hosts_by_site or {}).get(site, range(relay_count))):
+                name = f"{site}-relay-{index}"
+                config.nodes[name] = replace(config.nodes[name], host=f"{site}-{host}")
+        monkeypatch.setattr(simulation, "create_config", lambda options: config)
+        return ScriptedCluster(options)
+
+    return create
+
+
+def cut_links(cluster, names):
+    cluster.network.cuts = [(name, site) for name in names for site in cluster.config.links[name].sites]
+    cluster.update_topology()
+
+
+def save_images(cluster, count=1, **options):
+    submissions = [cluster.camera.create_submission(**options) for _ in range(count)]
+    for submission in submissions:
+        cluster.camera.submit_until_finished(submission)
+        cluster.wait_until(lambda item=submission: item.is_finished, "the second site")
+    return [file for submission in submissions for file in submission.files.values()]
+
+
+def list_holders(cluster, file):
+    return [relay for relay in cluster.relays.values() if relay.is_running and relay.disk.holds_file(file)]
+
+
+def find_second_copies(cluster, files):
+    """Return, for each file, the sites that hold it on more than one host."""
+    nodes = cluster.config.nodes
+    hosts = (
+        {(relay.site, nodes[relay.name].host) for relay in list_holders(cluster, file)} for file in files
+    )
+    counts = (Counter(site for site, _ in file_hosts) for file_hosts in hosts)
+    return [[site for site, count in site_counts.items() if count > 1] for site_counts in counts]
+
+
+def wait_for_second_copies(cluster, files, site, timeout_s=60.0):
+    expected = [[site] if site else []] * len(files)
+    cluster.wait_until(lambda: find_second_copies(cluster, files) == expected, f"copies at {site}", timeout_s)
+
+
+def get_status(cluster, site):
+    return get_site_status(cluster.ledgers[f"{site}-ledger"].machine)
+
+
+def set_capacity(cluster, sites, free_fraction):
+    for relay in cluster.relays.values():
+        if relay.site in sites:
+            relay.disk.capacity_bytes = int(
+                sum(file.size for file in relay.disk.blocks) / (1 - free_fraction)
+            )
+
+
+def test_second_copy_is_made_in_an_outage_and_then_moves_to_the_archive(create_cluster):
+    cluster = create_cluster()
+    cut_links(cluster, OCEAN_LINKS)
+    files = save_images(cluster)
+    wait_for_second_copies(cluster, files, "summit")
+    cut_links(cluster, [])
+    for _ in range(300):
+        cluster.scheduler.advance_clock(0.1)
+        assert all(find_second_copies(cluster, files))
+    assert find_second_copies(cluster, files) == [["archive"]] * 2
+    assert [len(list_holders(cluster, file)) for file in files] == [5, 5]
+    assert [get_status(cluster, site).second_copy_count for site in STANDARD_SITES] == [0, 0, 0, 1]
+
+
+def test_second_copy_skips_sites_with_one_host_and_relays_of_the_same_host(create_cluster):
+    cluster = create_cluster({"archive": "aaa", "main": "aaa", "summit": "aaa", "base": "aab"}, relay_count=3)
+    files = save_images(cluster, file_sizes={"D0.fits": 10, "D1.fits": 10})
+    files += cluster.camera.submissions[0].files.values()
+    wait_for_second_copies(cluster, files, "base")
+    assert [len(list_holders(cluster, file)) for file in files] == [5, 5, 6, 6]
+    for name in ("base-relay-0", "base-relay-1"):
+        cluster.relays[name].crash_process()
+    cluster.wait_until(lambda: not get_status(cluster, "base").second_copy_count, "the loss of the host")
+    assert get_status(cluster, "base").held_count == 1
+
+
+def test_second_copy_of_a_destroyed_site_is_replaced(create_cluster):
+    cluster = create_cluster()
+    files = save_images(cluster)
+    wait_for_second_copies(cluster, files, "archive")
+    for process in cluster.list_site_processes("archive"):
+        process.crash_process()
+    wait_for_second_copies(cluster, files, "main", timeout_s=30.0)
+
+
+def test_second_copies_go_before_any_image_is_evicted_and_status_says_so(create_cluster):
+    cluster = create_cluster({"archive": "aa", "main": "aa", "base": "aa"})
+    files = save_images(cluster, 4)
+    wait_for_second_copies(cluster, files, "summit")
+    set_capacity(cluster, ["summit"], free_fraction=0.01)
+    cluster.scheduler.advance_clock(20.0)
+    status = get_status(cluster, "summit")
+    assert status.held_count == 4 and cluster.checker.eviction_count == 0
+    assert status.second_copy_count == 0
+    assert status.second_copies_lacking_space == status.single_host_count == 5  # With the reference.
+    set_capacity(cluster, ["summit"], free_fraction=0.9)
+    wait_for_second_copies(cluster, files, "summit")
+    cluster.scheduler.advance_clock(2.0)
+    assert get_status(cluster, "summit").second_copies_lacking_space == 0
+
+
+def test_next_site_takes_the_second_copies_that_the_archive_has_no_space_for(create_cluster):
+    cluster = create_cluster()
+    files = save_images(cluster)
+    wait_for_second_copies(cluster, files, "archive")
+    set_capacity(cluster, ["archive"], free_fraction=0.01)
+    wait_for_second_copies(cluster, files, "main")
+    cluster.scheduler.advance_clock(2.0)
+    assert not any(get_status(cluster, site).second_copies_lacking_space for site in STANDARD_SITES)
+
+
+def test_upgrade_copies_old_images_only_while_half_of_each_disk_stays_free(create_cluster, monkeypatch):
+    monkeypatch.setattr(second_copies, "RECENT_OBJECT_COUNT", 0)
+    cluster = create_cluster({"summit": "aa", "main": "aa", "base": "aa"})
+    with monkeypatch.context() as old_release:
+        old_release.setattr(second_copies.SecondCopyPlanner, "handle_tick", lambda *arguments: None)
+        old_files = save_images(cluster, 12)
+        cluster.wait_for_convergence()
+    relays = [relay for relay in cluster.relays.values() if relay.site == "archive"]
+    for relay in relays:
+        relay.disk.capacity_bytes = 22 * OBJECT_BYTES
+    cluster.restart_ledger("archive-ledger")
+    cluster.scheduler.advance_clock(30.0)
+    assert 0 < get_status(cluster, "archive").second_copy_count < 12
+    assert not any(find_second_copies(cluster, old_files[:2]))
+    assert max(sum(file.size for file in relay.disk.blocks) for relay in relays) <= 11.5 * OBJECT_BYTES
+    wait_for_second_copies(cluster, save_images(cluster), "archive")
+
+
+def test_only_one_holder_of_a_file_is_asked_to_send_it(create_cluster):
+    cluster = create_cluster({"summit": "aa"})
+    cut_links(cluster, OCEAN_LINKS)
+    files = save_images(cluster)
+    wait_for_second_copies(cluster, files, "base")
+    relays = ("base-relay-0", "base-relay-1")
+    filters = [
+        cluster.network.add_filter(FileRequest, source="main-ledger", destination=relay) for relay in relays
+    ]
+    for relay in relays:  # The restart drops the pushes.
+        cluster.relays[relay].crash_process()
+        cluster.relays[relay].start_process()
+    cluster.scheduler.advance_clock(60.0)
+    cut_links(cluster, ["base-archive"])
+    cluster.wait_until(lambda: all(requests.withheld for requests in filters), "the requests")
+    messages = (requests.withheld[0][1].message for requests in filters)
+    requested = [file for message in messages for files in message.files_by_target.values() for file in files]
+    assert Counter(requested) == Counter(files)
+
+
+@pytest.mark.parametrize("is_ledger_dead", [False, True])
+def test_site_does_not_wait_for_a_relay_because_of_an_unreachable_copy(create_cluster, is_ledger_dead):
+    cluster = create_cluster()
+    files = save_images(cluster)
+    cluster.wait_for_convergence()
+    if is_ledger_dead:
+        cluster.ledgers["archive-ledger"].crash_process()
+    else:
+        cut_links(cluster, OCEAN_LINKS)
+    next(relay for relay in list_holders(cluster, files[0]) if relay.site == "base").crash_process()
+    cluster.wait_until(
+        lambda: any(relay.site == "base" for relay in list_holders(cluster, files[0])), "the repair", 8.0
+    )
+
+
+def test_object_with_the_fewest_copies_is_requested_first(create_cluster, monkeypatch):
+    monkeypatch.setattr(acquisition, "WINDOW_OBJECTS", 2)
+    cluster = create_cluster(relay_count=1)
+    files = save_images(cluster, 4, file_sizes=SMALL_FILES)
+    cluster.wait_for_convergence()
+    cluster.network.add_filter(FileRequest, source="summit-ledger")
+    cluster.relays["summit-relay-0"]._store.delete_file(files[-1])
+    cluster.scheduler.advance_clock(2.0)
+    requests = cluster.network.add_filter(FileRequest, source="archive-ledger")
+    for file in files:
+        cluster.relays["archive-relay-0"]._store.delete_file(file)
+    cluster.scheduler.advance_clock(1.0)
+    urgencies = {
+        e.message.files_by_target["archive-relay-0"][-1]: e.message.urgency for _, e in requests.withheld
+    }
+    assert urgencies == {files[-1]: Urgency.BACKLOG, files[1]: Urgency.REFILL, files[3]: Urgency.REFILL}
+
+
+def test_lost_files_delay_no_other_object_and_each_is_named(create_cluster, monkeypatch):
+    monkeypatch.setattr(acquisition, "WINDOW_OBJECTS", 2)
+    cluster = create_cluster(relay_count=1)
+    lost_files = save_images(cluster, 12, file_sizes=SMALL_FILES)[::2]
+    cluster.wait_for_convergence()
+    for relay in cluster.relays.values():
+        for file in lost_files:
+            relay._store.delete_file(file)
+    cluster.scheduler.advance_clock(1.0)
+    intact_files = save_images(cluster, file_sizes=SMALL_FILES)
+    cluster.scheduler.advance_clock(3.0)
+    for site in ("summit", "archive"):
+        cluster.relays[f"{site}-relay-0"]._store.delete_file(intact_files[0])
+    cluster.scheduler.advance_clock(0.5)
+    cluster.wait_until(
+        lambda: all(get_status(cluster, site).held_count == 1 for site in STANDARD_SITES), "receipts", 2.0
+    )
+    cluster.wait_until(lambda: len(get_status(cluster, "summit").lost_files) == 12, "each search", 120.0)
