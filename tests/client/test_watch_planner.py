@@ -298,6 +298,16 @@ def test_copies_of_a_file_are_skipped(watch, second):
     assert watch.plan_after(100) == {}
 
 
+def test_tile_compressed_copy_in_another_directory_is_archived_without_processing(watch):
+    path = watch.write("a.fits", 0)
+    watch.start()
+    assert watch.plan_after(2) == {"a": ["a.fits"]}
+    (watch.directory / "done").mkdir()
+    compress_tiles(path).rename(watch.directory / "done/a.fits.fz")
+    assert watch.plan_changes() == {"done": ["a.fits.fz"]}
+    assert watch.archive_only_ids == {"done"}
+
+
 def test_edited_copy_is_archived_without_processing(watch):
     path = watch.write("a.fits", 0)
     watch.start()

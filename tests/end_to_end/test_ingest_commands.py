@@ -3,6 +3,8 @@ import os
 import shutil
 import time
 
+import pytest
+
 from tests.end_to_end.cli_cluster import read_files
 
 
@@ -105,23 +107,28 @@ def test_detector_that_the_watcher_did_not_expect_joins_its_image(cluster, tmp_p
     assert read_files(tmp_path / "fetched") == expected_files
 
 
-def test_watcher_leaves_an_incomplete_image_partial_until_its_last_file_appears(cluster, tmp_path):
+@pytest.mark.parametrize("prefix", ["", "renamed-"])
+def test_watcher_leaves_an_incomplete_image_partial_until_its_last_file_appears(cluster, tmp_path, prefix):
+    index, image_id = 24 + 2 * bool(prefix), f"{prefix}incomplete"
     (camera_directory := tmp_path / "camera").mkdir()
-    staged_directory = cluster.write_exposure(24)
+    staged_directory = cluster.write_exposure(index)
+    for path in list(staged_directory.iterdir()):
+        path.rename(path.with_name(prefix + path.name))
     expected_files = read_files(staged_directory)
-    late_path = (staged_directory / "D000.fits.fz").rename(tmp_path / "D000.fits.fz")
+    late_path = (staged_directory / f"{prefix}D000.fits.fz").rename(tmp_path / f"{prefix}D000.fits.fz")
     for path in staged_directory.iterdir():
         os.utime(path, (time.time() - 40,) * 2)  # Shortens the wait for the deadline.
-    shutil.move(staged_directory, camera_directory / "incomplete")
-    with cluster.start_command("ingest", "--watch", camera_directory, "--settle", "0.2", "--json") as watcher:
+    shutil.move(staged_directory, camera_directory / image_id)
+    options = ["--settle", "0.2", "--json", *(["--file-count", len(expected_files)] if prefix else [])]
+    with cluster.start_command("ingest", "--watch", camera_directory, *options) as watcher:
         report = json.loads(watcher.stdout.readline())
         assert (report["partial"], report["saved"], report["abandoned_files"]) == (True, False, [])
-        shutil.move(cluster.write_exposure(25), camera_directory / "next")
-        assert json.loads(watcher.stdout.readline())["image_id"] == "next"
-        assert cluster.wait_for_archive("next")["alerts"]
-        assert cluster.run_command("verify", "--image", "incomplete").returncode == 1
-        shutil.move(late_path, camera_directory / "incomplete")
+        shutil.move(cluster.write_exposure(index + 1), camera_directory / f"{prefix}next")
+        assert json.loads(watcher.stdout.readline())["image_id"] == f"{prefix}next"
+        assert cluster.wait_for_archive(f"{prefix}next")["alerts"]
+        assert cluster.run_command("verify", "--image", image_id).returncode == 1
+        shutil.move(late_path, camera_directory / image_id)
         assert json.loads(watcher.stdout.readline())["file_count"] == len(expected_files)
-    cluster.wait_for_archive("incomplete")
-    cluster.read_output("fetch", "incomplete", "--output", tmp_path / "fetched")
+    cluster.wait_for_archive(image_id)
+    cluster.read_output("fetch", image_id, "--output", tmp_path / "fetched")
     assert read_files(tmp_path / "fetched") == expected_files

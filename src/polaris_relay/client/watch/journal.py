@@ -23,7 +23,9 @@ CREATE TABLE IF NOT EXISTS watch_submissions (
 CREATE INDEX IF NOT EXISTS watch_submissions_by_source ON watch_submissions (source);
 CREATE INDEX IF NOT EXISTS watch_submissions_by_image ON watch_submissions (image_id);
 CREATE TABLE IF NOT EXISTS fits_records (
-    fingerprint BLOB PRIMARY KEY, submission_id TEXT, stem_path BLOB, pixel_digest BLOB, record BLOB);
+    fingerprint BLOB PRIMARY KEY, submission_id TEXT, stem_path BLOB, pixel_digest BLOB, dated_name BLOB,
+    record BLOB);
+CREATE INDEX IF NOT EXISTS fits_records_by_dated_name ON fits_records (dated_name);
 CREATE INDEX IF NOT EXISTS fits_records_by_submission ON fits_records (submission_id);
 CREATE INDEX IF NOT EXISTS fits_records_by_path ON fits_records (stem_path);
 CREATE INDEX IF NOT EXISTS fits_records_by_pixels ON fits_records (pixel_digest);
@@ -64,9 +66,19 @@ class FitsRecord(msgspec.Struct, frozen=True):
     def stem_path(self) -> bytes:
         return get_stem_path(Path(os.fsdecode(self.path)))
 
+    @property
+    def dated_name(self) -> bytes | None:
+        """The time cards and the file's name without its directory and suffix. None without time cards."""
+        time_cards = self.header.time_cards.encode()
+        return time_cards + b"/" + os.path.basename(self.stem_path) if time_cards else None
+
+    @property
+    def lookup_keys(self) -> tuple[bytes, bytes, bytes | None]:
+        """Every record of the same exposure shares at least one of these."""
+        return self.stem_path, self.pixels.digest, self.dated_name
+
     def has_same_name_and_time(self, other: "FitsRecord") -> bool:
-        has_same_name = os.path.basename(self.stem_path) == os.path.basename(other.stem_path)
-        return has_same_name and self.header.time_cards == other.header.time_cards != ""
+        return self.dated_name is not None and self.dated_name == other.dated_name
 
     def has_same_exposure(self, other: "FitsRecord") -> bool:
         """Whether `other` is this file under another name, or after a header edit or a compression.
@@ -78,7 +90,9 @@ class FitsRecord(msgspec.Struct, frozen=True):
             return self.pixels.digest == other.pixels.digest and (
                 has_same_path or self.header == other.header
             )
-        return has_same_path and self.header.time_cards == other.header.time_cards
+        return self.has_same_name_and_time(other) or (
+            has_same_path and self.header.time_cards == other.header.time_cards
+        )
 
 
 class SubmittedImage(msgspec.Struct):
@@ -90,9 +104,9 @@ class SubmittedImage(msgspec.Struct):
 
 def _insert_records(database: sqlite3.Connection, submission_id: str, records: list[FitsRecord]) -> None:
     for record in records:
-        keys = (record.fingerprint, submission_id, record.stem_path, record.pixels.digest)
+        keys = (record.fingerprint, submission_id, *record.lookup_keys)
         row = (*keys, msgspec.msgpack.encode(record))
-        database.execute("REPLACE INTO fits_records VALUES (?, ?, ?, ?, ?)", row)
+        database.execute("REPLACE INTO fits_records VALUES (?, ?, ?, ?, ?, ?)", row)
 
 
 def _decode_record(encoded: bytes) -> FitsRecord:
@@ -153,9 +167,12 @@ class WatchJournal(IngestJournal):
 
     def list_versions(self, record: FitsRecord) -> list[tuple[str, FitsRecord]]:
         """Return the submission ID and the record of each earlier version of the file `record`."""
-        query = "SELECT submission_id, record FROM fits_records WHERE stem_path = ? OR pixel_digest = ?"
+        query = (
+            "SELECT submission_id, record FROM fits_records "
+            "WHERE stem_path = ? OR pixel_digest = ? OR dated_name = ?"
+        )
         with self._open_transaction() as database:
-            rows = database.execute(query, (record.stem_path, record.pixels.digest)).fetchall()
+            rows = database.execute(query, record.lookup_keys).fetchall()
         candidates = [(submission_id, _decode_record(encoded)) for submission_id, encoded in rows]
         return [
             (submission_id, other) for submission_id, other in candidates if other.has_same_exposure(record)

@@ -194,11 +194,11 @@ class ImagePlanner:
         repeated: list[tuple[WatchedFile, FitsRecord]] = []
 
         def select_record(record: FitsRecord) -> None:
-            for key in (record.stem_path, record.pixels.digest):
+            for key in filter(None, record.lookup_keys):
                 selected.setdefault(key, []).append(record)
 
         def is_selected(record: FitsRecord) -> bool:
-            others = selected.get(record.pixels.digest, ())
+            others = (other for key in filter(None, record.lookup_keys) for other in selected.get(key, ()))
             return record.stem_path in selected or any(map(record.has_same_exposure, others))
 
         for file in sorted(inspections, key=lambda file: (len(file.path.name), file.path)):

@@ -183,7 +183,7 @@ class DirectoryWatcher:
         self, declaration: Declaration, paths: list[Path], milestone: Milestone
     ) -> ObjectStatus:
         client, resubmit = self._client, self._options.resubmit
-        if len(paths) == len(declaration.files) and not declaration.adds_files:
+        if len(paths) == (declaration.file_count or len(declaration.files)) and not declaration.adds_files:
             return await client.submit_object(declaration, paths, milestone, resubmit, math.inf)
         declared = await client.declare_object(declaration, resubmit=resubmit, timeout_s=math.inf)
         await client.upload_files(declared, paths, timeout_s=math.inf)
