@@ -154,6 +154,8 @@ class IngestCore:
         self._tick_time = now
         self.activations.handle_tick(now)
         self._open_objects.send_queries(now)
+        missing_count = sum(map(self._count_missing_files, self._open_objects.objects))
+        self._state.holdings.expected_bytes = int(missing_count * self._space_grants.file_bytes)
 
     def seal_due_objects(self, now: float) -> list[tuple[Manifest, bytes | None]]:
         return self._sealer.seal_due_objects(now)
@@ -264,7 +266,9 @@ class IngestCore:
 
     def _count_missing_files(self, key: ObjectKey) -> int:
         if submission := self.find_submission(key):
-            return len(submission.assignments.keys() - submission.files.keys() - submission.abandoned_names)
+            return max(
+                len(submission.assignments) - len(submission.files) - len(submission.abandoned_names), 0
+            )
         return 0
 
     def _grant_space(self, declaration: Declaration, plan: UploadPlan, now: float) -> UploadPlan:
