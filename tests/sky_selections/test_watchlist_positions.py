@@ -51,6 +51,8 @@ TEXTS = {
     "60 seconds": "Name,RA (hh:mm:ss),Dec (dd:mm:ss)\na,00:42:44.3,+41:16:60.0\nb,11:05:30,-00:30:09",
     "split": "name,RA hours,RA min,RA sec,Dec deg,Dec min,Dec sec\na,0,42,44.3,41,17,0\nb,11,5,30,-00,30,9",
     "split with sign": "name,ra,m,s,sign,dec,m,s\na,0,42,44.3,+,41,17,0\nb,11,5,30,-,0,30,9",
+    "sign last": "name,RAh,RAm,RAs,DEd,DEm,DEs,DEC_SIGN\na,0,42,44.3,41,17,0,+\nb,11,5,30,0,30,9,-",
+    "units": f"# Smith 1975\nname,ra,dec\n,h,deg\na,{RA_1 / 15},{DEC_1}\nb,{RA_2 / 15},{DEC_2}",
     "VizieR": VIZIER_TSV.replace("|", "\t"),
     "VizieR with bars": VIZIER_TSV,
     "VizieR with semicolons": VIZIER_TSV.replace("|", ";"),
@@ -111,6 +113,14 @@ def test_fits_keywords_state_the_frame(tmp_path, frame, cards):
     assert_positions(path)
 
 
+def test_epoch_keyword_is_no_equinox(tmp_path):
+    table = create_table("icrs")
+    table.meta["EPOCH"] = 2016.0
+    table.write(path := tmp_path / "list.fits")
+    with pytest.raises(InvalidInputError, match=r"'EPOCH=2016\.0' is no equinox"):
+        read_watchlist(path, radius_arcsec=1)
+
+
 def test_ipac_keyword_states_the_frame(tmp_path):
     table = create_table(FK4())
     table.meta["keywords"] = {"equinox": {"value": "B1950"}}
@@ -127,7 +137,8 @@ def test_column_names_state_the_frame(tmp_path, names):
 def test_votable_column_refers_to_its_frame(tmp_path):
     old, new = '<COOSYS ID="old" system="eq_FK4" equinox="B1900"/>', '<COOSYS ID="new" system="ICRS"/>'
     table, path = create_table(FK4(equinox="B1900")), tmp_path / "list.xml"
-    for systems, attributes in ((old + new, 'ref="old"'), (old, "")):
+    parameter = '<PARAM name="E" ucd="time.equinox" datatype="char" arraysize="*" value="B1900"/>'
+    for systems, attributes in ((old + new, 'ref="old"'), (old, ""), (parameter, "")):
         path.write_text(format_votable(systems, format_votable_table(table, attributes=attributes)))
         assert_positions(path)
     path.write_text(format_votable(old + new, format_votable_table(table)))
@@ -157,6 +168,12 @@ def test_one_of_several_tables_must_have_positions(tmp_path):
         ("# Coordinates are B1950\nra,dec\n1,2", "a comment mentions B1950"),
         ("ra,dec,equinox\n1,2,2000\n1,2,1950.0", "row 2: column 'equinox' has '1950.0'"),
         ('ra,dec,radius_arcsec\n1.5,2.5,"1,800"', "row 1: '1,800' in column 'radius_arcsec' is ambiguous"),
+        ("RAh,DEd,RAm,DEm\n1,2,3,4", "column 'DEm' could be a part"),
+        ("RAh,RAm,RAds,DEd,DEm\n1,2,345,4,5", "column 'RAds' could be a part"),
+        ("RAh,RAm,DEd,DEm,hemisphere\n1,2,3,4,S", "column 'hemisphere' could be a part"),
+        ("ra,dec,eq\n1.5,2,2025.5", "column 'eq' has '2025.5'"),
+        ("ra,dec,frame\n1.5,2,fk4", "column 'frame' has 'fk4'"),
+        ("# equinox J2025.5\nra,dec\n1.5,2", "a comment mentions equinox J2025"),
         (VIZIER_TSV * 2, "2 tables have positions"),
     ],
 )

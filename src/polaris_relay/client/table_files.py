@@ -31,6 +31,7 @@ HeaderTest = Callable[[Sequence[str]], bool]
 _DELIMITERS = ",;\t| "
 _MAX_HEADER_LINE = 2000
 _RULE = re.compile(r"[-=+|,;\s]*[-=][-=+|,;\s]*")
+_UNIT_ROW = re.compile(r"(?i)\b(deg|degrees?|rad|d+:m+:s+)\b")
 _VIZIER_COLUMN = re.compile(r"#Column\t(.*?)\t.*?\t(.*)\t\[ucd=(.*)\]")
 
 
@@ -84,16 +85,27 @@ def _annotate_fits_column(column: Column, header: Any, number: int) -> None:
 
 def list_header_frames(header: Any) -> list[tuple[Any, Any]]:
     """Return the frame that the FITS keywords in the mapping `header` declare, if any."""
-    frame = header.get("RADESYS", header.get("RADECSYS")), header.get("EQUINOX", header.get("EPOCH"))
+    # EPOCH is the former name of EQUINOX, and recent catalogs use it for the epoch of their positions.
+    epoch = header.get("EPOCH")
+    equinox = (
+        epoch if not epoch or re.fullmatch(r"[BJ]?(1900|1950|2000)(\.0*)?", str(epoch)) else f"EPOCH={epoch}"
+    )
+    frame = header.get("RADESYS", header.get("RADECSYS")), header.get("EQUINOX", equinox)
     return [frame] if any(frame) else []
 
 
 def _read_votable(content: bytes) -> list[Table]:
     document, tables = votable.parse(io.BytesIO(content), verify="ignore"), []
     frames = {system.ID: (system.system, system.equinox) for system in document.iter_coosys()}
+    parameters = [item for item in document.iter_fields_and_params() if isinstance(item, votable.tree.Param)]
+    equinoxes = [
+        (None, item.value)
+        for item in parameters
+        if "equinox" in f"{item.ucd} {item.name}".lower() and item.value
+    ]
     for element in document.iter_tables():
         tables.append(table := element.to_table(use_names_over_ids=True))
-        table.meta[FRAME_KEY] = list(frames.values())
+        table.meta[FRAME_KEY] = [*frames.values(), *equinoxes]
         for field, column in zip(element.fields, table.itercols(), strict=True):
             column.meta[FRAME_KEY] = frames.get(field.ref)
     return tables
@@ -155,7 +167,9 @@ def _read_delimited(lines: list[str], header_index: int, delimiter: str) -> Tabl
     names = _split_header(lines[header_index], delimiter)
     preamble, body = lines[:header_index], lines[header_index + 1 :]
     units: list[str] = []
-    if len(body) > 1 and _RULE.fullmatch(body[1]) and not re.search(r"(^|[,;|\s])[-+]?\d", body[0]):
+    has_rule = len(body) > 1 and _RULE.fullmatch(body[1])
+    has_units = body and _UNIT_ROW.search(body[0]) and len(_split_header(body[0], delimiter)) == len(names)
+    if (has_units or (has_rule and delimiter != " ")) and not re.search(r"(^|[,;|\s])[-+]?\d", body[0]):
         units, body[0] = _split_header(body[0], delimiter), ""
     reader = _split_lines(
         ["" if line[:1] == "#" or _RULE.fullmatch(line) else line for line in body], delimiter

@@ -1,5 +1,6 @@
 """Converts the angles in a table's columns to degrees, and its positions to the ICRS."""
 
+import itertools
 import re
 import unicodedata
 from typing import Any
@@ -41,6 +42,15 @@ _SEXAGESIMAL = re.compile(
 )
 _PUNCTUATION = str.maketrans("\N{MINUS SIGN}\N{EN DASH}\N{PRIME},", "--'.")
 _OLD_EQUINOX = re.compile(r"\b(?:B1[89]\d\d|1855|1875|1900|1950|1975)\b")
+_OTHER_FRAME = re.compile(r"(?i)\b(?:FK4|B1[89]\d\d|1950|equinox\W*J?(?!2000)\d{4})")
+"""In free text, a mention of a frame that is not J2000."""
+_FRAME_COLUMNS = {
+    "equinox|eq|equi": r"(?i)(J?2000(\.0*)?|ICRS|nan)?",
+    "epoch": r"(?!B|1950(\.0*)?$|1900(\.0*)?$).*",
+    "frame|radesys|radecsys|coordsys|system": r"(?i)(?!.*(FK4|B1[89]|1950)).*",
+}
+"""By pattern for a column's name, the values that leave its row in the ICRS."""
+_PART = re.compile(f"{_MINUTES.pattern}|{_SECONDS.pattern}|(ra|dec?)[dc][ms]|.*sign.*")
 _MIN_ROWS_FOR_UNIT_CHECK = 10
 
 
@@ -85,13 +95,47 @@ def list_parts(table: Table, name: str) -> list[str]:
     return parts
 
 
+def _find_sign(table: Table, name: str, parts: list[str]) -> str | None:
+    """Return the column directly before or after a split declination that holds its sign."""
+    index = table.colnames.index(name)
+    neighbors = table.colnames[max(index - 1, 0) : index + len(parts) + 2]
+    return next(filter(_SIGN.fullmatch, neighbors), None) if normalize_name(name).startswith("de") else None
+
+
+def _check_unused_parts(table: Table, ra_name: str, dec_name: str) -> None:
+    """Refuse a split position of which a column would be left out."""
+    ra_parts, dec_parts = list_parts(table, ra_name), list_parts(table, dec_name)
+    texts = (text for name in (ra_name, dec_name) for text in read_texts(table[:100], name))
+    if not (ra_parts or dec_parts or all(re.fullmatch(r"[-+]?\d*(\.0)?", text) for text in texts)):
+        return
+    used_names = {
+        ra_name,
+        dec_name,
+        *ra_parts,
+        *dec_parts,
+        (dec_parts and _find_sign(table, dec_name, dec_parts)) or None,
+    }
+    for name in (name for name in table.colnames if name not in used_names):
+        values = set(read_texts(table[:100], name)) - {""}
+        is_sign = dec_parts and len(values) and (values <= {"+", "-"} or values <= {"N", "S"})
+        is_near = abs(table.colnames.index(name) - table.colnames.index(dec_name) - len(dec_parts) / 2) <= 2
+        is_named_part = re.match("(?i)ra|de|sign", name) and (
+            _PART.fullmatch(normalize_name(name)) or name[-1] == "-"
+        )
+        if is_named_part or (is_sign and is_near):
+            raise InvalidInputError(
+                f"column {name!r} could be a part of the position: name the columns RAh, RAm, RAs, DE-, DEd, "
+                "DEm and DEs, in that order, with + or - as the sign"
+            )
+
+
 def _join_parts(table: Table, name: str, parts: list[str]) -> list[str]:
     """Return the sexagesimal texts of an angle that is split over the column `name` and `parts`."""
-    signs, previous_name = [""] * len(table), table.colnames[max(table.colnames.index(name) - 1, 0)]
-    if _SIGN.fullmatch(previous_name):
-        signs = read_texts(table, previous_name)
+    signs = [""] * len(table)
+    if sign_name := _find_sign(table, name, parts):
+        signs = read_texts(table, sign_name)
         for row in np.flatnonzero(~np.isin(signs, ["+", "-", ""]))[:1]:
-            raise InvalidInputError(f"row {row + 1}: expected + or - in column {previous_name!r}")
+            raise InvalidInputError(f"row {row + 1}: expected + or - in column {sign_name!r}")
     elif table[name].dtype.kind in "iu" and normalize_name(name).startswith("de"):
         for row in np.flatnonzero(table[name] == 0)[:1]:
             raise InvalidInputError(f"row {row + 1}: the integer 0 in column {name!r} has no sign")
@@ -141,6 +185,7 @@ def read_degrees(table: Table, name: str, sexagesimal_unit: str = "deg") -> Floa
 def read_positions(table: Table, ra_name: str, dec_name: str) -> tuple[Floats, Floats]:
     """Return the ICRS right ascensions and declinations in degrees. A row without a position has NaN."""
     ra, dec = read_degrees(table, ra_name, "hourangle"), read_degrees(table, dec_name)
+    _check_unused_parts(table, ra_name, dec_name)
     is_valid = np.isfinite(ra) & (np.abs(dec) <= 90)
     if is_valid.any() and not list_parts(table, ra_name):
         _check_unnamed_parts(table, ra_name, dec_name, is_valid.argmax())
@@ -204,7 +249,7 @@ def _format_frame(system: object, equinox: object) -> str:
         return name
     text = str(equinox or (1950 if name.startswith("FK4") else 2000)).strip().upper()
     if not (match := re.fullmatch(r"([BJ]?)(\d{4}(?:\.\d*)?)", text)):
-        raise InvalidInputError(f"invalid equinox {text[:80]!r}: expected a value such as J2000 or B1950")
+        raise InvalidInputError(f"{text[:80]!r} is no equinox: expected an EQUINOX such as J2000 or B1950")
     year = float(match[2])
     name = name or {"B": "FK4", "J": "FK5"}.get(match[1], "FK4" if year < 1984 else "FK5")
     frame = f"{name} {'J' if name == 'FK5' else 'B'}{year:g}"
@@ -234,13 +279,13 @@ def _find_table_frame(table: Table, ra_name: str) -> str:
         raise InvalidInputError(f"column {ra_name!r} could be in {' or '.join(sorted(frames))}: {advice}")
     if frames:
         return frames.pop()
-    if match := _OLD_EQUINOX.search(" ".join(map(str, table.meta.get("comments", [])))):
+    if match := _OTHER_FRAME.search(" ".join(map(str, table.meta.get("comments", [])))):
         raise InvalidInputError(
             f"a comment mentions {match[0]}, and column {ra_name!r} has no frame: {advice}"
         )
-    for name in table.colnames:
-        if normalize_name(name) in ("equinox", "epoch"):
+    for name, (name_pattern, value_pattern) in itertools.product(table.colnames, _FRAME_COLUMNS.items()):
+        if re.fullmatch(name_pattern, normalize_name(name)):
             for row, text in enumerate(read_texts(table, name)):
-                if _OLD_EQUINOX.match(text):
+                if not re.fullmatch(value_pattern, text):
                     raise InvalidInputError(f"row {row + 1}: column {name!r} has {text[:80]!r}: {advice}")
     return "ICRS"
