@@ -60,3 +60,14 @@ Without an extra fault, seeds 0 to 399 pass.
 
 That backlog also had eight "saved" replies while only `base` had the whole image. In the one that we traced, the summit had evicted the
 image's first part before its last arrived. Each file may have been at two sites, so these are not counted as evidence.
+
+## Results after the first fixes
+
+These runs precede the new commit protocol. Each had one ledger a site and ran once.
+
+| Product | Run | Result |
+| --- | --- | --- |
+| a86deb8 | Audit, `backlog` | Passes. The longest wait with a path up was 52 s, at a load average of 110. |
+| a86deb8 | Audit, `renamed-files` | Fails: with `--file-count 6` and five files of unpredictable names, the image was saved. |
+| aebcffd | Audit, `renamed-files` | Fails: the watcher now waited for that image to be held, and never uploaded its sixth file. |
+| 584ce5b | Audit, `renamed-files`, `subsets` and `host-losses` | All pass. |
