@@ -9,6 +9,7 @@ from polaris_relay.deployment.topology import STANDARD_SITES
 from polaris_relay.ledger import acquisition, second_copies
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.custody_messages import FileRequest, Urgency
+from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.testbed.simulation import cluster as simulation
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions
@@ -228,3 +229,16 @@ def test_lost_files_delay_no_other_object_and_each_is_named(create_cluster, monk
         lambda: all(get_status(cluster, site).held_count == 1 for site in STANDARD_SITES), "receipts", 2.0
     )
     cluster.wait_until(lambda: len(get_status(cluster, "summit").lost_files) == 12, "each search", 120.0)
+
+
+def test_image_with_two_manifests_is_evicted_once(create_cluster):
+    cluster = create_cluster(relay_count=1)
+    files = save_images(cluster)
+    cluster.wait_for_convergence()
+    ledger = cluster.ledgers["summit-ledger"]
+    (manifest,) = ledger.machine.state.manifests.list_manifests(files[0].object_key)
+    ledger.machine.state.manifests.add_manifest(replace(manifest, sequence=SequenceNumber(1, 0)))
+    cluster.scheduler.advance_clock(5.0)
+    cluster.relays["summit-relay-0"].disk.capacity_bytes = int(2.4 * OBJECT_BYTES)
+    cluster.scheduler.advance_clock(20.0)
+    assert cluster.checker.eviction_count == len(files)

@@ -22,7 +22,12 @@ from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.model.config import SiteRole
-from polaris_relay.model.custody_messages import ReleaseFiles, VerificationReply, VerificationRequest
+from polaris_relay.model.custody_messages import (
+    EvictionNotice,
+    ReleaseFiles,
+    VerificationReply,
+    VerificationRequest,
+)
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.publication.replicas import ReplicaMonitor
@@ -139,12 +144,23 @@ class Evictor:
 
     def _release_image(self, deadline: float, result: ShareQueryResult, now: float) -> None:
         manifest = result.manifest
-        if now > deadline or manifest.sequence not in self._find_evictable():
+        if now > deadline or manifest.sequence not in (evictable := self._find_evictable()):
             return
         logger.warning(
             "evicting %s for lack of space", manifest.object_key, extra={"image_id": manifest.object_id}
         )
+        # Another manifest that lists the same files would otherwise fetch them again.
+        released = {entry.file for entry in manifest.entries}
+        covered = SequenceSet.from_numbers(
+            other.sequence
+            for other in self._manifests.list_manifests(manifest.object_key)
+            if other.sequence != manifest.sequence
+            and other.sequence in evictable
+            and all(entry.file in released for entry in other.entries)
+        )
         for relay, indexes in result.shares.items():
+            if covered:
+                self._context.outbox.send(relay, EvictionNotice(covered))
             files = [manifest.entries[index].file for index in indexes]
             self._context.outbox.send(relay, ReleaseFiles(files, result.query_id, is_eviction=True))
             self._holdings.record_eviction(relay, manifest.sequence, now)

@@ -121,13 +121,32 @@ class Rebalancer:
             return
         if not (assigned := self._holdings.assign_shares(manifest, job.has_second_copy)):
             return
-        if not all(set(indexes) <= set(shares.get(relay, ())) for relay, indexes in assigned.items()):
+        lacking = {
+            i for relay, indexes in assigned.items() for i in set(indexes) - set(shares.get(relay, ()))
+        }
+        surplus = {
+            relay: files
+            for relay, indexes in shares.items()
+            if (
+                files := [
+                    manifest.entries[i].file
+                    for i in indexes
+                    if i not in lacking and i not in assigned.get(relay, ())
+                ]
+            )
+        }
+        # A site that is short of space cannot wait for a move to a relay that may be full.
+        is_for_space = manifest.sequence in self._second_copies.releases
+        if lacking and not is_for_space:
             self._request_copies(result, assigned, job.urgency, now)
-        elif sum(map(len, shares.values())) == sum(map(len, assigned.values())):
-            if not self._holdings.has_all_relays:
+        elif not surplus:
+            if lacking:
+                self._record_stall(manifest.sequence, now)
+            elif not self._holdings.has_all_relays:
                 self._copied = self._copied.with_number(manifest.sequence)
         elif is_verified:
-            self._release_surplus(result, assigned)
+            for relay, files in surplus.items():
+                self._context.outbox.send(relay, ReleaseFiles(files, result.query_id))
         else:
             job.query_time = None
             self._share_queries.start_query(manifest, partial(self._handle_shares, job, True), verify=True)
@@ -140,9 +159,13 @@ class Rebalancer:
                 if other.urgency >= job.urgency:
                     other.progress_time = now
         elif now > job.progress_time + STALL_TIMEOUT_S:
-            self.stalled = self.stalled.with_number(result.manifest.sequence)
-            self._next_retry_time = now + 2 * STALL_TIMEOUT_S
+            self._record_stall(result.manifest.sequence, now)
         job.file_counts = file_counts
+
+    def _record_stall(self, sequence: SequenceNumber, now: float) -> None:
+        if not self.stalled:
+            self._next_retry_time = now + 2 * STALL_TIMEOUT_S
+        self.stalled = self.stalled.with_number(sequence)
 
     def _request_copies(
         self, result: ShareQueryResult, assigned: Mapping[str, RangeSet], urgency: Urgency, now: float
@@ -159,9 +182,3 @@ class Rebalancer:
         age_s = self._timeline.estimate_manifest_age(manifest, now)
         for holder, files_by_target in requests.items():
             self._context.outbox.send(holder, FileRequest(files_by_target, urgency, age_s))
-
-    def _release_surplus(self, result: ShareQueryResult, assigned: Mapping[str, RangeSet]) -> None:
-        for relay, indexes in result.shares.items():
-            if surplus := sorted(set(indexes).difference(assigned.get(relay, ()))):
-                files = [result.manifest.entries[index].file for index in surplus]
-                self._context.outbox.send(relay, ReleaseFiles(files, result.query_id))

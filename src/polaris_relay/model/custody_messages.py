@@ -206,7 +206,7 @@ class ReleaseFiles(Message, frozen=True):
 
 
 class EvictionNotice(Message, frozen=True):
-    """Ledger to relay: record these manifests, whose files are already deleted, as evicted."""
+    """Ledger to relay: record these manifests as evicted. Their files are deleted by other means."""
 
     sequences: SequenceSet
 
