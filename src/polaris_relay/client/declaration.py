@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from polaris_relay.client.fits_files import read_extension_headers, read_fits_header
-from polaris_relay.client.local_files import compute_fingerprint
+from polaris_relay.client.local_files import read_fingerprint
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.fits_header import Header
@@ -106,18 +106,18 @@ def create_declaration(
         exposure = msgspec.convert(exposure_fields, Exposure)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid exposure of {object_key}: {error}") from error
+    fingerprints, sizes = zip(*map(read_fingerprint, files), strict=True) if files else ((), ())
     declared_files = [
         DeclaredFile(
             path.name,
             path in headers,
             detectors.get(path),
             _trim_names(header_names.get(path, [])),
-            compute_fingerprint(path),
+            fingerprint,
         )
-        for path in files
+        for path, fingerprint in zip(files, fingerprints, strict=True)
     ]
-    total_bytes = sum(path.stat().st_size for path in files)
-    return Declaration(object_key, exposure, declared_files, reference_id, total_bytes=total_bytes)
+    return Declaration(object_key, exposure, declared_files, reference_id, total_bytes=sum(sizes))
 
 
 def _find_frame_type(header: Header, _keywords: KeywordMap) -> HeaderLabel:

@@ -12,6 +12,7 @@ import math
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -158,7 +159,7 @@ class AsyncIngestClient(AsyncClient):
         readout_time = time.time() if readout_time is None else readout_time
         object_key = ObjectKey(ObjectKind.IMAGE, image_id)
         files = await asyncio.to_thread(list_input_files, paths)
-        declaration = await asyncio.to_thread(
+        describe_files = partial(
             create_declaration,
             object_key,
             files,
@@ -169,7 +170,9 @@ class AsyncIngestClient(AsyncClient):
             is_calibration=is_calibration,
             keywords=self.config.keywords,
         )
-        return await self.submit_object(declaration, files, Milestone(wait), resubmit, timeout_s, on_progress)
+        return await self._submit_files(
+            object_key, describe_files, files, Milestone(wait), resubmit, timeout_s, on_progress
+        )
 
     async def add_reference(
         self,
@@ -194,13 +197,14 @@ class AsyncIngestClient(AsyncClient):
         self, declaration: Declaration, *, resubmit: bool = False, timeout_s: float | None = None
     ) -> Declaration:
         """Announce the files. Returns `declaration` with its token, for each host's `upload_files`."""
-        declaration = await self._complete_declaration(declaration)
+        declaration = await asyncio.to_thread(self._complete_declaration, declaration)
         if declaration.camera_id is None:
             camera_id = await asyncio.to_thread(self.journal.get_camera_id)
             declaration = msgspec.structs.replace(declaration, camera_id=camera_id)
 
         async def attempt_declaration() -> Declaration:
-            journaled = await self._attach_token(declaration, resubmit)
+            token, clocks = await self._fetch_token(declaration.object_key, resubmit)
+            journaled = msgspec.structs.replace(declaration, token=token, clocks=clocks)
             await self._request_plan(journaled)
             await self._record_declaration(journaled)
             self._declarations[journaled.object_key] = journaled
@@ -282,15 +286,41 @@ class AsyncIngestClient(AsyncClient):
         on_progress: ProgressCallback | None = None,
     ) -> ObjectStatus:
         """Declare, upload `files` (all or some of those declared), and wait for `milestone`."""
-        object_key = declaration.object_key
-        declaration = await self._complete_declaration(declaration)
+        return await self._submit_files(
+            declaration.object_key, lambda: declaration, files, milestone, resubmit, timeout_s, on_progress
+        )
+
+    async def _submit_files(
+        self,
+        object_key: ObjectKey,
+        describe_files: Callable[[], Declaration],
+        files: list[Path],
+        milestone: Milestone,
+        resubmit: bool,
+        timeout_s: float | None,
+        on_progress: ProgressCallback | None,
+    ) -> ObjectStatus:
+        """The request for the token, and its sync, overlap `describe_files`, which runs on a thread."""
+        token_requests = [asyncio.create_task(self._fetch_token(object_key, resubmit))]
+        # Marks the exception as retrieved, in case `describe_files` fails too.
+        token_requests[0].add_done_callback(lambda task: task.cancelled() or task.exception())
+        try:
+            declaration = await asyncio.to_thread(lambda: self._complete_declaration(describe_files()))
+        except BaseException:
+            token_requests[0].cancel()
+            raise
         if len(files) == len(declaration.files):
             # No other host takes part, so a concurrent call with the same declaration is another camera.
             camera_id = declaration.camera_id or secrets.token_hex(16)
             declaration = msgspec.structs.replace(declaration, camera_id=camera_id, is_single_host=True)
 
         async def attempt_submission() -> ObjectStatus:
-            await self._upload_declared_files(await self._attach_token(declaration, resubmit), uploader)
+            token, clocks = await (
+                token_requests.pop() if token_requests else self._fetch_token(object_key, resubmit)
+            )
+            await self._upload_declared_files(
+                msgspec.structs.replace(declaration, token=token, clocks=clocks), uploader
+            )
             status = await self._poll_milestone(object_key, milestone)
             sealed_files = [entry.file for manifest in status.manifests for entry in manifest.entries]
             await uploader.check_digests(sealed_files)
@@ -305,11 +335,11 @@ class AsyncIngestClient(AsyncClient):
             finally:
                 self._unfinished_file_count -= len(declaration.files)
 
-    async def _complete_declaration(self, declaration: Declaration) -> Declaration:
+    def _complete_declaration(self, declaration: Declaration) -> Declaration:
         """Return `declaration` with every file that this journal's camera has declared for the image."""
         if declaration.object_key.kind is not ObjectKind.IMAGE:
             return declaration
-        earlier = await asyncio.to_thread(self.journal.find_declaration, declaration.object_key)
+        earlier = self.journal.find_declaration(declaration.object_key)
         return complete_declaration(declaration, earlier) if earlier else declaration
 
     async def _record_declaration(self, declaration: Declaration) -> None:
@@ -340,18 +370,20 @@ class AsyncIngestClient(AsyncClient):
             upload_class = UploadClass.BULK
         return FileUploader(self._connections, self._scheduler, upload_class, key, files, on_progress)
 
-    async def _attach_token(self, declaration: Declaration, resubmit: bool) -> Declaration:
-        """Return `declaration` with the image's token, which is durable by then, and a clock comparison."""
-        if declaration.object_key.kind is not ObjectKind.IMAGE:
-            return declaration
-        image_id = declaration.object_key.object_id
+    async def _fetch_token(
+        self, key: ObjectKey, resubmit: bool
+    ) -> tuple[bytes | None, ClockComparison | None]:
+        """Return the image's token, which is durable by then, and a clock comparison."""
+        if key.kind is not ObjectKind.IMAGE:
+            return None, None
+        image_id = key.object_id
         token = None
         if resubmit:
             await asyncio.to_thread(self.journal.erase_token, image_id)
         clocks = await self._compare_clocks()
         if not resubmit:
             token = await asyncio.to_thread(self.journal.record_token, image_id, clocks.summit.incarnation)
-        return msgspec.structs.replace(declaration, token=token, clocks=clocks)
+        return token, clocks
 
     async def _compare_clocks(self) -> ClockComparison:
         """Ask a second time after a slow reply, because the error is up to the time that a request takes."""

@@ -41,12 +41,12 @@ def compute_file_key(object_key: ObjectKey, path: Path) -> FileKey:
     return FileKey(object_key, path.name, size, hasher.digest())
 
 
-def compute_fingerprint(path: Path) -> bytes:
-    """Hash the size, the start and the middle of `path`, which hold header cards and pixel noise."""
+def read_fingerprint(path: Path) -> tuple[bytes, int]:
+    """Return a hash of the size, the start and the middle of `path`, and the size. The middle is noise."""
     try:
         with path.open("rb", buffering=0) as file:
             size = os.fstat(file.fileno()).st_size
             samples = [os.pread(file.fileno(), _SAMPLE_BYTES, offset) for offset in (0, size // 2)]
     except OSError as error:
         raise InvalidInputError(f"cannot read {path}: {error.strerror}") from error
-    return blake3(b"".join([size.to_bytes(8), *samples])).digest(_FINGERPRINT_BYTES)
+    return blake3(b"".join([size.to_bytes(8), *samples])).digest(_FINGERPRINT_BYTES), size

@@ -179,6 +179,8 @@ def pair_entries(
 def has_lone_image(entries: Iterable[FileEntry], missing_files: Iterable[str]) -> bool:
     """Return whether an object has one science file. A missing file with the same suffix is another."""
     names = {entry.file.name for entry in entries if entry.detector is not None}
+    if len(names) != 1:
+        return False
     suffixes = {PurePath(name).suffix for name in names}
     return len(names | {name for name in missing_files if PurePath(name).suffix in suffixes}) == 1
 
