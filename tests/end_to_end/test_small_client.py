@@ -50,4 +50,6 @@ def test_subscriber_commands_need_nothing_else(cluster, tmp_path):
     assert "doctor" not in run_client("--help")
     assert "first" in run_client("subscribe", "--start", "earliest", "--no-follow", *access)
     assert "first" in run_client("images", *access)
+    for result_format in ("table", "csv"):
+        assert "first:" in run_client("alerts", "--format", result_format, *access)
     assert json.loads(run_client("fetch", "first", "--batch", "--json", *access))["alerts"]

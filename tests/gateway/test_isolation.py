@@ -4,14 +4,24 @@ import asyncio
 import contextlib
 import os
 import signal
+import ssl
+import subprocess
 import sys
 import time
 
+import aiohttp
 import pytest
 
-from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.client.ingest import AsyncIngestClient
+from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
+from polaris_relay.model.config import NodeRole
+from polaris_relay.model.image_selection import ImageSelection
 from polaris_relay.model.tokens import issue_token
-from tests.gateway.session import TIMEOUT_S
+from polaris_relay.testbed.cluster import LocalCluster
+from polaris_relay.testbed.cluster_config import ClusterOptions
+from polaris_relay.testbed.listing_history import format_image_id, write_listing_history
+from polaris_relay.testbed.sky import PROFILES, SyntheticSky
+from tests.gateway.session import TIMEOUT_S, list_processes
 from tests.polling import wait_until
 
 pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.slow]
@@ -68,3 +78,59 @@ async def test_counters_never_decrease_across_workers_and_their_restarts(gateway
     for name in scrapes[0]:
         values = [scrape[name] for scrape in scrapes]
         assert values == sorted(values), name
+
+
+def find_query_process(cluster, node_name):
+    command = ["ps", "-A", "-ww", "-o", "pid=,ppid=,args="]
+    rows = map(str.split, subprocess.check_output(command, text=True).splitlines())
+    parent_pid = cluster.get_pid(node_name)
+    (pid,) = (int(row[0]) for row in rows if int(row[1]) == parent_pid and row[-1].endswith("_queries"))
+    return pid
+
+
+async def test_listings_of_a_large_catalog_run_where_no_alert_waits_for_them(tmp_path):
+    """With the query processes stopped, listings make no progress and a batch is delivered all the same."""
+    options, image_count = ClusterOptions(profile="tiny", relays_per_site=1, worker_count=1), 10_000
+    write_listing_history(tmp_path / "cluster", options, image_count)
+    sky, history = SyntheticSky(PROFILES["tiny"], 1), {"until": "2026-01-01"}
+    newest_ids = [format_image_id(index) for index in reversed(range(image_count))]
+    async with LocalCluster(tmp_path / "cluster", options) as cluster, contextlib.AsyncExitStack() as stack:
+        access = get_gateway_access(cluster.config)
+        subscriber = await stack.enter_async_context(AsyncSubscriber(*access, start="earliest"))
+        camera = await stack.enter_async_context(AsyncIngestClient(cluster.config, tmp_path / "journal"))
+        await camera.add_reference(sky.write_reference(tmp_path / "reference"), "reference")
+        images = await subscriber.list_images(**history)
+        assert [image.image_id for image in images] == newest_ids
+        assert images[0].state == "pending" and images[1].state == "published"
+        oldest = await subscriber.list_images(selection=ImageSelection(max_mjd=images[-2].midpoint_mjd_tai))
+        assert oldest == images[-1:]
+
+        gateway_name = cluster.config.list_nodes("main", NodeRole.GATEWAY)[0]
+        pids = [find_query_process(cluster, name) for name in ("main-ledger", gateway_name)]
+        assert [os.getpriority(os.PRIO_PROCESS, pid) for pid in pids] == [19, 19]
+        tokens = [issue_token(cluster.config, f"lister-{index}") for index in range(10)]
+        headers = [{"Authorization": f"Bearer {token}"} for token in tokens]
+        connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=cluster.ca_path))
+        http = await stack.enter_async_context(aiohttp.ClientSession(access.urls[0], connector=connector))
+
+        async def list_image_ids(headers):
+            async with http.get("/v1/images", params=history | {"limit": 1000}, headers=headers) as response:
+                assert response.headers["Polaris-Includes-Pending"] == "true"
+                return [image["image_id"] for image in await response.json()]
+
+        with contextlib.ExitStack() as pause:
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+                pause.callback(os.kill, pid, signal.SIGCONT)
+            listings = [asyncio.create_task(list_image_ids(item)) for item in headers]
+            await camera.ingest_image(sky.write_exposure(tmp_path / "exposure", 0).paths, "fresh")
+            async with contextlib.aclosing(aiter(subscriber)) as batches:
+                assert (await asyncio.wait_for(anext(batches), TIMEOUT_S)).alert_count
+            assert not any(listing.done() for listing in listings)
+        assert await asyncio.gather(*listings) == [newest_ids[:1000]] * len(tokens)
+
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        await wait_until(lambda: not set(pids) & list_processes().keys())
+        assert await list_image_ids(headers[0]) == newest_ids[:1000]
+        assert not any(map(cluster.get_restart_count, cluster.list_nodes()))

@@ -1,9 +1,18 @@
 """Listings and searches on a running cluster, through the commands, HTTP and Python."""
 
+import re
+import shutil
 import time
+from pathlib import Path
+
+import duckdb
+import pytest
+from astropy.table import Table
 
 from polaris_relay.model.times import format_time
 from tests.end_to_end.cli_cluster import read_files
+
+ROOT = Path(__file__).parents[2]
 
 
 def test_reprocessed_exposure_of_three_days_ago(cluster, tmp_path):
@@ -23,3 +32,47 @@ def test_reprocessed_exposure_of_three_days_ago(cluster, tmp_path):
         cluster.read_output("fetch", *options, "--output", output_directory := tmp_path / str(index))
         fetched = {path.name: read_files(path) for path in output_directory.iterdir()}
         assert fetched == {"old": read_files(directory)}
+
+
+def get_access(cluster):
+    description = cluster.description
+    return description["sites"]["main"]["gateway_urls"][0], description["subscriber_token"]
+
+
+def test_alerts_command_gives_the_alerts_of_the_batch(cluster, tmp_path):
+    alerts = cluster.read_json("fetch", "first", "--batch", "--filter", "snr > 10")["alerts"]
+    expected_ids = [alert["alertId"] for alert in alerts]
+    assert expected_ids
+    search = ("alerts", "--filter", "snr > 10 AND alertId LIKE 'first:%'", "--since", "2000-01-01")
+    assert [line.split()[0] for line in cluster.read_output(*search).splitlines()[1:]] == expected_ids
+    assert (
+        Table.read(cluster.read_output(*search, "--format", "csv"), format="ascii.csv")["alertId"].tolist()
+        == expected_ids
+    )
+    cluster.read_output(*search, "--output", tmp_path / "alerts.parquet")
+    assert duckdb.read_parquet(str(tmp_path / "alerts.parquet"))["alertId"].fetchall() == list(
+        zip(expected_ids)
+    )
+    (found,) = cluster.read_json("alerts", expected_ids[0])["alerts"]
+    assert found.items() > alerts[0].items()
+    assert "has no alert" in cluster.read_error("alerts", "first:D000:99999")
+    assert "lacks extras.typo" in cluster.run_command("alerts", "--filter", "extras.typo > 1").stderr.decode()
+
+
+def test_documented_example_plots_a_light_curve(cluster, tmp_path, monkeypatch):
+    cluster.read_output("ingest", cluster.frames_directory / "0", "--image-id", "revisit")
+    target = max(cluster.wait_for_archive("revisit")["alerts"], key=lambda alert: alert["snr"])
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("MPLBACKEND", "agg")
+    Path("targets.csv").write_text(
+        f"name,ra,dec,radius_arcsec\nSN 2027a,{target['ra']},{target['dec']},0.5\n"
+    )
+    shutil.copy(cluster.description["ca_certificate"], "ca.pem")
+    example = re.search(r"```python\n(.*?)```", (ROOT / "docs/search.md").read_text(), re.DOTALL)[1]
+    names = dict(zip(("URL", "TOKEN"), get_access(cluster), strict=True))
+    exec(example, names)
+    assert {"first", "revisit"} <= set(names["alerts"]["imageId"])
+    (curve,) = names["plt"].gca().containers
+    assert curve.get_label() == "SN 2027a (r)"
+    assert curve[0].get_ydata().tolist() == pytest.approx([target["psfFlux"]] * len(names["alerts"]))
+    assert Path("light-curves.png").read_bytes().startswith(b"\x89PNG")

@@ -24,6 +24,7 @@ COMMAND_SUMMARIES = {
     "subscribe": "Stream alert batches from the gateways.",
     "fetch": "Download an image, an alert batch or an alert's cutouts.",
     "images": "List a night's images with the state of each batch.",
+    "alerts": "Search the published alerts.",
     "export": "Copy the alert stream to Kafka.",
     "status": "Show the cluster, or the chain of custody of one image.",
     "verify": "Read every stored copy again and start repairs.",

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import logging
 import math
 import random
 import time
@@ -20,6 +21,7 @@ from yarl import URL
 from polaris_relay.client.selection_uploads import SelectionUploader
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
 from polaris_relay.client.tls_sessions import TlsContexts, TlsPeer, is_handshake_refused
+from polaris_relay.model.alert_search import WARNING_HEADER
 from polaris_relay.model.errors import AuthenticationError, InvalidInputError, PolarisError, RetryableError
 from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_error
 from polaris_relay.model.sky_selections import SkySelection
@@ -35,6 +37,7 @@ _REQUEST_STAGGER_S = 1.0
 """Time that a gateway has to answer before the next one is tried in parallel (as in RFC 8305)."""
 _RECONNECTION_STAGGER_RANGE_S = (3.0, 5.0)
 """After a failure, a slow gateway is probably busy, and handshakes with its siblings would add load."""
+_QUERY_STAGGER_S = 5.0
 _PROBE_TIMEOUT_S = 10.0
 """Outlasts the queue of TLS handshakes at a gateway to which thousands of subscribers move at once."""
 _PROBE_INTERVAL_S = 1.0
@@ -57,6 +60,8 @@ _UPLOAD_STALL_TIMEOUT_S = 30.0
 _TIMEOUT = aiohttp.ClientTimeout(connect=10.0, sock_read=60.0)
 _NO_TIMEOUT = aiohttp.ClientTimeout()
 """For streams and probes, which use a StallTolerantTimeout instead."""
+
+logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -154,6 +159,22 @@ class GatewayPool:
     async def fetch_body(self, path: str, query: Mapping[str, str]) -> bytes:
         _, body = await self._race_gateways(lambda url: self._read_body(url, path, query))
         return body
+
+    async def fetch_query_result(self, path: str, query: Mapping[str, str]) -> bytes:
+        """Like `fetch_body`, for a request that is too costly to repeat elsewhere as soon as it is slow."""
+
+        async def open_response(url: str) -> aiohttp.ClientResponse:
+            with self.convert_errors(url):
+                return await self._open_response(url, path, query, {}, _TIMEOUT)
+
+        url, response = await self._race_gateways(
+            open_response, aiohttp.ClientResponse.close, _QUERY_STAGGER_S
+        )
+        for warning in response.headers.getall(WARNING_HEADER, ()):
+            logger.warning("%s: %s", url, warning)
+        with self.convert_errors(url):
+            async with response:
+                return await response.read()
 
     async def open_stream(
         self, path: str, query: Mapping[str, str], headers: Mapping[str, str]

@@ -21,8 +21,10 @@ from polaris_relay.client.blocking import AsyncClient, BlockingClient, create_bl
 from polaris_relay.client.event_stream import EventStream
 from polaris_relay.client.gateway_clock import GatewayClock
 from polaris_relay.client.gateways import FileToken, GatewayPool, parse_header_value
+from polaris_relay.client.search_results import SearchResult
 from polaris_relay.client.sky_selections import resolve_selection
 from polaris_relay.model import stream
+from polaris_relay.model.alert_search import ALERT_PATH, ALERTS_PATH, ResultFormat
 from polaris_relay.model.alerts import Packet, parse_alert_id
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.credentials import SUBSCRIBER_TOKEN_FILE, get_ca_path, get_credential_path
@@ -95,6 +97,11 @@ def get_gateway_access(config: ClusterConfig, token: str | None = None) -> Gatew
 
 def _format_query_time(value: str | datetime, parameter: str) -> str:
     return format_time(parse_time(value if isinstance(value, str) else value.isoformat(), parameter))
+
+
+def _format_time_range(since: str | datetime | None, until: str | datetime | None) -> dict[str, str]:
+    bounds = {"since": since, "until": until}
+    return {name: _format_query_time(value, name) for name, value in bounds.items() if value is not None}
 
 
 class AsyncSubscriber(AsyncClient):
@@ -228,8 +235,7 @@ class AsyncSubscriber(AsyncClient):
         selection: ImageSelection | None = None,
     ) -> list[ImageListing]:
         """Return the newest `limit` selected images read out between `since` and `until`, newest first."""
-        bounds = {"since": since, "until": until}
-        query = {name: _format_query_time(value, name) for name, value in bounds.items() if value is not None}
+        query = _format_time_range(since, until)
         query |= {name: str(value) for name, value in msgspec.to_builtins(selection or {}).items()}
         body = await self._gateways.fetch_body(stream.IMAGES_PATH, query | {"limit": str(limit)})
         try:
@@ -239,6 +245,52 @@ class AsyncSubscriber(AsyncClient):
 
     def _create_stream(self, path: str) -> EventStream:
         return EventStream(self._gateways, path, self._query | {"start": self._start}, self.cursor)
+
+    async def search_alerts(
+        self,
+        since: str | datetime | None = None,
+        until: str | datetime | None = None,
+        limit: int | None = None,
+        *,
+        filter: str | None = None,
+        alert_id: str | None = None,
+    ) -> "Table":
+        """Return the published alerts that this subscriber's stream would pass, oldest first.
+
+        `since` and `until` bound the readout time, `limit` keeps the newest alerts, and `filter` replaces the
+        subscriber's. `alert_id` looks up that alert instead, and raises NotFoundError if there is none.
+        """
+        body = await self.export_alerts(
+            ResultFormat.COLUMNS, since, until, limit, filter=filter, alert_id=alert_id
+        )
+        return await asyncio.to_thread(lambda: SearchResult.decode(body).to_table())
+
+    async def export_alerts(
+        self,
+        result_format: str,
+        since: str | datetime | None = None,
+        until: str | datetime | None = None,
+        limit: int | None = None,
+        *,
+        filter: str | None = None,
+        alert_id: str | None = None,
+    ) -> bytes:
+        """Like `search_alerts`, but return a file in the format "csv", "parquet", "votable" or "json"."""
+        query = {name: value for name, value in self._query.items() if name not in stream.BINARY_QUERY}
+        query |= _format_time_range(since, until) | {"format": str(result_format)}
+        query |= {
+            name: str(value)
+            for name, value in {"limit": limit, "filter": filter}.items()
+            if value is not None
+        }
+        if alert_id is None:
+            return await self._gateways.fetch_query_result(ALERTS_PATH, query)
+        parse_alert_id(alert_id)
+        if names := query.keys() - {"format", "extras"}:
+            raise InvalidInputError(f"the lookup of an alert ID takes no {min(names)}")
+        return await self._gateways.fetch_query_result(
+            ALERT_PATH.format(alert_id=quote(alert_id, safe="")), query
+        )
 
     async def _read_stream(self, path: str) -> AsyncGenerator[BatchDelivery | Packet, None]:
         event_stream = self._create_stream(path)
@@ -273,6 +325,8 @@ class Subscriber(BlockingClient[AsyncSubscriber]):
     fetch_batch = create_blocking_method(AsyncSubscriber.fetch_batch)
     fetch_cutout = create_blocking_method(AsyncSubscriber.fetch_cutout)
     list_images = create_blocking_method(AsyncSubscriber.list_images)
+    search_alerts = create_blocking_method(AsyncSubscriber.search_alerts)
+    export_alerts = create_blocking_method(AsyncSubscriber.export_alerts)
 
     @property
     def cursor(self) -> str | None:

@@ -1,28 +1,29 @@
 """The state that a gateway's workers share. It lives in the main process, and they call it by RPC."""
 
+import pickle
 import time
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 
 from prometheus_client.core import Metric
 
 from polaris_relay.gateway.cutouts import CutoutFetcher, CutoutSpans
 from polaris_relay.gateway.limits import TokenLimiter
-from polaris_relay.gateway.listing import ImageLister
 from polaris_relay.gateway.process_metrics import ProcessTotals
 from polaris_relay.gateway.replica import BatchReplica
 from polaris_relay.gateway.revocations import RevocationSet
-from polaris_relay.gateway.state import ServedBatch
+from polaris_relay.gateway.state import GatewayState, ServedBatch, StoreSnapshot
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.gateway_messages import AlertPosition
-from polaris_relay.model.image_selection import ImageSelection
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.model.network import Envelope, Message, Priority
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
-from polaris_relay.model.stream import ImageListing
 from polaris_relay.model.tokens import TokenClaims
+from polaris_relay.runtime.query_process import QueryAddress, QueryProcess, send_query
+from polaris_relay.storage.batch_store import FileBatchStore
 
 COUNTER_NAMES = (
     *("requests", "opened_streams", "closed_streams", "selection_uploads", "worker_restarts"),
@@ -43,7 +44,7 @@ class GatewayBackend:
         self.counters: Counter[str] = Counter(dict.fromkeys(COUNTER_NAMES, 0))
         self.processes = ProcessTotals()
         self.cutouts = CutoutFetcher(config, node_name, send)
-        self._lister = ImageLister(config, node_name, self.replica)
+        self.queries = QueryProcess("polaris_relay.node.gateway_queries", config, node_name)
         self._limiter = TokenLimiter()
         self._streams: dict[tuple[int, int], TokenClaims] = {}
         """By worker process ID and stream ID."""
@@ -92,16 +93,16 @@ class GatewayBackend:
         async with self._limiter.acquire_query_turn(claims):
             return await self.replica.find_sequences_before(readout_time)
 
-    async def list_images(
-        self,
-        claims: TokenClaims,
-        since: float | None,
-        until: float | None,
-        limit: int,
-        selection: ImageSelection,
-    ) -> tuple[list[ImageListing], bool]:
-        async with self._limiter.acquire_query_turn(claims):
-            return await self._lister.list_images(since, until, limit, selection)
+    async def prepare_query(self, state: GatewayState) -> tuple[QueryAddress, StoreSnapshot]:
+        """The snapshot follows the commit of every batch that a worker has been given."""
+        return self.queries.get_address(), await self.replica.query_store(partial(_take_snapshot, state))
+
+    async def verify_unreadable_batches(self) -> None:
+        """Start the query process if need be, and quarantine the corrupt batches that it has found."""
+        async with send_query(self.queries.get_address(), "take_unreadable_batches") as reply:
+            sequences: SequenceSet = pickle.loads(await reply.read())
+        for sequence in sequences:
+            await self.replica.query_store(partial(FileBatchStore.verify_batch, sequence=sequence))
 
     async def get_batch(self, sequence: SequenceNumber) -> ServedBatch:
         return await self.replica.create_served_batch(await self._read_batch(sequence))
@@ -122,3 +123,11 @@ class GatewayBackend:
                 f"batch {sequence} was unreadable at this gateway, which is fetching it again"
             )
         return batch
+
+
+def _take_snapshot(state: GatewayState, store: FileBatchStore) -> StoreSnapshot:
+    unstored = filter(None, map(store.get_header, store.sequences - store.durable))
+    headers = [store.find_listed_header(header.image_id) or header for header in unstored]
+    return StoreSnapshot(
+        store.durable, headers, len((state.known | state.held) - store.durable), state.is_current
+    )

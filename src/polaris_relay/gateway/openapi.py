@@ -6,11 +6,12 @@ from typing import Any, get_args
 
 import msgspec
 
-from polaris_relay.model import stream
+from polaris_relay.model import alert_search, stream
 from polaris_relay.model.alert_fields import SCHEMA_VERSION
 from polaris_relay.model.alerts import Alert, define_alert_schema, define_packet_schema
 from polaris_relay.model.api import ErrorBody
 from polaris_relay.model.avro import Codec
+from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.gateway_messages import CUTOUT_KINDS
 from polaris_relay.model.image_selection import ProblemKind
 from polaris_relay.model.sky_selections import SelectionKind, UploadReply
@@ -78,8 +79,7 @@ _VERSION_PARAMETER = _describe_parameter(
     type="integer",
     minimum=SCHEMA_VERSION,
 )
-_BATCH_PARAMETERS = (
-    _VERSION_PARAMETER,
+_SELECTION_PARAMETERS = (
     _describe_parameter(
         "query", "filter", "SQL condition on alert fields.", maxLength=stream.MAX_FILTER_LENGTH, default=""
     ),
@@ -87,11 +87,23 @@ _BATCH_PARAMETERS = (
         _describe_parameter("query", kind, f"A digest from POST {kind.upload_path}.")
         for kind in SelectionKind
     ),
-    _describe_parameter(
-        "query", "extras", "Comma-separated extra fields to add to each alert, or * for all."
-    ),
+)
+_EXTRAS_PARAMETER = _describe_parameter(
+    "query", "extras", "Comma-separated extra fields to add to each alert, or * for all."
+)
+_BATCH_PARAMETERS = (
+    _VERSION_PARAMETER,
+    *_SELECTION_PARAMETERS,
+    _EXTRAS_PARAMETER,
     _describe_parameter("query", "codec", "Avro block codec.", enum=list(Codec), default=Codec.DEFLATE),
 )
+_TIME_PARAMETERS = (
+    _describe_parameter("query", "since", "Earliest readout time, ISO 8601."),
+    _describe_parameter("query", "until", "Exclusive latest readout time, ISO 8601."),
+)
+_RESULT_CONTENT: _Json = {
+    content_type.partition(";")[0]: {} for content_type in alert_search.CONTENT_TYPES.values()
+}
 _STREAM_PARAMETERS = (
     _describe_parameter("query", "start", "earliest, latest or an ISO 8601 readout time.", default="latest"),
     _describe_parameter("header", stream.CURSOR_HEADER, "A cursor from any gateway. Overrides start."),
@@ -128,8 +140,7 @@ _PATHS = {
         "listImages",
         f"Images, newest first. Only published ones if the {PENDING_HEADER} header is false.",
         _describe_json({"type": "array", "items": _refer_to_type(stream.ImageListing)}),
-        _describe_parameter("query", "since", "Earliest readout time, ISO 8601."),
-        _describe_parameter("query", "until", "Exclusive latest readout time, ISO 8601."),
+        *_TIME_PARAMETERS,
         _describe_parameter("query", "field", "Sky field."),
         _describe_parameter("query", "band", "Filter band."),
         _describe_parameter("query", "frame_type", "Frame type.", enum=list(stream.FrameType)),
@@ -147,6 +158,38 @@ _PATHS = {
             maximum=MAX_LISTED_IMAGES,
             default=MAX_LISTED_IMAGES,
         ),
+    ),
+    alert_search.ALERTS_PATH: _describe_get(
+        "searchAlerts",
+        "The published alerts that match, oldest first.",
+        _RESULT_CONTENT,
+        _describe_format(*alert_search.ResultFormat),
+        *_SELECTION_PARAMETERS,
+        *_TIME_PARAMETERS,
+        _EXTRAS_PARAMETER,
+        _describe_parameter(
+            "query",
+            "limit",
+            "Only the newest alerts.",
+            type="integer",
+            minimum=0,
+            maximum=alert_search.MAX_LIMIT,
+        ),
+    ),
+    alert_search.ALERT_PATH: _describe_get(
+        "getAlert",
+        "A search result with one alert.",
+        _RESULT_CONTENT,
+        _describe_parameter("path", "alert_id", "Alert ID."),
+        _describe_format(*alert_search.ResultFormat),
+        _EXTRAS_PARAMETER,
+    ),
+    alert_search.CONE_SEARCH_PATH: _describe_get(
+        "searchCone",
+        "IVOA Simple Cone Search 1.03.",
+        {"text/xml": {}},
+        *(_describe_parameter("query", name, "ICRS degrees.", type="number") for name in ("RA", "DEC", "SR")),
+        _describe_parameter("query", "MAXREC", "Only the newest alerts.", type="integer"),
     ),
     stream.CUTOUT_PATH: _describe_get(
         "getCutout",
@@ -199,6 +242,12 @@ _PATHS = {
         }
     },
 }
+
+
+def parse_count(name: str, text: str, maximum: int, minimum: int = 1) -> int:
+    if not (text.isdecimal() and len(text) < 10 and minimum <= int(text) <= maximum):
+        raise InvalidInputError(f"invalid {name} {text[:80]!r}: expected {minimum} to {maximum}")
+    return int(text)
 
 
 @cache

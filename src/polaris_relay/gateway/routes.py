@@ -1,5 +1,6 @@
 """The subscriber HTTP API of a stream worker."""
 
+import asyncio
 import contextlib
 import os
 import time
@@ -16,11 +17,10 @@ from polaris_relay.gateway.feed import WorkerState
 from polaris_relay.gateway.filters import compile_filter
 from polaris_relay.gateway.interned_cursors import InternedCursor
 from polaris_relay.gateway.openapi import (
-    MAX_LISTED_IMAGES,
-    PENDING_HEADER,
     SCHEMAS,
     create_description,
     get_query_schemas,
+    parse_count,
 )
 from polaris_relay.gateway.packets import fetch_alert_cutouts
 from polaris_relay.gateway.scheduler import Account
@@ -28,6 +28,7 @@ from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.subscription import Subscription
 from polaris_relay.model import stream
 from polaris_relay.model.alert_fields import SCHEMA_VERSION
+from polaris_relay.model.alert_search import ALERT_PATH, ALERTS_PATH, CONE_SEARCH_PATH
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.cursor import Cursor
 from polaris_relay.model.errors import (
@@ -39,15 +40,18 @@ from polaris_relay.model.errors import (
 from polaris_relay.model.extra_fields import parse_field_names
 from polaris_relay.model.gateway_messages import CUTOUT_KINDS
 from polaris_relay.model.http_errors import get_error_status
-from polaris_relay.model.image_selection import parse_selection
 from polaris_relay.model.sky_selections import SelectionKind
 from polaris_relay.model.stream_codec import StreamSchema
 from polaris_relay.model.times import parse_time
 from polaris_relay.model.tokens import REVOCATION_AUDIENCE, TokenClaims, verify_claims
 from polaris_relay.pipeline.cutout_format import render_png
 from polaris_relay.runtime.http import create_error_middleware, create_json_response
+from polaris_relay.runtime.query_process import forward_reply, send_query
 
 _MAX_BODY_BYTES = 4096
+_CATCH_UP_TIMEOUT_S = 2.0
+"""A search waits this long for batches that the gateway is fetching."""
+_CATCH_UP_INTERVAL_S = 0.05
 _MAX_REQUESTED_VERSION = 999
 _DEFAULT_ERROR_STATUS = 503
 """A corrupt record is a fault of this gateway, so the subscriber tries another."""
@@ -79,7 +83,7 @@ class _Admission(NamedTuple):
         return self.feed.scheduler.get_account(self.claims, is_bulk=is_bulk)
 
 
-async def _admit_request(request: web.Request, path: str) -> _Admission:
+async def _admit_request(request: web.Request, path: str, *, checks_query: bool = True) -> _Admission:
     """Check the token and its rate, and check the query against the description of the route `path`."""
     feed = request.app[_FEED]
     schemas = get_query_schemas(path)
@@ -95,7 +99,7 @@ async def _admit_request(request: web.Request, path: str) -> _Admission:
     await feed.backend.call_method(GatewayBackend.admit_request, claims)
     feed.scheduler.admit_request(claims)
     query = {name: str(schema["default"]) for name, schema in schemas.items() if "default" in schema}
-    for name, value in request.query.items():
+    for name, value in request.query.items() if checks_query else ():
         schema = schemas[_check_choice("query parameter", name, schemas)]
         if len(request.query.getall(name)) > 1:
             raise InvalidInputError(f"query parameter {name!r} is repeated")
@@ -109,15 +113,9 @@ def _check_choice(name: str, value: str, choices: Collection[str]) -> str:
     return value
 
 
-def _parse_count(name: str, text: str, maximum: int, minimum: int = 1) -> int:
-    if not (text.isdecimal() and len(text) < 10 and minimum <= int(text) <= maximum):
-        raise InvalidInputError(f"invalid {name} {text[:80]!r}: expected {minimum} to {maximum}")
-    return int(text)
-
-
 def _choose_schema(request: web.Request) -> StreamSchema:
     text = request.headers.get(stream.SCHEMA_VERSION_HEADER, str(stream.STREAM_VERSION))
-    version = _parse_count(stream.SCHEMA_VERSION_HEADER, text, _MAX_REQUESTED_VERSION, minimum=SCHEMA_VERSION)
+    version = parse_count(stream.SCHEMA_VERSION_HEADER, text, _MAX_REQUESTED_VERSION, minimum=SCHEMA_VERSION)
     return StreamSchema(min(version, stream.STREAM_VERSION), has_extras="extras" in request.query)
 
 
@@ -232,18 +230,37 @@ async def _handle_batch(request: web.Request) -> web.Response:
     return web.Response(body=body, headers=avro_format.headers)
 
 
+async def _forward_query(request: web.Request, admission: _Admission, method_name: str) -> web.StreamResponse:
+    """Answer with a method of the query process. Its reply is bulk work, which yields to fresh batches."""
+    feed, claims, query = admission
+    state, deadline = feed.state, time.monotonic() + _CATCH_UP_TIMEOUT_S
+    while method_name != "list_images" and state.known - feed.state.held and time.monotonic() < deadline:
+        await asyncio.sleep(_CATCH_UP_INTERVAL_S)
+    address, snapshot = await feed.backend.call_method(GatewayBackend.prepare_query, state)
+    account = admission.get_account(is_bulk=True)
+    async with send_query(address, method_name, claims, query, snapshot) as reply:
+        return await forward_reply(reply, request, partial(account.run_call, lambda: None))
+
+
 @_routes.get(stream.IMAGES_PATH)
-async def _handle_images(request: web.Request) -> web.Response:
-    feed, claims, query = admission = await _admit_request(request, stream.IMAGES_PATH)
-    since, until = (parse_time(query[name], name) if name in query else None for name in ("since", "until"))
-    limit = _parse_count("limit", query["limit"], MAX_LISTED_IMAGES)
-    listings, has_pending = await feed.backend.call_method(
-        GatewayBackend.list_images, claims, since, until, limit, parse_selection(query)
-    )
-    headers = {PENDING_HEADER: str(has_pending).lower()}
-    return await admission.get_account(is_bulk=True).run_call(
-        lambda: create_json_response(listings, headers=headers)
-    )
+async def _handle_images(request: web.Request) -> web.StreamResponse:
+    return await _forward_query(request, await _admit_request(request, stream.IMAGES_PATH), "list_images")
+
+
+@_routes.get(ALERTS_PATH, allow_head=False)
+@_routes.get(ALERT_PATH, allow_head=False)
+async def _handle_search(request: web.Request) -> web.StreamResponse:
+    admission = await _admit_request(request, ALERT_PATH if request.match_info else ALERTS_PATH)
+    admission.query.update(request.match_info)
+    return await _forward_query(request, admission, "search_alerts")
+
+
+@_routes.get(CONE_SEARCH_PATH, allow_head=False)
+async def _handle_cone_search(request: web.Request) -> web.StreamResponse:
+    """By the standard, the names of the parameters ignore case, and unknown ones are ignored."""
+    query = {name.lower(): value for name, value in request.query.items()}
+    admission = await _admit_request(request, CONE_SEARCH_PATH, checks_query=False)
+    return await _forward_query(request, admission._replace(query=query), "search_cone")
 
 
 @_routes.get(stream.CUTOUT_PATH.replace("{alert_id}", "{alert_id:.+}"))  # A detector name is arbitrary text.

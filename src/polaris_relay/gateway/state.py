@@ -7,6 +7,7 @@ import msgspec
 
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.batch_listing import get_batch_inputs
+from polaris_relay.model.publication_messages import BatchHeader
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 
 UPDATE_INTERVAL_S = 0.25
@@ -54,6 +55,17 @@ class GatewayState(msgspec.Struct, frozen=True):
     revoked_token_ids: frozenset[str] = frozenset()
     is_current: bool = False
     is_ready: bool = False
+
+
+class StoreSnapshot(msgspec.Struct, frozen=True):
+    """What the query process must know besides the batch store's committed files."""
+
+    durable: SequenceSet
+    unstored_headers: list[BatchHeader]
+    """Of the batches that a failing disk has left in memory."""
+    missing_count: int
+    """Batches that were known when the query arrived, and are not durable here."""
+    is_current: bool
 
 
 class UpdateReceiver(Protocol):

@@ -8,7 +8,10 @@ Every replica of a site computes its inventory from the same relay reports, so a
 site. Siblings exchange theirs, and only the active replica sends its inventory to other sites.
 """
 
+import functools
+import itertools
 import math
+import operator
 from dataclasses import dataclass, field
 
 from msgspec.structs import asdict, replace
@@ -17,7 +20,7 @@ from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.custody_messages import Inventory, InventoryAcknowledgement, InventoryUpdate
 from polaris_relay.model.network import Outbox
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
-from polaris_relay.model.shares import group_by_count
+from polaris_relay.model.shares import group_by_count, join_sequences
 
 HEARTBEAT_INTERVAL_S = 0.5
 SILENCE_FACTOR = 1.5
@@ -96,6 +99,12 @@ class InventoryExchange:
         """Whether the last inventories of two sites have a receipt for `sequence`."""
         inventories = map(self.get_inventory, (self._site, *self._sources))
         return sum(sequence in inventory.receipts for inventory in inventories) >= SAVED_COPY_COUNT
+
+    def find_saved(self) -> SequenceSet:
+        """Return every sequence number for which `is_saved` is true."""
+        receipts = [self.get_inventory(site).receipts for site in (self._site, *self._sources)]
+        groups = itertools.combinations(receipts, SAVED_COPY_COUNT)
+        return join_sequences([functools.reduce(operator.and_, group) for group in groups])
 
     def handle_update(self, ledger: str, update: InventoryUpdate, now: float) -> None:
         peer = self._peers[ledger]

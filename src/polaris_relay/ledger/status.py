@@ -10,9 +10,15 @@ from polaris_relay.ledger.ingest.pinning import get_active_pipeline
 from polaris_relay.ledger.ingest.submission import Submission, list_absent_names
 from polaris_relay.ledger.references.selection import is_retired
 from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.ledger.summaries import (
+    CustodySnapshot,
+    SiteCopies,
+    get_copy_states,
+    list_object_rows,
+    select_newest,
+)
 from polaris_relay.ledger.supplements.family import list_parent_sequences, list_supplement_ids
 from polaris_relay.model.api import (
-    CopyState,
     Milestone,
     NodeStatus,
     ObjectStatus,
@@ -97,17 +103,43 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
 def list_objects(
     core: LedgerCore, kind: ObjectKind, since: float | None, until: float | None, limit: int
 ) -> list[ObjectSummary]:
-    rows_by_key: dict[ObjectKey, list[CatalogRow]] = {}
-    for row in core.state.catalog.list_objects(kind, since, until, limit):
-        rows_by_key.setdefault(row.object_key, []).append(row)
-    summaries = [_summarize_rows(core, key, rows) for key, rows in rows_by_key.items()]
+    rows = list_object_rows(core.state.catalog, kind, since, until, limit)
+    summaries = summarize_rows(core, take_snapshot(core), rows)
+    return select_newest(summaries + list_stalled_objects(core, kind, since, until), limit)
+
+
+def take_snapshot(core: LedgerCore) -> CustodySnapshot:
+    state = core.state
+    return CustodySnapshot(
+        _get_site_copies(state), state.inventories.find_saved(), core.contents.single_manifests
+    )
+
+
+def summarize_rows(
+    core: LedgerCore, snapshot: CustodySnapshot, rows: list[CatalogRow]
+) -> list[ObjectSummary]:
+    def summarize_row(row: CatalogRow) -> ObjectSummary:
+        if snapshot.is_self_contained(row):
+            return snapshot.summarize_row(row, core.batches.get_summary)
+        return _summarize_contents(
+            core, row.object_key, row.exposure, core.contents.get_contents(row.object_key), None
+        )
+
+    return list(map(summarize_row, rows))
+
+
+def list_stalled_objects(
+    core: LedgerCore, kind: ObjectKind, since: float | None, until: float | None
+) -> list[ObjectSummary]:
+    """Return the unsealed objects whose upload has stalled. The catalog has no row for them."""
+    summaries = []
     for submission in _list_stalled_submissions(core, kind):
         key, exposure = submission.object_key, submission.exposure
         if (since or 0) <= exposure.readout_time < (math.inf if until is None else until):
             summaries.append(
                 _summarize_contents(core, key, exposure, core.contents.get_contents(key), submission)
             )
-    return sorted(summaries, key=lambda summary: -summary.exposure.readout_time)[:limit]
+    return summaries
 
 
 def get_site_status(core: LedgerCore) -> SiteStatus:
@@ -259,12 +291,6 @@ def _get_node_status(core: LedgerCore, name: str) -> NodeStatus:
     return status
 
 
-def _summarize_rows(core: LedgerCore, key: ObjectKey, rows: list[CatalogRow]) -> ObjectSummary:
-    if all(core.contents.has_single_complete_manifest(row.sequence) for row in rows):
-        return _summarize_object(core, key, rows[0].exposure, [rows[0].sequence], rows[0].total_bytes)
-    return _summarize_contents(core, key, rows[0].exposure, core.contents.get_contents(key), None)
-
-
 def _summarize_contents(
     core: LedgerCore,
     key: ObjectKey,
@@ -289,7 +315,7 @@ def _summarize_object(
         object_key=key,
         exposure=exposure,
         total_bytes=total_bytes,
-        copies={site: _get_copy_state(core.state, site, sequences) for site in core.state.config.sites},
+        copies=get_copy_states(_get_site_copies(core.state), sequences),
         saved=bool(sequences) and all(map(core.state.is_saved, sequences)),
         batch=core.batches.get_summary(key.object_id) if key.kind is ObjectKind.IMAGE else None,
         retired=key.kind is ObjectKind.REFERENCE
@@ -298,18 +324,12 @@ def _summarize_object(
     )
 
 
-def _get_copy_state(state: SiteState, site: str, sequences: list[SequenceNumber]) -> CopyState:
-    if site != state.site and site not in state.inventories.reachable_sites:
-        return CopyState.UNKNOWN
-    inventory = state.inventories.get_inventory(site)
-    lacking = SequenceSet.from_numbers(
-        sequence for sequence in sequences if sequence not in inventory.receipts
-    )
-    if not sequences or lacking - inventory.unavailable - inventory.evicted:
-        return CopyState.MISSING
-    if lacking & inventory.evicted:
-        return CopyState.EVICTED
-    return CopyState.UNKNOWN if lacking else CopyState.HELD
+def _get_site_copies(state: SiteState) -> dict[str, SiteCopies | None]:
+    copies: dict[str, SiteCopies | None] = dict.fromkeys(state.config.sites)
+    for site in (state.site, *state.inventories.reachable_sites):
+        inventory = state.inventories.get_inventory(site)
+        copies[site] = SiteCopies(inventory.receipts, inventory.unavailable, inventory.evicted)
+    return copies
 
 
 def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:

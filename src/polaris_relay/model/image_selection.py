@@ -22,6 +22,11 @@ class ImageSelection(msgspec.Struct, frozen=True, omit_defaults=True):
     problems: ProblemKind | None = None
     """`any` and `none` consider only the problems that cost alerts."""
 
+    @property
+    def needs_batch(self) -> bool:
+        """Whether only a published image can match."""
+        return (self.min_mjd, self.max_mjd, self.problems) != (None, None, None)
+
     def matches(self, image: ImageListing) -> bool:
         labels = ((self.field, image.field), (self.band, image.band), (self.frame_type, image.frame_type))
         mjd = image.midpoint_mjd_tai

@@ -13,6 +13,7 @@ from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.sky_selections.files import MemoryDirectory
 from polaris_relay.gateway.state import GatewayState
 from polaris_relay.model.config import ClusterConfig, NodeConfig
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.node.gateway_fork_server import ForkServer
 from polaris_relay.node.gateway_supervisor import WorkerSupervisor
 from polaris_relay.runtime.host import get_core_count
@@ -23,6 +24,8 @@ _CATCH_UP_LINK_TIMEOUTS = 2.5
 _REVOCATION_INTERVAL_S = 5.0
 _FIRST_REVOCATION_INTERVAL_S = 0.2
 _LISTEN_BACKLOG = 4096
+_QUERY_PROCESS_INTERVAL_S = 15.0
+"""Also the delay of its first start unless a query arrives, so that its imports delay no first batch."""
 
 
 async def run_gateway(config: ClusterConfig, node_name: str) -> None:
@@ -44,12 +47,14 @@ async def run_gateway(config: ClusterConfig, node_name: str) -> None:
         ]
         await backend.replica.open()
         stack.push_async_callback(backend.replica.close)
+        stack.callback(backend.queries.close)
         await mesh.start()
         stack.push_async_callback(mesh.close)
         async with asyncio.TaskGroup() as tasks:
             for supervisor in supervisors:
                 tasks.create_task(supervisor.supervise_worker())
             tasks.create_task(_synchronize_revocations(backend))
+            tasks.create_task(_supervise_query_process(backend))
             await _replicate_batches(
                 backend, mesh, supervisors, _CATCH_UP_LINK_TIMEOUTS * config.cluster.link_timeout_s
             )
@@ -68,6 +73,13 @@ async def _synchronize_revocations(backend: GatewayBackend) -> None:
         await asyncio.sleep(
             _REVOCATION_INTERVAL_S if backend.revocations.has_remote_reply else _FIRST_REVOCATION_INTERVAL_S
         )
+
+
+async def _supervise_query_process(backend: GatewayBackend) -> None:
+    while True:
+        await asyncio.sleep(_QUERY_PROCESS_INTERVAL_S)
+        with contextlib.suppress(RetryableError):
+            await backend.verify_unreadable_batches()
 
 
 async def _replicate_batches(

@@ -23,6 +23,7 @@ from polaris_relay.node.admission import Admission
 from polaris_relay.node.http_server import create_application, refuse_revoked_readers, serve_application
 from polaris_relay.node.ledger_api import LedgerApi
 from polaris_relay.node.ledger_driver import LedgerDriver, LedgerStores, open_ledger_stores
+from polaris_relay.node.ledger_listing import LedgerLister
 from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.node.reference_api import ReferenceApi
 from polaris_relay.transport.mesh import Mesh
@@ -125,11 +126,13 @@ def _merge_links(ends: list[LinkStatus]) -> LinkStatus:
 
 
 async def run_ledger(config: ClusterConfig, node_name: str) -> None:
-    stores = await open_ledger_stores(Path(config.nodes[node_name].data_directory))
+    directory = Path(config.nodes[node_name].data_directory)
+    stores = await open_ledger_stores(directory)
     ledger = Ledger(config, node_name, stores)
     app = create_application()
     refuse_revoked_readers(app, ledger.revocations)
-    app.add_routes(LedgerApi(ledger.driver, ledger.collect_status).list_routes())
+    lister = LedgerLister(ledger.driver, node_name, directory)
+    app.add_routes(LedgerApi(ledger.driver, lister, ledger.collect_status).list_routes())
     app.add_routes(ReferenceApi(ledger.driver).list_routes())
     add_monitoring_routes(
         app,
@@ -139,6 +142,7 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
         find_problems=lambda status: [*find_site_problems(config, status), *find_batch_problems(status)],
     )
     async with contextlib.AsyncExitStack() as stack:
+        stack.callback(lister.close)
         await ledger.mesh.start()
         stack.push_async_callback(ledger.mesh.close)
         if not ledger.is_summit:  # The summit takes pixels while it waits.

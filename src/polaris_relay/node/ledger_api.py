@@ -32,6 +32,7 @@ from polaris_relay.node.http_server import (
     require_role,
 )
 from polaris_relay.node.ledger_driver import LedgerDriver
+from polaris_relay.node.ledger_listing import LedgerLister
 from polaris_relay.runtime.http import create_json_response
 
 MAX_WAIT_S = 60.0
@@ -47,8 +48,11 @@ def _require_ingest(core: LedgerCore) -> IngestCore:
 
 
 class LedgerApi:
-    def __init__(self, driver: LedgerDriver, collect_status: Callable[[], Awaitable[SiteStatus]]) -> None:
+    def __init__(
+        self, driver: LedgerDriver, lister: LedgerLister, collect_status: Callable[[], Awaitable[SiteStatus]]
+    ) -> None:
         self._driver = driver
+        self._lister = lister
         self._collect_status = collect_status
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -103,14 +107,11 @@ class LedgerApi:
         )
         return create_json_response(status)
 
-    async def _list_objects(self, request: web.Request) -> web.Response:
+    async def _list_objects(self, request: web.Request) -> web.StreamResponse:
         kind = ObjectKind(request.match_info["kind"])
         since, until = get_query_number(request, "since"), get_query_number(request, "until")
         limit = int(get_query_number(request, "limit", MAX_LIST_LIMIT) or DEFAULT_LIST_LIMIT)
-        summaries = await self._driver.call_core(
-            lambda core, now: ledger_status.list_objects(core, kind, since, until, limit)
-        )
-        return create_json_response(summaries)
+        return await self._lister.list_objects(request, kind, since, until, limit)
 
     async def _get_status(self, request: web.Request) -> web.Response:
         return create_json_response(await self._collect_status())

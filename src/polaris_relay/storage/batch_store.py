@@ -29,7 +29,7 @@ logger = logging.getLogger(__name__)
 
 MAX_UNWRITTEN_BYTES = 256 * 1024**2
 _FILES_PER_DIRECTORY = 1000
-_INDEX_FILE_NAME = "batches.sqlite"
+INDEX_FILE_NAME = "batches.sqlite"
 _RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 """Read errors that say nothing about the file."""
 _SCHEMA_VERSION = 1
@@ -90,7 +90,7 @@ def get_batch_path(directory: Path, sequence: SequenceNumber) -> Path:
     return directory / "batches" / group / f"{sequence}.batch"
 
 
-def _read_batch_file(path: Path, *, from_device: bool = False) -> CommittedBatch:
+def read_batch_file(path: Path, *, from_device: bool = False) -> CommittedBatch:
     with path.open("rb") as stream:
         if from_device:
             drop_cached_pages(stream.fileno())
@@ -105,7 +105,7 @@ class FileBatchStore(BatchStore):
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
-        self._database = Database(directory / _INDEX_FILE_NAME, _SCHEMA, _SCHEMA_VERSION)
+        self._database = Database(directory / INDEX_FILE_NAME, _SCHEMA, _SCHEMA_VERSION)
         self._unwritten: dict[SequenceNumber, tuple[BatchHeader, CommittedBatch]] = {}
         self._written = self._indexed = EMPTY_SEQUENCES
         self._is_dirty = False
@@ -183,7 +183,7 @@ class FileBatchStore(BatchStore):
             sequences = []
             for path in group_directory.glob("*.batch"):
                 try:
-                    header = create_listed_header(_read_batch_file(path), None)
+                    header = create_listed_header(read_batch_file(path), None)
                 except (OSError, CorruptDataError) as error:
                     self._quarantine_file(path, error)
                 else:
@@ -228,7 +228,7 @@ class FileBatchStore(BatchStore):
             return None
         path = get_batch_path(self._directory, sequence)
         try:
-            return _read_batch_file(path, from_device=from_device)
+            return read_batch_file(path, from_device=from_device)
         except (OSError, CorruptDataError) as error:
             if getattr(error, "errno", None) not in _RESOURCE_ERRORS:
                 self._quarantine_file(path, error)

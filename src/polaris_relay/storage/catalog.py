@@ -15,6 +15,7 @@ from polaris_relay.storage.database import Database
 
 logger = logging.getLogger(__name__)
 
+CATALOG_FILE_NAME = "catalog.sqlite"
 _SCHEMA_VERSION = 1
 _SCHEMA = """
 CREATE TABLE manifests (
@@ -77,7 +78,7 @@ class SqliteCatalog:
     """The Catalog on disk. After DatabaseLostError the ledger must restart, and finds an empty catalog."""
 
     def __init__(self, directory: Path) -> None:
-        self._database = Database(directory / "catalog.sqlite", _SCHEMA, _SCHEMA_VERSION)
+        self._database = Database(directory / CATALOG_FILE_NAME, _SCHEMA, _SCHEMA_VERSION)
 
     def put_manifest(self, manifest: Manifest) -> None:
         sequence, exposure = manifest.sequence, manifest.exposure

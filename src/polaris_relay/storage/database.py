@@ -76,6 +76,10 @@ def open_database(path: Path, schema: str, version: int) -> sqlite3.Connection:
     return _connect(path, schema, version, "NORMAL")
 
 
+def _is_exclusive(connection: sqlite3.Connection) -> bool:
+    return bool(connection.execute("PRAGMA locking_mode").fetchone() == ("exclusive",))
+
+
 async def open_when_writable(open_store: Callable[[], T]) -> T:
     """Call `open_store` on a thread until it succeeds. Creating or recovering a database needs a write."""
     has_failed = False
@@ -101,6 +105,8 @@ class Database:
     def __init__(self, path: Path, schema: str, version: int) -> None:
         self._path = path
         self._connection = open_database(path, schema, version)
+        self._schema, self._version = schema, version
+        self._is_exclusive = _is_exclusive(self._connection)
         self._inode = path.stat().st_ino
         self._pending_writes: dict[Hashable, _Write] = {}
         self._unapplied_writes: dict[Hashable, _Write] = {}
@@ -136,6 +142,11 @@ class Database:
         try:
             self._apply_writes()
             self._connection.commit()
+            if self._is_exclusive:
+                # The disk has space again. The exclusive lock would keep out the node's query process.
+                self._connection.close()
+                self._connection = open_database(self._path, self._schema, self._version)
+                self._is_exclusive = _is_exclusive(self._connection)
         except sqlite3.DatabaseError as error:
             raise self._handle_error(error) from error
         self._pending_writes.clear()

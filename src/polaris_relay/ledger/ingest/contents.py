@@ -124,6 +124,11 @@ class ContentsIndex:
         """The first manifest of each image that has missing files."""
         return self._state.sets["contents/incomplete"]
 
+    @property
+    def single_manifests(self) -> SequenceSet:
+        """Every sequence number for which `has_single_complete_manifest` is true."""
+        return self._state.sets["contents/examined"] - self._state.sets["contents/irregular"]
+
     def get_contents(self, key: ObjectKey) -> ObjectContents:
         return get_object_contents(self._state, key, self._find_committed(key.object_id))
 

@@ -1,0 +1,63 @@
+"""The parameters of an alert search, from the query of `GET /v1/alerts` or of a Simple Cone Search."""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from polaris_relay.gateway.openapi import parse_count
+from polaris_relay.model.alert_search import MAX_LIMIT, MAX_UNLIMITED_ALERTS, ResultFormat
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.extra_fields import parse_field_names
+from polaris_relay.model.times import parse_time
+
+_CONE_RANGES = {"ra": (-360, 360), "dec": (-90, 90), "sr": (0, 180)}
+
+
+@dataclass(frozen=True)
+class AlertQuery:
+    filter: str
+    since: float
+    until: float
+    """Bounds on the readout time. `until` is exclusive."""
+    limit: int | None
+    extra_names: tuple[str, ...]
+    result_format: ResultFormat
+    alert_id: str | None
+
+
+def parse_time_range(query: Mapping[str, str]) -> tuple[float, float]:
+    since = parse_time(query["since"], "since") if "since" in query else -math.inf
+    return since, parse_time(query["until"], "until") if "until" in query else math.inf
+
+
+def parse_alert_query(query: Mapping[str, str]) -> AlertQuery:
+    since, until = parse_time_range(query)
+    if since > until:
+        raise InvalidInputError(f"since={query['since']} is after until={query['until']}")
+    return AlertQuery(
+        filter=query.get("filter", ""),
+        since=since,
+        until=until,
+        limit=parse_count("limit", query["limit"], MAX_LIMIT, 0) if "limit" in query else None,
+        extra_names=parse_field_names(query["extras"]) if "extras" in query else (),
+        result_format=ResultFormat(query["format"]),
+        alert_id=query.get("alert_id"),
+    )
+
+
+def convert_cone_search(query: Mapping[str, str]) -> dict[str, str]:
+    """Return the query of `GET /v1/alerts` for that of a Simple Cone Search, whose names are in lowercase."""
+    numbers = []
+    for name, (minimum, maximum) in _CONE_RANGES.items():
+        try:
+            numbers.append(float(text := query.get(name, "")))
+        except ValueError:
+            numbers.append(math.nan)
+        if not minimum <= numbers[-1] <= maximum:
+            raise InvalidInputError(
+                f"invalid {name.upper()} {text[:80]!r}: expected {minimum} to {maximum} degrees"
+            )
+    limit = parse_count("MAXREC", query.get("maxrec", str(MAX_UNLIMITED_ALERTS)), MAX_LIMIT, 0)
+    # By the standard, a radius of 0 asks for the columns alone.
+    options = {"format": ResultFormat.VOTABLE.value, "limit": str(limit if numbers[-1] else 0)}
+    return options | {"filter": "cone({!r}, {!r}, {!r})".format(*numbers)}

@@ -1,0 +1,94 @@
+"""The parts of the sky to which a cone, a watch list or a region confines a search.
+
+Invariant: a coverage contains every alert that its source can pass. It only saves reads, and the stream's own
+selector decides each alert.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from cdshealpix.nested import neighbours
+from numpy.typing import NDArray
+
+from polaris_relay.gateway.filter_operations import match_cone
+from polaris_relay.gateway.filters import AlertFilter
+from polaris_relay.gateway.scheduler import Steps
+from polaris_relay.gateway.sky_selections.segments import RegionSegment, WatchlistSegment
+from polaris_relay.gateway.sky_selections.sky_index import MAX_RADII, ORDERS, Integers, compute_cells
+from polaris_relay.model.sky_selections import MAX_ORDER
+
+_MAX_DETAILED_POSITIONS = 50_000
+_COARSE_ORDER = 7
+"""The finest order for a longer watch list, which bounds its coverage at 196,608 cells."""
+
+
+class Coverage(NamedTuple):
+    """Ranges of cells at MAX_ORDER, which may overlap. Starts and exclusive stops are sorted separately."""
+
+    starts: Integers
+    stops: Integers
+
+    def intersects(self, firsts: Integers, lasts: Integers) -> NDArray[np.bool_]:
+        """Return whether each inclusive range has a covered cell."""
+        return np.searchsorted(self.starts, lasts, "right") > np.searchsorted(self.stops, firsts, "right")
+
+
+def _join_ranges(parts: Sequence[Integers]) -> Coverage:
+    return Coverage(*np.sort(np.concatenate(parts, axis=1)))
+
+
+def _cover_neighbors(cells: Integers, order: int) -> Integers:
+    neighbors = neighbours(np.unique(cells), order, num_threads=1).ravel()
+    cells = np.unique(neighbors[neighbors >= 0]).astype(np.int64)
+    return np.array([cells, cells + 1]) << 2 * (MAX_ORDER - order)
+
+
+def _cover_cone(center: NDArray[np.float64], squared_chord: float) -> Integers | None:
+    radius = np.degrees(2 * np.arcsin(min(1.0, np.sqrt(squared_chord) / 2)))
+    if radius > MAX_RADII[-1]:
+        return None
+    # The largest radius that an order admits halves from each order to the next.
+    order = int(min(ORDERS[0], ORDERS[-1] + np.log2(MAX_RADII[-1] / radius)))
+    x, y, z = center
+    cells = compute_cells(np.degrees(np.arctan2(y, x)), np.degrees(np.arctan2(z, np.hypot(x, y))))
+    return _cover_neighbors(cells >> 2 * (MAX_ORDER - order), order)
+
+
+def cover_filter(alert_filter: AlertFilter) -> Coverage | None:
+    """Return where the filter can be true, or None if its cones do not confine it."""
+    stack: list[Any] = []
+    for function, operand_count, arguments, _ in alert_filter.instructions:
+        operands = [stack.pop() for _ in range(operand_count)]
+        confined = [ranges for ranges in operands if ranges is not None]
+        if function is match_cone:
+            stack.append(_cover_cone(*arguments))
+        elif function is np.minimum:  # AND
+            stack.append(
+                min(confined, key=lambda ranges: np.sum(ranges[1] - ranges[0], dtype=float), default=None)
+            )
+        elif function is np.maximum and len(confined) == operand_count:  # OR
+            stack.append(np.concatenate(confined, axis=1))
+        else:
+            stack.append(None)
+    return None if stack[0] is None else _join_ranges(stack)
+
+
+def cover_watchlist(segments: Sequence[WatchlistSegment]) -> Steps[Coverage]:
+    is_long = sum(segment.row_count for segment in segments) > _MAX_DETAILED_POSITIONS
+    cells_by_order = defaultdict(list)
+    for segment in segments:
+        for order, start, stop in segment.row_ranges:
+            coarse_order = min(order, _COARSE_ORDER) if is_long else order
+            cells_by_order[coarse_order].append(
+                np.unique(segment.cells[start:stop] >> 2 * (order - coarse_order))
+            )
+            yield
+    return _join_ranges(
+        [_cover_neighbors(np.concatenate(cells), order) for order, cells in cells_by_order.items()]
+    )
+
+
+def cover_region(segments: Sequence[RegionSegment]) -> Coverage:
+    return _join_ranges([segment.ranges for segment in segments])

@@ -1,0 +1,189 @@
+"""The list of images for subscribers: this gateway's batches, and the sealed images that have none yet."""
+
+import asyncio
+import contextlib
+import math
+from functools import partial
+from pathlib import Path
+
+import aiohttp
+import msgspec
+from cachetools import LRUCache
+
+from polaris_relay.gateway.scheduler import Account, Steps
+from polaris_relay.gateway.state import StoreSnapshot
+from polaris_relay.model.api import BatchInputs, ObjectSummary
+from polaris_relay.model.batch_listing import create_listed_header, get_batch_inputs
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.credentials import create_client_context
+from polaris_relay.model.errors import InvalidInputError, RetryableError
+from polaris_relay.model.image_selection import ImageSelection
+from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.publication_messages import BatchHeader
+from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.stream import BatchState, FrameType, ImageListing
+from polaris_relay.model.times import format_time, parse_time
+from polaris_relay.storage.readers import BatchReader, read_batch
+
+_LEDGER_TIMEOUT = aiohttp.ClientTimeout(connect=2.0, sock_read=30.0)
+"""A ledger's query process can be slow on a busy host, and its handshakes are not."""
+_MAX_LEDGER_REQUESTS = 4
+_PAGE_SIZE = 1000
+_MAX_PAGE_COUNT = 100
+_MAX_CACHED_HEADERS = 20_000
+_TIME_RESOLUTION_S = 0.001
+_SUMMARY_DECODER = msgspec.json.Decoder(list[ObjectSummary])
+
+
+class ImageLister:
+    def __init__(self, config: ClusterConfig, node_name: str) -> None:
+        self._directory = Path(config.nodes[node_name].data_directory)
+        self._context = create_client_context(config, node_name)
+        ledgers = (config.nodes[name] for name in config.list_ledgers(config.nodes[node_name].site))
+        self._ledger_urls = [msgspec.structs.replace(ledger, public_host=None).url for ledger in ledgers]
+        self._ledger_requests = asyncio.Semaphore(_MAX_LEDGER_REQUESTS)
+        self._detailed_headers = LRUCache[SequenceNumber, BatchHeader](_MAX_CACHED_HEADERS)
+
+    async def list_images(
+        self,
+        account: Account,
+        snapshot: StoreSnapshot,
+        since: float,
+        until: float,
+        limit: int,
+        selection: ImageSelection,
+    ) -> tuple[list[ImageListing], bool]:
+        """Return the newest `limit` selected images, and whether a ledger supplied the pending ones."""
+        if selection == ImageSelection():
+            return await self._list_page(account, snapshot, since, until, limit)
+        selected: dict[str, ImageListing] = {}
+        has_pending = True
+        for _ in range(_MAX_PAGE_COUNT):
+            if selection.needs_batch:
+                until = await account.run_steps(self._skip_unselected(snapshot, since, until, selection))
+            page, has_answer = await self._list_page(account, snapshot, since, until, _PAGE_SIZE)
+            selected |= {image.image_id: image for image in page if selection.matches(image)}
+            has_pending &= has_answer
+            if len(selected) >= limit or len(page) < _PAGE_SIZE:
+                return list(selected.values())[:limit], has_pending
+            # Listed times are rounded and can be equal, so the pages overlap.
+            until = parse_time(page[-1].readout_time, "readout_time") + _TIME_RESOLUTION_S
+        raise InvalidInputError(
+            f"a selection examines at most {_MAX_PAGE_COUNT * _PAGE_SIZE:,} images: narrow the time range"
+        )
+
+    def _skip_unselected(
+        self, snapshot: StoreSnapshot, since: float, until: float, selection: ImageSelection
+    ) -> Steps[float]:
+        """Return an earlier `until` after which no published image is selected. It needs no ledger."""
+        while len(headers := self._list_headers(snapshot, since, until, _PAGE_SIZE)) == _PAGE_SIZE:
+            for header in headers:
+                yield
+                if header.summary.exposure is None:
+                    header = self._add_details(header)
+                if selection.matches(_describe_published(header, None)):
+                    return until
+            previous_until, until = until, math.nextafter(headers[-1].readout_time, math.inf)
+            if until == previous_until:
+                break
+        return until
+
+    def _list_headers(
+        self, snapshot: StoreSnapshot, since: float, until: float, limit: int
+    ) -> list[BatchHeader]:
+        with contextlib.closing(BatchReader(self._directory)) as batches:
+            headers = batches.list_headers(since, until, limit)
+        headers += [header for header in snapshot.unstored_headers if since <= header.readout_time < until]
+        return sorted(headers, key=lambda header: -header.readout_time)[:limit]
+
+    def _add_details(self, header: BatchHeader) -> BatchHeader:
+        """Read the batch if an earlier release indexed it, which recorded fewer fields."""
+        if header.summary.inputs is not None:
+            return header
+        if header.sequence not in self._detailed_headers:
+            try:
+                batch = read_batch(self._directory, header.sequence)
+            except RetryableError:
+                return header
+            if header.summary.exposure is None:
+                summary = create_listed_header(batch, header.summary.commit_time).summary
+            else:
+                summary = msgspec.structs.replace(header.summary, inputs=get_batch_inputs(batch.manifest))
+            self._detailed_headers[header.sequence] = msgspec.structs.replace(header, summary=summary)
+        return self._detailed_headers[header.sequence]
+
+    async def _list_page(
+        self, account: Account, snapshot: StoreSnapshot, since: float, until: float, limit: int
+    ) -> tuple[list[ImageListing], bool]:
+        async with self._ledger_requests:  # It also bounds the memory of the pages in progress.
+            summaries = await self._fetch_summaries(account, {"since": since, "until": until, "limit": limit})
+            headers = await account.run_call(partial(self._list_headers, snapshot, since, until, limit))
+            listings = await account.run_steps(self._merge_listings(summaries or [], headers))
+        return listings[:limit], summaries is not None
+
+    def _merge_listings(
+        self, summaries: list[ObjectSummary], headers: list[BatchHeader]
+    ) -> Steps[list[ImageListing]]:
+        summaries_by_id = {summary.object_key.object_id: summary for summary in summaries}
+        headers_by_id = {header.image_id: header for header in headers}
+        listings = []
+        for image_id in summaries_by_id | headers_by_id:
+            yield
+            summary, header = summaries_by_id.get(image_id), headers_by_id.get(image_id)
+            if header is None:
+                listing = _describe_pending(summaries_by_id[image_id])
+            else:
+                # An index that was rebuilt from the batch files has no commit times.
+                ledger_time = summary.batch.commit_time if summary and summary.batch else None
+                listing = _describe_published(
+                    self._add_details(header), header.summary.commit_time or ledger_time
+                )
+            if summary is not None:
+                counts = {"partial": summary.partial, "missing_file_count": summary.missing_file_count}
+                listing = _add_exposure(msgspec.structs.replace(listing, **counts), summary.exposure)
+            listings.append(listing)
+        return sorted(listings, key=lambda listing: listing.readout_time, reverse=True)
+
+    async def _fetch_summaries(self, account: Account, query: dict[str, float]) -> list[ObjectSummary] | None:
+        parameters = {name: value for name, value in query.items() if math.isfinite(value)}
+        for url in list(self._ledger_urls):
+            try:
+                async with (
+                    aiohttp.ClientSession(url, timeout=_LEDGER_TIMEOUT, raise_for_status=True) as session,
+                    session.get("/v1/objects/image", params=parameters, ssl=self._context) as response,
+                ):
+                    body = await response.read()
+                return await account.run_call(partial(_SUMMARY_DECODER.decode, body))
+            except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+                # The next request tries this ledger last.
+                self._ledger_urls.sort(key=url.__eq__)
+        return None
+
+
+def _describe_pending(summary: ObjectSummary) -> ImageListing:
+    return ImageListing(
+        summary.object_key.object_id, format_time(summary.exposure.readout_time), BatchState.PENDING
+    )
+
+
+def _describe_published(header: BatchHeader, commit_time: float | None) -> ImageListing:
+    listing = ImageListing(
+        image_id=header.image_id,
+        readout_time=format_time(header.readout_time),
+        state=BatchState.PUBLISHED,
+        batch_digest=header.summary.digest,
+        alert_count=header.summary.alert_count,
+        processing_site=header.summary.processing_site,
+        publication_time=format_time(header.summary.publication_time),
+        commit_time=format_time(commit_time) if commit_time else None,
+        outcome=header.summary.outcome,
+        failover_reason=header.summary.failover_reason,
+        midpoint_mjd_tai=header.summary.midpoint_mjd_tai,
+        **msgspec.structs.asdict(header.summary.inputs or BatchInputs()),
+    )
+    return _add_exposure(listing, header.summary.exposure) if header.summary.exposure else listing
+
+
+def _add_exposure(listing: ImageListing, exposure: Exposure) -> ImageListing:
+    frame_type = FrameType.CALIBRATION if exposure.is_calibration else FrameType.SCIENCE
+    return msgspec.structs.replace(listing, field=exposure.field, band=exposure.band, frame_type=frame_type)

@@ -1,0 +1,195 @@
+"""Finds the alerts of a search in the index and in the batches that it lacks, in short steps.
+
+The index and the coverages only choose candidates. The selector of the streams then decides each of them, so
+a filter, a watch list or a region passes exactly the alerts that it passes on a stream.
+"""
+
+import contextlib
+import functools
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+from cachetools import LRUCache
+
+from polaris_relay.gateway.filters import compile_filter
+from polaris_relay.gateway.scheduler import Steps
+from polaris_relay.gateway.sky_selections.selector import AlertSelector
+from polaris_relay.gateway.sky_selections.store import OpenSelection
+from polaris_relay.model.alerts import parse_alert_id
+from polaris_relay.model.errors import CorruptDataError, NotFoundError, RetryableError
+from polaris_relay.model.extra_fields import ALL_FIELDS, PREFIX
+from polaris_relay.model.publication_messages import BatchHeader
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.shares import join_sequences
+from polaris_relay.search import coverage
+from polaris_relay.search.alert_query import AlertQuery
+from polaris_relay.search.index import AlertIndex
+from polaris_relay.search.index_files import IndexFile, detect_corruption
+from polaris_relay.search.results import ResultSet
+from polaris_relay.search.tables import CELL, INDEX, READOUT_TIME, TableColumns
+from polaris_relay.storage.readers import BatchReader
+
+MAX_UNINDEXED_BATCHES = 2000
+_TABLE_CACHE_BYTES = 32 * 1024**2
+_MAX_OPEN_FILES = 48
+
+
+class _Rows(NamedTuple):
+    """A row group or a batch."""
+
+    names: list[str]
+    read_columns: Callable[[list[str]], pa.Table]
+
+
+class _Source(NamedTuple):
+    latest_time: float
+    list_rows: Callable[[], Iterator[_Rows]]
+
+
+class AlertScanner:
+    def __init__(self, data_directory: Path, index: AlertIndex) -> None:
+        self._directory = data_directory
+        self._index = index
+        self._tables = LRUCache[SequenceNumber, pa.Table](
+            _TABLE_CACHE_BYTES, lambda table: min(max(table.nbytes, 16_384), _TABLE_CACHE_BYTES)
+        )
+        self._readers = LRUCache[Path, pq.ParquetFile](_MAX_OPEN_FILES)
+
+    def find_alerts(
+        self,
+        query: AlertQuery,
+        watchlist: OpenSelection | None,
+        region: OpenSelection | None,
+        stored: SequenceSet,
+        results: ResultSet,
+    ) -> Steps[None]:
+        """Add the alerts of the batches `stored` to `results`, from the newest source to the oldest."""
+        alert_filter = compile_filter(query.filter)
+        selector = AlertSelector(alert_filter, watchlist, region, query.extra_names)
+        if query.alert_id is not None:
+            yield from _select_rows(self._find_alert(query.alert_id), query, selector, [], results)
+            return
+        coverages = list(filter(None, [coverage.cover_filter(alert_filter)]))
+        if watchlist is not None:
+            coverages.append((yield from coverage.cover_watchlist(watchlist.segments)))
+        if region is not None:
+            coverages.append(coverage.cover_region(region.segments))
+        files = self._index.files
+        unindexed = stored - join_sequences([file.sequences for file in files])
+        sources = [
+            _Source(header.readout_time, functools.partial(self._list_batch, header.sequence))
+            for header in self._list_headers(unindexed, query)
+        ] + [
+            _Source(file.latest_times.max(), functools.partial(self._list_groups, file, query, coverages))
+            for file in files
+            if file.row_count
+        ]
+        for source in sorted(sources, key=lambda source: -source.latest_time):
+            if source.latest_time < max(query.since, results.earliest_time):
+                break
+            for rows in source.list_rows():
+                yield from _select_rows(rows, query, selector, coverages, results)
+            results.discard_surplus()
+
+    def _list_headers(self, sequences: SequenceSet, query: AlertQuery) -> list[BatchHeader]:
+        with contextlib.closing(BatchReader(self._directory)) as batches:
+            if len(sequences) <= MAX_UNINDEXED_BATCHES:
+                headers = list(filter(None, map(batches.get_header, sequences)))
+                is_complete = len(headers) == len(sequences)
+            else:
+                headers = batches.list_headers(query.since, query.until, MAX_UNINDEXED_BATCHES + 1)
+                is_complete = len(headers) <= MAX_UNINDEXED_BATCHES
+        if not is_complete:
+            raise RetryableError(
+                f"this gateway has yet to index {len(sequences):,} batches: try again later, or search a "
+                f"range of at most {MAX_UNINDEXED_BATCHES:,} images"
+            )
+        return [h for h in headers if h.sequence in sequences and query.since <= h.readout_time < query.until]
+
+    def _get_table(self, sequence: SequenceNumber) -> pa.Table:
+        if (table := self._tables.get(sequence)) is None:
+            table = self._tables[sequence] = self._index.read_batch_table(sequence)
+        return table
+
+    def _list_batch(self, sequence: SequenceNumber) -> Iterator[_Rows]:
+        table = self._get_table(sequence)
+        yield _Rows(table.column_names, table.select)
+
+    def _find_alert(self, alert_id: str) -> _Rows:
+        image_id, detector, index = parse_alert_id(alert_id)
+        with contextlib.closing(BatchReader(self._directory)) as batches:
+            sequence = batches.find_sequence(image_id)
+        if sequence is not None:
+            table = self._get_table(sequence)
+            if table := table.filter(
+                pc.and_(pc.equal(table["detector"], detector), pc.equal(table[INDEX], index))
+            ):
+                return _Rows(table.column_names, table.select)
+        raise NotFoundError(f"this gateway has no alert {alert_id[:350]!r}")
+
+    def _list_groups(
+        self, file: IndexFile, query: AlertQuery, coverages: list[coverage.Coverage]
+    ) -> Iterator[_Rows]:
+        is_needed = (file.latest_times >= query.since) & (file.earliest_times < query.until)
+        for part in coverages:
+            is_needed &= part.intersects(file.first_cells, file.last_cells)
+        names = file.schema.names
+        for group in np.flatnonzero(is_needed).tolist():
+            yield _Rows(names, functools.partial(self._read_group, file, group))
+
+    def _read_group(self, file: IndexFile, group: int, names: list[str]) -> pa.Table:
+        try:
+            if (reader := self._readers.get(file.path)) is None:
+                reader = self._readers[file.path] = file.open_reader(keeps_dictionaries=True)
+            with detect_corruption(file.path):
+                return reader.read_row_group(group, names, use_threads=False)
+        except CorruptDataError as error:
+            self._readers.pop(file.path, None)
+            self._index.discard_file(file, error)
+            raise
+
+    def close_replaced_files(self) -> None:
+        """An open reader would keep the disk space of a deleted file in use."""
+        for path in self._readers.keys() - {file.path for file in self._index.files}:
+            del self._readers[path]
+
+
+def _select_rows(
+    rows: _Rows,
+    query: AlertQuery,
+    selector: AlertSelector,
+    coverages: list[coverage.Coverage],
+    results: ResultSet,
+) -> Steps[None]:
+    yield
+    keys = rows.read_columns([READOUT_TIME, CELL] if coverages else [READOUT_TIME])
+    times = keys[READOUT_TIME].to_numpy()
+    is_candidate = (times >= max(query.since, results.earliest_time)) & (times < query.until)
+    for part in coverages:
+        is_candidate &= part.intersects(cells := keys[CELL].to_numpy(), cells)
+    if not len(candidates := np.flatnonzero(is_candidate)):
+        return
+
+    @functools.cache
+    def read_column(name: str) -> pa.Array:
+        array = rows.read_columns([name])[name].combine_chunks()
+        return array if len(candidates) == len(array) else array.take(candidates)
+
+    selected = yield from selector.select_alerts(TableColumns(len(candidates), rows.names, read_column))
+    results.add_warnings(selected.warnings)
+    if len(selected.indexes):
+        names = [
+            name
+            for name in rows.names
+            if name != CELL
+            and (
+                not name.startswith(PREFIX)
+                or {ALL_FIELDS, name.removeprefix(PREFIX).lower()} & {*query.extra_names}
+            )
+        ]
+        results.add_rows(rows.read_columns(names).take(candidates[selected.indexes]), selected.matches)
