@@ -14,7 +14,14 @@ from polaris_relay.model.alerts import ALERT_SCHEMA, decode_alerts, parse_alert_
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult, DetectorStatus
 from polaris_relay.model.errors import CorruptDataError, ProtocolError
-from polaris_relay.model.stream import BatchDelivery, BatchEnvelope, Checkpoint, Heartbeat, StreamFailure
+from polaris_relay.model.stream import (
+    BatchDelivery,
+    BatchEnvelope,
+    Checkpoint,
+    DetectorProblem,
+    Heartbeat,
+    StreamFailure,
+)
 from polaris_relay.model.stream_codec import (
     StreamDecoder,
     encode_batch,
@@ -101,3 +108,16 @@ def test_damaged_stream_never_yields_a_wrong_event(offset, mask):
     with contextlib.suppress(CorruptDataError, ProtocolError):
         events = StreamDecoder().decode_events(bytes(data))
         assert events == EVENTS[: len(events)]
+
+
+def test_each_batch_has_its_own_problems_whatever_preceded_it():
+    first, second = (DetectorProblem(name, DetectorStatus.OK, "warning") for name in ("D1", "D2"))
+    decoder = StreamDecoder()
+    decoder.decode_events(encode_header(Codec.ZSTANDARD))
+    for problems in ([first], [first], [first, second], [first], [], [second]):
+        data = encode_batch(
+            msgspec.structs.replace(ENVELOPE, detector_problems=problems), RECORDS, Codec.ZSTANDARD
+        )
+        (delivery,) = decoder.decode_events(data + encode_event(Checkpoint("c", 0), Codec.ZSTANDARD))
+        assert delivery.envelope.detector_problems == problems
+        delivery.envelope.detector_problems.clear()

@@ -72,6 +72,18 @@ class EncodedBatch:
         )
 
     @cached_property
+    def _problems(self) -> list[DetectorProblem]:
+        return [
+            DetectorProblem(result.detector, problem.status, problem.reason, problem.extension)
+            for result in self.batch.results
+            for problem in result.list_problems()
+        ]
+
+    @cached_property
+    def problem_block(self) -> bytes:
+        return stream_codec.encode_problems(self._problems)
+
+    @cached_property
     def _envelope_template(self) -> BatchEnvelope:
         time_sources = {result.time_source for result in self.batch.results}
         return BatchEnvelope(
@@ -84,11 +96,7 @@ class EncodedBatch:
             alert_count=0,
             total_alert_count=self.batch.alert_count,
             alerts_digest="",
-            detector_problems=[
-                DetectorProblem(result.detector, problem.status, problem.reason, problem.extension)
-                for result in self.batch.results
-                for problem in result.list_problems()
-            ],
+            detector_problems=[],
             empty_reason=self.batch.empty_reason,
             parent_image_id=self.batch.parent_image_id,
             time_source=next((source for source in reversed(TimeSource) if source in time_sources), None),
@@ -111,19 +119,17 @@ class EncodedBatch:
     def select_records(
         self, selected: SelectedAlerts, is_late: bool, schema_version: int
     ) -> Steps[tuple[BatchEnvelope, bytes]]:
-        """Return the envelope and the concatenated Avro records of the selected alerts."""
+        """Return the envelope without the batch's own problems, and the selected alerts' Avro records."""
         records = b"".join((yield from self.list_records(selected, schema_version)))
         digest = blake3(records).hexdigest()
+        warnings = [DetectorProblem(_ALL_DETECTORS, DetectorStatus.OK, text) for text in selected.warnings]
         envelope = msgspec.structs.replace(
-            self._envelope_template, late=is_late, alert_count=len(selected.indexes), alerts_digest=digest
+            self._envelope_template,
+            late=is_late,
+            alert_count=len(selected.indexes),
+            alerts_digest=digest,
+            detector_problems=warnings,
         )
-        if selected.warnings:
-            problems = [
-                DetectorProblem(_ALL_DETECTORS, DetectorStatus.OK, text) for text in selected.warnings
-            ]
-            envelope = msgspec.structs.replace(
-                envelope, detector_problems=problems + envelope.detector_problems
-            )
         return envelope, records
 
     def encode_json(self, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:
@@ -142,7 +148,10 @@ class EncodedBatch:
             yield
         alerts = msgspec.Raw(b"[%b]" % b",".join(objects))
         yield
-        fields = msgspec.structs.asdict(envelope) | {"alerts": alerts}
+        fields = msgspec.structs.asdict(envelope) | {
+            "detector_problems": envelope.detector_problems + self._problems,
+            "alerts": alerts,
+        }
         if selected.matches is not None:
             parts = yield from selected.matches.encode_chunks(lambda chunk: msgspec.json.encode(chunk)[1:-1])
             fields["matches"] = msgspec.Raw(b"[%b]" % b",".join(parts))
@@ -178,7 +187,7 @@ class AvroFormat:
         yield
         report = selected.matches
         blocks = None if report is None else (yield from report.encode_chunks(stream_codec.encode_matches))
-        record = stream_codec.encode_batch_record(envelope, records, self.schema, blocks)
+        record = stream_codec.encode_batch_record(envelope, records, self.schema, batch.problem_block, blocks)
         if (blocks is None and selected.extras is None) or len(record) <= _MAX_UNSLICED_BYTES:
             return encode_block(record, self.codec)
         return frame_block((yield from self._compress_in_steps(record)))

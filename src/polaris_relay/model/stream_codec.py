@@ -2,9 +2,10 @@
 
 import functools
 import io
+import itertools
 import struct
 from collections.abc import Callable, Iterable, Sequence
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Self
 
 import fastavro
 import msgspec
@@ -42,6 +43,7 @@ from polaris_relay.model.stream import (
     BatchDelivery,
     BatchEnvelope,
     Checkpoint,
+    DetectorProblem,
     Heartbeat,
     StreamFailure,
 )
@@ -151,15 +153,6 @@ StreamEvent = BatchDelivery | Heartbeat | StreamFailure | Packet
 StreamRecord = tuple[BatchEnvelope, bytes] | Checkpoint | Heartbeat | StreamFailure | Packet
 
 
-def _get_envelope_fields(schema: list[dict[str, Any]]) -> list[dict[str, Any]]:
-    fields: list[dict[str, Any]] = schema[_BATCH_BRANCH]["fields"][0]["type"]["fields"]
-    return fields
-
-
-def _parse_fields(fields: list[dict[str, Any]]) -> Any:
-    return fastavro.parse_schema({"type": "record", "name": "Fields", "fields": fields})
-
-
 def _write_value(parsed_schema: Any, value: object) -> bytes:
     output = io.BytesIO()
     fastavro.schemaless_writer(output, parsed_schema, msgspec.to_builtins(value, builtin_types=[bytes]))
@@ -180,12 +173,27 @@ def _parse_event_schema(branch: int, schema: StreamSchema) -> Any:
     return fastavro.parse_schema(define_stream_schema(schema)[branch])
 
 
+class _EnvelopeParts(NamedTuple):
+    """The schemas of runs of an envelope's fields. The two arrays can be long, and are handled apart."""
+
+    head: Any
+    problems: Any
+    middle: Any
+    matches: Any
+    tail: Any
+
+    @classmethod
+    def from_schema(cls, schema: list[dict[str, Any]]) -> Self:
+        fields = schema[_BATCH_BRANCH]["fields"][0]["type"]["fields"]
+        first, second = map([field["name"] for field in fields].index, ("detector_problems", "matches"))
+        bounds = itertools.pairwise((0, first, first + 1, second, second + 1, len(fields)))
+        records = ({"type": "record", "name": "Part", "fields": fields[start:stop]} for start, stop in bounds)
+        return cls(*map(fastavro.parse_schema, records))
+
+
 @functools.cache
-def _parse_envelope_parts(schema: StreamSchema) -> tuple[Any, Any]:
-    """Return the schemas of the fields before and after `matches`."""
-    fields = _get_envelope_fields(define_stream_schema(schema))
-    index = [field["name"] for field in fields].index("matches")
-    return _parse_fields(fields[:index]), _parse_fields(fields[index + 1 :])
+def _parse_envelope_parts(schema: StreamSchema) -> _EnvelopeParts:
+    return _EnvelopeParts.from_schema(define_stream_schema(schema))
 
 
 def encode_event(
@@ -214,14 +222,30 @@ def encode_matches(matches: Sequence[WatchlistMatch]) -> bytes:
     )
 
 
+def encode_problems(problems: Sequence[DetectorProblem]) -> bytes:
+    """Return one block of an Avro array, or b"" for no problems."""
+    schema = _parse_envelope_parts(LATEST_SCHEMA).problems
+    return _write_value(schema, {"detector_problems": problems})[:-1] if problems else b""
+
+
 def encode_batch_record(
-    envelope: BatchEnvelope, records: bytes, schema: StreamSchema, match_blocks: Sequence[bytes] | None = None
+    envelope: BatchEnvelope,
+    records: bytes,
+    schema: StreamSchema,
+    problem_block: bytes = b"",
+    match_blocks: Sequence[bytes] | None = None,
 ) -> bytes:
-    """`match_blocks`, from `encode_matches`, replace `envelope.matches`."""
-    head, tail = (_write_value(part, envelope) for part in _parse_envelope_parts(schema))
-    matches = [_NULL] if match_blocks is None else [encode_long(1), *match_blocks, _ARRAY_END]
+    """`problem_block` follows the envelope's own problems, and `match_blocks` replace `envelope.matches`."""
+    parts, fields = _parse_envelope_parts(schema), msgspec.to_builtins(envelope)
+    output = io.BytesIO()
+    output.write(encode_long(_BATCH_BRANCH))
+    fastavro.schemaless_writer(output, parts.head, fields)
+    output.writelines((encode_problems(envelope.detector_problems), problem_block, _ARRAY_END))
+    fastavro.schemaless_writer(output, parts.middle, fields)
+    output.writelines([_NULL] if match_blocks is None else [encode_long(1), *match_blocks, _ARRAY_END])
+    fastavro.schemaless_writer(output, parts.tail, fields)
     count = encode_long(envelope.alert_count) if records else b""
-    return b"".join((encode_long(_BATCH_BRANCH), head, *matches, tail, count, records, _ARRAY_END))
+    return b"".join((output.getvalue(), count, records, _ARRAY_END))
 
 
 class BlockDecoder:
@@ -235,11 +259,13 @@ class BlockDecoder:
             self.alert_version = int(metadata[_VERSION_KEY])
             schema = msgspec.json.decode(metadata["avro.schema"])
             self._schemas = [*map(fastavro.parse_schema, schema[:_BATCH_BRANCH])]
-            self._schemas.append(_parse_fields(_get_envelope_fields(schema)))
+            self._envelope_parts = _EnvelopeParts.from_schema(schema)
         except (EOFError, LookupError, TypeError, ValueError, SchemaParseException) as error:
             raise ProtocolError(f"undecodable Avro header: size={len(header)}: {error!r}") from error
         if self.alert_version not in SCHEMA_VERSIONS:
             raise ProtocolError(f"unsupported stream: schema_version={self.alert_version}")
+        self._last_problems: tuple[bytes, list[DetectorProblem]] = _ARRAY_END, []
+        """Their bytes and values. A camera's warnings usually repeat in every batch."""
 
     def decode_block(self, body: bytes) -> StreamRecord:
         """Decode a Zstandard block. Raises CorruptDataError if it is damaged."""
@@ -254,14 +280,14 @@ class BlockDecoder:
         branch, offset = decode_long(data, 0)
         source = io.BytesIO(data)
         source.seek(offset)
-        fields = fastavro.schemaless_reader(source, self._schemas[branch], None)
         if branch != _BATCH_BRANCH:
+            fields = fastavro.schemaless_reader(source, self._schemas[branch], None)
             has_extras = _EVENT_TYPES[branch] is Packet and self.alert_version == EXTRAS_SCHEMA_VERSION
             event: StreamRecord = msgspec.convert(
                 fields, ExtendedPacket if has_extras else _EVENT_TYPES[branch]
             )
             return event
-        envelope = msgspec.convert(fields, BatchEnvelope)
+        envelope = self._decode_envelope(data, source)
         alert_count, offset = decode_long(data, source.tell())
         records = data[offset:-1]
         digest = blake3(records).hexdigest()
@@ -271,6 +297,24 @@ class BlockDecoder:
                 f"expected={envelope.alerts_digest} actual={digest}"
             )
         return envelope, records
+
+    def _decode_envelope(self, data: bytes, source: io.BytesIO) -> BatchEnvelope:
+        def read_fields(schema: Any) -> Any:
+            return fastavro.schemaless_reader(source, schema, None)
+
+        parts, (encoded, problems) = self._envelope_parts, self._last_problems
+        fields, offset = read_fields(parts.head), source.tell()
+        if data.startswith(encoded, offset):  # An array's bytes are never a prefix of another's.
+            source.seek(offset + len(encoded))
+        else:
+            problems = msgspec.convert(
+                read_fields(parts.problems)["detector_problems"], list[DetectorProblem]
+            )
+            self._last_problems = data[offset : source.tell()], problems
+        fields |= read_fields(parts.middle) | read_fields(parts.matches) | read_fields(parts.tail)
+        envelope = msgspec.convert(fields | {"detector_problems": []}, BatchEnvelope)
+        envelope.detector_problems.extend(problems)
+        return envelope
 
 
 _get_block_decoder = functools.lru_cache(maxsize=8)(BlockDecoder)
