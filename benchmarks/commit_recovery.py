@@ -13,9 +13,11 @@ from pathlib import Path
 
 from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import DETECTION_BYTES, Batch, CommittedBatch, DetectorResult, DetectorStatus
+from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, Manifest
 from polaris_relay.model.network import Envelope, LinkEstimate, NetworkView, Outbox
+from polaris_relay.model.partner import Partner
 from polaris_relay.model.publication_messages import Ballot, BatchHeader, BatchTransfer, Register
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.records import encode_record
@@ -32,7 +34,12 @@ from polaris_relay.testbed.simulation.cluster import (
     SimulationOptions,
     create_config,
 )
-from polaris_relay.testbed.simulation.ledger_stores import LedgerDisk, MemoryBatchStore, MemoryRegisterStore
+from polaris_relay.testbed.simulation.ledger_stores import (
+    LedgerDisk,
+    MemoryBatchStore,
+    MemoryMembershipRecords,
+    MemoryRegisterStore,
+)
 
 EPOCH_COUNT = 1000
 ALERT_COUNT = 10_000
@@ -85,21 +92,34 @@ def create_peer_stores(
     return MemoryRegisterStore(disk), batches
 
 
-def measure_recovery(directory: Path, history: SequenceSet, peer_disk: LedgerDisk) -> tuple[float, int]:
-    """Return the seconds until base has recovered, and the message bytes other than batches."""
+def measure_recovery(
+    directory: Path, history: SequenceSet, peer_disk: LedgerDisk
+) -> tuple[float, float, int]:
+    """Return the seconds until base may vote and has recovered, and the bytes other than batches."""
     config = create_config(SimulationOptions(Scope.COMMIT))
     stores = {name: create_peer_stores(peer_disk, history) for name in (SUMMIT, MAIN)}
     start_time, control_bytes = time.monotonic(), 0
-    stores[BASE] = registers, batches = FileRegisterStore(directory), FileBatchStore(directory)
+    stores[BASE] = registers, batches = FileRegisterStore(directory, 64_000_000), FileBatchStore(directory)
     outboxes = {name: Outbox() for name in stores}
     publishers = {
-        name: Publisher(config, name, random.randbytes(16), *stores[name], outbox, random.Random(), time.time)
+        name: Publisher(
+            config,
+            name,
+            random.randbytes(16),
+            GenerationTable(config, MemoryMembershipRecords()),
+            *stores[name],
+            outbox,
+            random.Random(),
+            time.time,
+        )
         for name, outbox in outboxes.items()
     }
     view = NetworkView(live_links=dict.fromkeys(config.links, LinkEstimate(None, 0.0)))
     for publisher in publishers.values():
         publisher.handle_view(view, time.monotonic())
+    vote_s = 0.0
     while not publishers[BASE].is_recovered:
+        was_voting = publishers[BASE].may_vote(Partner.STANDBY)
         for name, publisher in publishers.items():
             publisher.handle_tick(time.monotonic())
             batches.commit()
@@ -114,12 +134,13 @@ def measure_recovery(directory: Path, history: SequenceSet, peer_disk: LedgerDis
                     publishers[outgoing.destination].handle_message(
                         Envelope(name, decode_message(data), now), now
                     )
+        vote_s = vote_s if was_voting else time.monotonic() - start_time
     duration_s = time.monotonic() - start_time
     assert registers.registers == peer_disk.registers
     assert {
         sequence: batches.get_batch(sequence) for sequence in batches.decided - history
     } == peer_disk.batches
-    return duration_s, control_bytes
+    return vote_s, duration_s, control_bytes
 
 
 def main() -> None:
@@ -139,8 +160,8 @@ def main() -> None:
     )
     with tempfile.TemporaryDirectory() as directory:
         history = write_history(Path(directory), arguments.committed)
-        duration_s, control_bytes = measure_recovery(Path(directory), history, peer_disk)
-    print(f"{vars(arguments)}: recovery_s={duration_s:.2f} control_bytes={control_bytes}")
+        vote_s, duration_s, control_bytes = measure_recovery(Path(directory), history, peer_disk)
+    print(f"{vars(arguments)}: vote_s={vote_s:.2f} recovery_s={duration_s:.2f}", f"{control_bytes=}")
 
 
 if __name__ == "__main__":

@@ -3,13 +3,13 @@ import pytest
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.model.config_file import load_config
 from tests.deployment.loopback import write_loopback_config
-from tests.deployment.releases import RELEASE_0_3_COMMIT, extract_release
+from tests.deployment.releases import RELEASE_0_4_COMMIT, extract_release
 
 
 @pytest.fixture(scope="session")
 def old_environment(tmp_path_factory):
-    """The environment variables of a process that runs release 0.3.0."""
-    return extract_release(RELEASE_0_3_COMMIT, tmp_path_factory.mktemp("release-0.3.0"))
+    """The environment variables of a process that runs release 0.4.0."""
+    return extract_release(RELEASE_0_4_COMMIT, tmp_path_factory.mktemp("release-0.4.0"))
 
 
 @pytest.fixture

@@ -2,6 +2,7 @@
 
 import io
 import os
+import re
 import subprocess
 import sys
 import tarfile
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-RELEASE_0_3_COMMIT = "dfd21cb"
+RELEASE_0_4_COMMIT = "b6d7635"
 _REPOSITORY = Path(__file__).parents[2]
 
 
@@ -40,6 +41,8 @@ def extract_release(commit: str, output_directory: Path) -> dict[str, str]:
 def _write_distribution_metadata(source_directory: Path):
     """Shadow the installed distribution, so that the release finds its own version and entry points."""
     project = tomllib.loads((source_directory / "pyproject.toml").read_text())["project"]
+    module_text = (source_directory / "src" / "polaris_relay" / "__init__.py").read_text()
+    project["version"] = re.search(r'__version__ = "(.+)"', module_text)[1]
     directory = source_directory / "src" / f"polaris_relay-{project['version']}.dist-info"
     directory.mkdir()
     (directory / "METADATA").write_text(

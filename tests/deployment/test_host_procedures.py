@@ -154,11 +154,11 @@ async def assert_ledgers_wait(deployment, names):
                 await client.get_ledger_status(name)
 
 
-async def test_sites_of_release_0_3_grow_to_three_ledgers(tmp_path, old_environment):
+async def test_sites_of_release_0_4_grow_to_three_ledgers(tmp_path, old_environment):
     config_path = write_loopback_config(tmp_path, {"base": 3}, ledgers_per_site=1)
     async with run_observatory(config_path, old_environment) as (deployment, observatory):
         deployment.environment = os.environ
-        await deployment.restart_each_site()
+        await deployment.restart_nodes(*deployment.config.nodes)
         old_bundle = shutil.copytree(
             deployment.get_installed_directory("base-ledger"), tmp_path / "old-bundle"
         )

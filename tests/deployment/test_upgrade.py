@@ -1,31 +1,35 @@
-"""A cluster of release 0.3.0 is upgraded one node at a time, while the clients of that release use it."""
+"""A cluster of release 0.4.0 is upgraded while the clients of that release use it."""
 
 import asyncio
 import contextlib
+import itertools
 import json
 import os
 import ssl
+import time
 from collections import Counter
 
 import aiohttp
 import pytest
 
+from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.model.config import NodeRole
 from polaris_relay.model.credentials import get_ca_path, get_credential_path
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.partner import Partner
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from tests.deployment.loopback import TIMEOUT_S, assert_no_crash, run_deployment, write_loopback_config
 from tests.polling import wait_until
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(900)]
 
-ROLE_ORDER = (NodeRole.LEDGER, NodeRole.GATEWAY, NodeRole.RELAY)
 SAVE_WAIT_S = 2.0
 """The camera starts its next image after this time, even if the previous one is not saved yet."""
 
 
 class OldSubscriber:
-    """`polaris subscribe` of release 0.3.0, with a cursor file."""
+    """`polaris subscribe` of release 0.4.0, with a cursor file."""
 
     def __init__(self, deployment, environment):
         options = ["--format=jsonl", "--start=earliest", f"--cursor-file={deployment.directory}/old.cursor"]
@@ -43,6 +47,7 @@ class EventSource:
 
     def __init__(self, config):
         self.batches = []
+        self.receive_times = []
         self.cursor = None
         self._urls = [node.url for node in config.nodes.values() if node.role is NodeRole.GATEWAY]
         self._context = ssl.create_default_context(cafile=get_ca_path(config))
@@ -70,16 +75,20 @@ class EventSource:
                 event[field] = value
                 if line == b"\n":
                     self.cursor = event.get("id", self.cursor)
-                    self.batches += [json.loads(event["data"])] if "data" in event else []
+                    if "data" in event:
+                        self.batches.append(json.loads(event["data"]))
+                        self.receive_times.append(time.monotonic())
                     event = {}
 
 
 class OldCamera:
-    """`polaris ingest --wait saved` of release 0.3.0. Each "saved" is checked against the sites' disks."""
+    """`polaris ingest --wait saved` of release 0.4.0. Each "saved" is checked against the sites' disks."""
 
     def __init__(self, deployment, environment, event_source):
         self.paths_by_image = {}
         self.is_stopping = False
+        self.waits_for_batches = True
+        self.saved_ids = set()
         self.outage_indexes = set()
         """The images during whose ingest the summit reaches no other site."""
         self._deployment = deployment
@@ -104,10 +113,15 @@ class OldCamera:
                 if index in self.outage_indexes:
                     await self._assert_unsaved_during_outage(image_id, save_task)
                 await asyncio.wait([save_task], timeout=SAVE_WAIT_S)
-                await self.wait_for_batch(index)
+                if self.waits_for_batches:
+                    await self.wait_for_batch(index)
 
     async def wait_for_batch(self, index):
         await wait_until(lambda: len(self._event_source.batches) > index, TIMEOUT_S)
+
+    async def wait_for_next_save(self):
+        image_id = f"image-{len(self.paths_by_image):03}"
+        await wait_until(lambda: image_id in self.saved_ids, TIMEOUT_S)
 
     async def _assert_unsaved_during_outage(self, image_id, save_task):
         deployment, paths = self._deployment, self.paths_by_image[image_id]
@@ -124,28 +138,63 @@ class OldCamera:
         paths = self.paths_by_image[image_id]
         await self._run_command("ingest", *paths, f"--image-id={image_id}", "--wait=saved", "--timeout=600")
         assert len(self._deployment.list_holding_sites(image_id, paths)) >= 2, image_id
+        self.saved_ids.add(image_id)
 
     async def _run_command(self, *arguments):
         journal_option = f"--journal-directory={self._directory}/journal"
         await self._deployment.run_command(*arguments, journal_option, environment=self._environment)
 
 
-def list_documented_order(config):
-    """Site by site from the archive to the summit: the ledger, the gateways, then the relays."""
-    return [
-        name
-        for site in reversed(config.sites)
-        for role in ROLE_ORDER
-        for name in config.list_nodes(site, role)
-    ]
+async def upgrade_nodes(deployment, *names):
+    """A new ledger is ready before it has recovered, which needs the upgrade of the other voting sites."""
+    await deployment.stop_nodes(*names)
+    await deployment.launch_nodes(*names)
+    await deployment.wait_for_readiness(*names)
 
 
-def list_reverse_order(config):
-    return list_documented_order(config)[::-1]
+async def upgrade_other_nodes(deployment, camera, site):
+    """Upgrade gateways and relays one at a time. An image starts and is published in every mixed state."""
+    for role in (NodeRole.GATEWAY, NodeRole.RELAY):
+        for name in deployment.config.list_nodes(site, role):
+            await upgrade_nodes(deployment, name)
+            index = len(camera.paths_by_image)
+            if site in ("summit", "base") and role is NodeRole.RELAY:
+                camera.outage_indexes.add(index)
+            await camera.wait_for_batch(index)
 
 
-def list_role_order(config):
-    return sorted(list_documented_order(config), key=lambda name: ROLE_ORDER.index(config.nodes[name].role))
+async def upgrade_in_documented_order(deployment, camera, event_source):
+    list_ledgers = deployment.config.list_ledgers
+    for site in ("archive", "main"):
+        await upgrade_nodes(deployment, *list_ledgers(site))
+        await upgrade_other_nodes(deployment, camera, site)
+    camera.waits_for_batches, batch_count = False, len(event_source.batches)
+    await deployment.stop_nodes(*list_ledgers("base"))
+    await deployment.launch_nodes(*list_ledgers("base"))
+    await upgrade_nodes(deployment, *list_ledgers("summit"))
+    await camera.wait_for_batch(len(camera.paths_by_image))
+    times = event_source.receive_times[batch_count - 1 :]
+    print(f"longest_pause_s={max(later - earlier for earlier, later in itertools.pairwise(times)):.1f}")
+    camera.waits_for_batches = True
+    for site in ("base", "summit"):
+        await upgrade_other_nodes(deployment, camera, site)
+
+
+async def upgrade_summit_first(deployment, camera, event_source):
+    """Ingest continues, and `status` says why nothing is published. No image names a partner meanwhile."""
+    camera.waits_for_batches = False
+    await upgrade_nodes(deployment, *deployment.config.list_ledgers("summit"))
+    await camera.wait_for_next_save()
+    async with AsyncOperatorClient(deployment.config) as client:
+        waits = (await client.get_site_status("summit")).commit_waits
+    assert "it has no partner" in waits[max(waits)]
+    assert "it waits for the upgrade of base" in waits[max(waits)]
+    for site in ("base", "main", "archive"):
+        await upgrade_nodes(deployment, *deployment.config.list_ledgers(site))
+        await camera.wait_for_next_save()
+    nodes = deployment.config.nodes
+    await upgrade_nodes(deployment, *(name for name in nodes if nodes[name].role is not NodeRole.LEDGER))
+    await camera.wait_for_batch(len(camera.paths_by_image))
 
 
 async def read_with_new_client(config, cursor):
@@ -158,9 +207,17 @@ def count_deliveries(batches):
     return Counter((batch["image_id"], batch["batch_digest"], len(batch["alerts"])) for batch in batches)
 
 
-@pytest.mark.parametrize("list_order", [list_documented_order, list_reverse_order, list_role_order])
-async def test_rolling_upgrade_from_release_0_3_loses_nothing(tmp_path, old_environment, list_order):
-    config_path = write_loopback_config(tmp_path, relays_per_site=2)
+@pytest.mark.parametrize(
+    ("upgrade_cluster", "ledger_count"),
+    [(upgrade_in_documented_order, 1), (upgrade_in_documented_order, 3), (upgrade_summit_first, 1)],
+)
+async def test_upgrade_from_release_0_4_loses_nothing(
+    tmp_path, old_environment, upgrade_cluster, ledger_count
+):
+    host_counts = dict.fromkeys(("summit", "base"), ledger_count)
+    config_path = write_loopback_config(
+        tmp_path, host_counts, relays_per_site=2 if ledger_count == 1 else None
+    )
     async with run_deployment(config_path, old_environment) as deployment, asyncio.TaskGroup() as tasks:
         config = deployment.config
         subscriber, event_source = OldSubscriber(deployment, old_environment), EventSource(config)
@@ -173,19 +230,14 @@ async def test_rolling_upgrade_from_release_0_3_loses_nothing(tmp_path, old_envi
         old_cursor, old_batch_count = event_source.cursor, len(event_source.batches)
 
         deployment.environment = os.environ
-        for name in list_order(config):
-            await deployment.restart_nodes(name)
-            # An image starts and is published in every mixed state.
-            index = len(camera.paths_by_image)
-            if (
-                config.nodes[name].site in ("summit", "base")
-                and config.nodes[name].role is not NodeRole.GATEWAY
-            ):
-                camera.outage_indexes.add(index)
-            await camera.wait_for_batch(index)
+        await upgrade_cluster(deployment, camera, event_source)
+        await deployment.wait_for_recovery()
         camera.is_stopping = True
         await asyncio.wait_for(camera_task, TIMEOUT_S)
 
+        async with AsyncOperatorClient(config) as client:
+            key = ObjectKey(ObjectKind.IMAGE, max(camera.paths_by_image))
+            assert (await client.get_object_status("summit", key)).manifests[0].partner is Partner.STANDBY
         await deployment.wait_for_copies(camera.paths_by_image)
         await deployment.run_command("verify")
         await deployment.run_command("verify", environment=old_environment)

@@ -95,17 +95,12 @@ def test_sibling_that_cannot_store_the_refusal_needs_the_new_configuration(ledge
 
 
 @pytest.mark.parametrize("hosts", [["s"], ["b0", "b1"], ["b0", "b1", "b2"]])
-def test_replaced_majority_waits_for_every_voter_of_the_other_sites(ledgers, hosts):
+def test_rebuilt_site_needs_no_other_site(ledgers, hosts):
     config = replace_hosts(CONFIG, {host: host for host in hosts})
     names = [name for name in list_voters(config) if config.nodes[name].generation]
-    ledgers.stop_ledgers("main-ledger-2")
+    ledgers.stop_ledgers(*set(list_voters(CONFIG)) - set(config.list_ledgers(config.nodes[names[0]].site)))
     ledgers.start_ledgers(config, *names)
-    assert ledgers.list_waiting_ledgers() == names
-    ledgers.start_ledgers(CONFIG, "main-ledger-2")
     assert ledgers.list_waiting_ledgers() == []
-    for voter in set(list_voters(CONFIG)) - set(names):
-        ledgers.start_ledgers(CONFIG, voter)
-        assert [name for name in names if ledgers.tables[voter].accept_generation(name, 0)] == []
 
 
 def test_added_ledgers_wait_for_the_single_ledger_which_then_cannot_go_back(ledgers):

@@ -13,6 +13,7 @@ from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.model.config import Settings
 from polaris_relay.model.errors import InvariantError, RetryableError
+from polaris_relay.model.generations import GenerationTable
 from polaris_relay.node.ledger_driver import LedgerDriver, open_ledger_stores
 from polaris_relay.node.relay import run_relay
 from polaris_relay.runtime.rpc import RpcChannel
@@ -84,7 +85,13 @@ async def test_failed_call_ends_its_server_only_if_an_invariant_is_violated():
 
 
 async def test_ledger_answers_after_a_query_has_raised(tmp_path):
-    driver = LedgerDriver(CONFIG, "base-ledger", await open_ledger_stores(tmp_path), lambda messages: None)
+    driver = LedgerDriver(
+        CONFIG,
+        "base-ledger",
+        GenerationTable(CONFIG),
+        await open_ledger_stores(tmp_path),
+        lambda messages: None,
+    )
     driver.start()
     try:
         async with asyncio.timeout(60):

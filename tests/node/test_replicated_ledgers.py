@@ -31,6 +31,13 @@ async def wait_for_status(cluster, site, predicate):
             await asyncio.sleep(0.1)
 
 
+async def wait_for_ledger(cluster, ledger, predicate):
+    async with AsyncOperatorClient(cluster.config) as operator, asyncio.timeout(TIMEOUT_S):
+        await cluster.wait_until_ready(ledger)
+        while not predicate(await operator.get_ledger_status(ledger)):
+            await asyncio.sleep(0.1)
+
+
 async def receive_batches(survey, image_count):
     batches = [await asyncio.wait_for(anext(survey.batches), TIMEOUT_S) for _ in range(image_count)]
     assert all(batch.alert_count > 0 and not batch.detector_problems for batch in batches)
@@ -98,3 +105,27 @@ async def test_alerts_continue_while_one_host_of_each_site_fails(start_cluster):
         image_count = len(survey.inspector.originals)
         await wait_for_status(cluster, "main", lambda status: status.batch_count == image_count)
         await survey.observe_image()
+
+
+async def test_destroyed_summit_and_destroyed_base_are_rebuilt_in_an_ocean_outage(start_cluster):
+    cluster = await start_cluster(ledgers_per_site=3)
+    async with run_survey(cluster) as survey:
+        await survey.observe_image()
+        await change_links(cluster, OCEAN_LINKS, "blackhole")
+        for site, other_site in (("summit", "base"), ("base", "summit")):
+            await cluster.kill_nodes(cluster.config.list_ledgers(other_site)[0])
+            await asyncio.gather(*map(cluster.kill_nodes, cluster.config.list_ledgers(site)[:2]))
+            image = await survey.submit_image()
+            await cluster.kill_nodes(site)
+            image_id = image.summary.object_key.object_id
+            status = await wait_for_status(cluster, other_site, lambda status: status.commit_waits)
+            assert status.commit_waits[image_id].startswith("its partner is base; it waits for a")
+            assert "`polaris hosts replace" in status.commit_waits[image_id]
+
+            for directory in cluster.list_data_directories(site):
+                shutil.rmtree(directory)
+            await cluster.start_nodes(site)
+            await survey.receive_batch(image)
+            await survey.observe_image()
+            for ledger in cluster.config.list_ledgers(site):  # The loss must end before the next begins.
+                await wait_for_ledger(cluster, ledger, lambda status: status.unrecovered_sites == ["main"])

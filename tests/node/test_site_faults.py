@@ -18,6 +18,7 @@ from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.model.api import Milestone
 from polaris_relay.model.config import LinkConfig
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.partner import Partner, decode_partner
 from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.audit.hosts import run_cluster_on_hosts
 from polaris_relay.testbed.cluster_config import ClusterOptions
@@ -45,6 +46,11 @@ class Survey:
         paths = SKY.write_exposure(self.cluster.directory / key.object_id, index).paths
         self.inspector.originals[key] = paths
         return await self.ingest.ingest_image(paths, key.object_id, wait=wait, timeout_s=TIMEOUT_S, **options)
+
+    async def wait_for_partner(self, partner):
+        async with asyncio.timeout(TIMEOUT_S):
+            while decode_partner((await self.ingest._compare_clocks()).summit.incarnation) is not partner:
+                await asyncio.sleep(0.1)
 
     async def receive_batch(self, status):
         batch = await asyncio.wait_for(anext(self.batches), TIMEOUT_S)
@@ -178,6 +184,7 @@ async def test_images_and_alerts_go_around_a_dead_processing_site(start_cluster)
     async with run_survey(await start_cluster(edit_config=add_bypass)) as survey:
         for dead_site, live_site in (("main", "base"), ("base", "main")):
             await survey.cluster.kill_nodes(dead_site)
+            await survey.wait_for_partner(Partner(survey.cluster.config.sites[live_site].role))
             status = await survey.submit_image()
             assert (await survey.receive_batch(status)).processing_site == live_site
             async with asyncio.timeout(TIMEOUT_S):

@@ -2,9 +2,10 @@
 
 from polaris_relay.deployment.topology import STANDARD_SITES
 from polaris_relay.model.config import Settings
-from polaris_relay.model.publication_messages import Accept, BatchTransfer, RegisterReply, SiblingVoteRequest
+from polaris_relay.model.custody_messages import ProcessResults
+from polaris_relay.model.publication_messages import AcceptRequest, BatchTransfer, Candidate, RegisterReply
 from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions
-from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 
 BASE_GATEWAY, MAIN_GATEWAY = "base-gateway-0", "main-gateway-0"
 OCEAN_LINKS = ("base-main-primary", "base-main-backup", "base-archive")
@@ -12,10 +13,8 @@ OCEAN_DELAY_S = 0.075
 
 
 def carries_batch(message):
-    if isinstance(message, SiblingVoteRequest):
-        return carries_batch(message.request)
-    return isinstance(message, BatchTransfer | RegisterReply) or (
-        isinstance(message, Accept) and message.value
+    return isinstance(message, BatchTransfer | Candidate | RegisterReply) or (
+        isinstance(message, AcceptRequest) and message.batch
     )
 
 
@@ -41,6 +40,11 @@ class RecordingCluster(ScriptedCluster):
         self.update_topology()
         self.scheduler.advance_clock(3.0)
 
+    def delay_results(self, site, delay_s):
+        for ledger in self.config.list_ledgers(site):
+            results = self.network.add_filter(ProcessResults, destination=ledger)
+            self.scheduler.call_later(delay_s, self.network.release_filter, results)
+
     def list_messages(self, message_type):
         return [
             (source, outgoing) for source, outgoing in self.sent if isinstance(outgoing.message, message_type)
@@ -51,7 +55,7 @@ class RecordingCluster(ScriptedCluster):
         return [
             (source, outgoing.destination)
             for source, outgoing in self.sent
-            if carries_batch(outgoing.message)
+            if carries_batch(outgoing.message) and source != outgoing.destination
         ]
 
     def get_counters(self, ledger):

@@ -5,7 +5,7 @@ import pytest
 from polaris_relay.custody.relay.instructions import RunTask
 from polaris_relay.testbed.simulation import camera
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, Scope, SimulationOptions
-from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 
 
 def delay_tasks(cluster, relay, delay_s):

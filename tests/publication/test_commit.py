@@ -1,8 +1,15 @@
 import pytest
+from msgspec.structs import replace
 
 from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
 from polaris_relay.model.network import Priority
-from polaris_relay.model.publication_messages import Accept, AcceptReply, BatchTransfer, Prepare
+from polaris_relay.model.publication_messages import (
+    AcceptReply,
+    AcceptRequest,
+    BatchTransfer,
+    Candidate,
+    PrepareRequest,
+)
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN, SUMMIT
 from polaris_relay.testbed.simulation.faults import COMMIT_ANNOUNCEMENTS
 from tests.publication.recording import (
@@ -18,6 +25,7 @@ from tests.publication.recording import (
 def test_batch_crosses_the_ocean_once_and_reaches_each_node_once(links, crossing):
     cluster = RecordingCluster()
     cluster.cut_links(*links)
+    cluster.delay_results("main", 8.0 if links else 0.0)  # The time that the files need on the backup link.
     cluster.publish_image()
     cluster.wait_for_convergence()
     expected = [crossing, (BASE, SUMMIT), (MAIN, ARCHIVE), (BASE, BASE_GATEWAY), (MAIN, MAIN_GATEWAY)]
@@ -34,17 +42,20 @@ def test_batch_bytes_have_alert_priority_only_before_the_deadline(deadline_s, ex
 
 
 @pytest.mark.parametrize(("is_lost", "expected_count"), [(False, 1), (True, 2)])
-def test_accept_bytes_are_resent_only_after_the_transfer_timeout(is_lost, expected_count):
-    cluster = RecordingCluster()
-    accepts = cluster.network.add_filter(Accept)
+@pytest.mark.parametrize(
+    ("message_type", "route"), [(Candidate, (MAIN, BASE)), (AcceptRequest, (BASE, SUMMIT))]
+)
+def test_bytes_are_resent_only_after_the_transfer_timeout(message_type, route, is_lost, expected_count):
+    cluster = RecordingCluster(failover_threshold_s=30.0)
+    transfers = cluster.network.add_filter(message_type, destination=route[1])
     cluster.submit_object()
-    cluster.wait_until(lambda: accepts.withheld, "the accept")
-    accepts.types = ()
+    cluster.wait_until(lambda: transfers.withheld, "the bytes")
+    transfers.types = ()
     cluster.scheduler.advance_clock(0.8)
     if not is_lost:
-        cluster.network.release_filter(accepts)
+        cluster.network.release_filter(transfers)
     cluster.wait_for_convergence()
-    assert cluster.list_transfers().count((MAIN, BASE)) == expected_count
+    assert cluster.list_transfers().count(route) == expected_count
     assert (MAIN, SUMMIT) not in cluster.list_transfers()
 
 
@@ -68,6 +79,7 @@ def test_base_with_an_empty_disk_commits_old_and_new_images_during_an_ocean_outa
 def test_quarantined_batch_does_not_reopen_its_register(summit_loses_disk):
     cluster = RecordingCluster()
     cluster.isolate_only(BASE)
+    cluster.advance_past_failover()
     cluster.network.add_filter(BatchTransfer, destination=ARCHIVE)
     cluster.publish_image([MAIN_GATEWAY])
     cluster.advance_past_failover()
@@ -83,10 +95,16 @@ def test_quarantined_batch_does_not_reopen_its_register(summit_loses_disk):
         cluster.wait_for_recovery(SUMMIT)
     manifest = next(sent for sent in cluster.list_messages(ManifestDelivery) if sent[1].destination == BASE)
     cluster.sent.clear()
-    cluster.network.send_message(*manifest)
+    delivery = manifest[1].message
+    resubmitted = replace(delivery, manifest=replace(delivery.manifest, partner=None))
+    cluster.network.send_message(manifest[0], replace(manifest[1], message=resubmitted))
     cluster.scheduler.advance_clock(10.0)
-    assert {outgoing.destination for _, outgoing in cluster.list_messages(Prepare)} == {SUMMIT, MAIN}
-    assert not cluster.list_messages(Accept)
+    assert {outgoing.destination for _, outgoing in cluster.list_messages(PrepareRequest)} == {
+        SUMMIT,
+        BASE,
+        MAIN,
+    }
+    assert not cluster.list_messages(AcceptRequest)
     cluster.network.filters.clear()
     cluster.wait_for_convergence()
 
@@ -94,6 +112,7 @@ def test_quarantined_batch_does_not_reopen_its_register(summit_loses_disk):
 def test_quarantined_batch_is_restored_from_a_voter_that_never_learned_of_the_commit():
     cluster = RecordingCluster()
     cluster.isolate_only(BASE)
+    cluster.advance_past_failover()
     cluster.network.add_filter(*COMMIT_ANNOUNCEMENTS)
     cluster.submit_object()
     cluster.advance_past_failover()

@@ -2,7 +2,7 @@ import pytest
 
 from polaris_relay.model.custody_messages import ProcessResults
 from polaris_relay.model.network import LinkEstimate, NetworkView, Outbox
-from polaris_relay.model.publication_messages import Prepare
+from polaris_relay.model.publication_messages import AcceptRequest
 from polaris_relay.publication.failover import FailoverPolicy, FailoverReason
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, Scope
@@ -34,7 +34,7 @@ def test_base_proposes_at_the_threshold_and_not_before_when_main_has_no_result()
     cluster.network.add_filter(ProcessResults, destination=MAIN)
     cluster.submit_object()
     cluster.scheduler.advance_clock(2.9)
-    assert {source for source, _ in cluster.list_messages(Prepare)} == {MAIN}
+    assert not cluster.list_messages(AcceptRequest)
     cluster.scheduler.advance_clock(0.2)
     assert cluster.checker.published["image-0"].summary.processing_site == "base"
     assert cluster.get_counters(BASE)["failovers_timeout"] == 1
@@ -110,7 +110,7 @@ def test_base_does_not_wait_for_main_just_after_an_outage(start_time, expected):
 @pytest.mark.parametrize("fault", ["crash_process", "pause_process"])
 @pytest.mark.parametrize("delay_s", [0.0, 0.1, 0.2, 0.28, 0.312, 0.35])
 def test_failed_ledger_delays_the_gateways_of_both_sites_by_less_than_5_s(ledger, fault, delay_s):
-    cluster = RecordingCluster()
+    cluster = RecordingCluster(ledger_count=3 if ledger == BASE else 1)  # An image waits for its partner.
     cluster.scheduler.call_later(delay_s, getattr(cluster.ledgers[ledger], fault))
     assert cluster.publish_image()[1] < 5.0
 

@@ -1,28 +1,37 @@
-"""Restarts while main is unreachable, so that no single ledger can recover. All times are virtual."""
+"""Restarts, dead hosts and the choice of the partner while a site is unreachable. All times are virtual."""
 
 import msgspec
 import pytest
 
-from polaris_relay.model.custody_messages import ManifestDelivery
-from polaris_relay.model.network import Envelope
-from polaris_relay.model.publication_messages import Accept, Ballot, Prepare, Register, VoterHeartbeat
+from polaris_relay.ledger.status import get_object_status, get_site_status
+from polaris_relay.model.custody_messages import ProcessResults
+from polaris_relay.model.partner import Partner, decode_partner, encode_token
+from polaris_relay.model.publication_messages import AcceptRequest, Ballot, BatchTransfer, Register
 from polaris_relay.model.records import decode_record, encode_record
-from polaris_relay.publication.stamps import TokenFlag, create_token_stamp, has_flag
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope
-from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
+from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
 
 
 def submit_images(cluster, image_count=3):
-    for _ in range(image_count):
-        cluster.submit_object()
+    submissions = [cluster.submit_object() for _ in range(image_count)]
     cluster.advance_past_failover()
     assert not cluster.checker.published
+    return submissions
 
 
-def wait_for_batches(cluster):
+def wait_for_batches(cluster, timeout_s=60.0):
     images = [item.key.object_id for item in cluster.camera.submissions if item.key.kind == "image"]
     batches = cluster.gateways[BASE_GATEWAY].batches
-    cluster.wait_until(lambda: all(map(batches.find_header, images)), "the batches")
+    cluster.wait_until(lambda: all(map(batches.find_header, images)), "the batches", timeout_s)
+
+
+def get_partner(cluster):
+    return decode_partner(cluster.ledgers[SUMMIT].machine.publisher.issue_token(cluster.scheduler.now))
+
+
+def get_waiting_reason(cluster, ledger, submission):
+    core = cluster.ledgers[ledger].machine
+    return get_object_status(core, submission.key, cluster.scheduler.now).waiting_reason
 
 
 @pytest.mark.parametrize("loses_disk", [False, True])
@@ -33,34 +42,19 @@ def test_images_read_out_while_base_is_down_commit_when_it_returns(loses_disk):
     cluster.advance_past_failover()
     cluster.ledgers[BASE].crash_process()
     submit_images(cluster)
-    assert (
-        cluster.ledgers["archive-ledger"].disk.manifests.keys()
-        == cluster.ledgers[SUMMIT].disk.manifests.keys()
-    )
     (cluster.lose_disk if loses_disk else cluster.restart_ledger)(BASE)
     wait_for_batches(cluster)
-    assert not cluster.ledgers[BASE].machine.publisher.is_recovered
+    assert cluster.ledgers[BASE].machine.publisher.unrecovered_sites == ["main"]
 
 
 @pytest.mark.parametrize("relay_count", [1, 2])
-def test_unsent_backlog_commits_after_a_restart_of_the_summit_ledger(relay_count):
+def test_backlog_commits_after_a_restart_of_the_summit_ledger(relay_count):
     cluster = RecordingCluster(Scope.SYSTEM, relay_count=relay_count)
     cluster.cut_links(*OCEAN_LINKS, "summit-base")
     cluster.advance_past_failover()
     submit_images(cluster)
     cluster.restart_ledger(SUMMIT)
     cluster.cut_links(*OCEAN_LINKS)
-    wait_for_batches(cluster)
-    assert not cluster.ledgers[SUMMIT].machine.publisher.is_recovered
-
-
-def test_image_sealed_just_after_a_silent_cut_counts_as_unsent():
-    cluster = RecordingCluster(Scope.SYSTEM)
-    cluster.cut_links(*OCEAN_LINKS)
-    blackhole = cluster.network.add_filter(source=SUMMIT, destination=BASE)
-    submit_images(cluster)
-    cluster.restart_ledger(SUMMIT)
-    cluster.network.filters.remove(blackhole)
     wait_for_batches(cluster)
 
 
@@ -72,102 +66,140 @@ def test_image_sealed_just_after_a_silent_cut_counts_as_unsent():
         ("summit-ledger", "summit-ledger-1", BASE, "base-ledger-2"),
     ],
 )
-def test_new_image_commits_when_ledgers_start_seconds_apart_after_a_power_cut(late_ledgers):
+@pytest.mark.parametrize("has_dead_hosts", [False, True])
+def test_old_and_new_images_commit_after_a_power_cut_in_an_ocean_outage(late_ledgers, has_dead_hosts):
     cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3, relay_count=3)
+    accepts = cluster.network.add_filter(AcceptRequest)
+    submit_images(cluster)
+    for ledger in ("summit-ledger-2", BASE, MAIN) if has_dead_hosts else ():
+        cluster.ledgers[ledger].destroy_host()
     cluster.cut_links(*OCEAN_LINKS, "public-internet")
     processes = [*cluster.list_site_processes("summit"), *cluster.list_site_processes("base")]
     for process in processes:
         process.crash_process()
     cluster.advance_past_failover()
+    cluster.network.filters.remove(accepts)
     for process in processes:
         cluster.scheduler.call_later(8.0 if process.name in late_ledgers else 0.0, process.start_process)
     cluster.scheduler.advance_clock(0.01)
     cluster.submit_object()
-    wait_for_batches(cluster)
+    wait_for_batches(cluster, timeout_s=15.0)
 
 
-def test_release_to_the_archive_waits_for_a_single_base_ledger_that_is_starting():
-    cluster = RecordingCluster(Scope.SYSTEM)
-    for process in (*cluster.list_site_processes("main"), cluster.ledgers[BASE], cluster.ledgers[SUMMIT]):
-        process.crash_process()
-    cluster.ledgers[SUMMIT].start_process()
-    cluster.advance_past_failover()
-    submit_images(cluster, 1)
-    cluster.ledgers[BASE].start_process()
-    wait_for_batches(cluster)
-
-
-def test_stamp_survives_a_restart_so_that_an_image_commits_without_the_summit():
-    cluster = RecordingCluster(ledger_count=3)
-    requests = cluster.network.add_filter(Prepare)
-    submit_images(cluster, 1)
-    manifest = cluster.list_messages(ManifestDelivery)[0][1].message.manifest
-    for process in cluster.list_site_processes("summit"):
-        process.crash_process()
-    for ledger in (*cluster.config.list_ledgers("base"), *cluster.config.list_ledgers("main")):
-        cluster.restart_ledger(ledger)
-        cluster.wait_for_recovery(ledger)
-    for ledger in cluster.config.list_ledgers("main"):
-        cluster.ledgers[ledger].receive_message(
-            Envelope(BASE, ManifestDelivery(manifest), cluster.scheduler.now)
-        )
-    cluster.network.filters.remove(requests)
-    wait_for_batches(cluster)
-
-
-def test_image_without_a_token_commits_only_with_the_summit():
+def test_emptied_ledger_votes_before_it_has_copied_the_history():
     cluster = RecordingCluster()
-    cluster.camera.resubmit_object(cluster.camera.create_submission())
+    cluster.publish_image()
     cluster.wait_for_convergence()
-    assert {outgoing.destination for _, outgoing in cluster.list_messages(Prepare | Accept)} == {SUMMIT}
-    assert sorted(pair for pair in cluster.list_transfers() if MAIN in pair and "gateway" not in pair[1]) == [
-        (MAIN, "archive-ledger"),
-        (MAIN, SUMMIT),
-    ]
+    cluster.network.add_filter(BatchTransfer, destination=BASE)
+    cluster.lose_disk(BASE)
+    assert cluster.publish_image()[1] < 2.0
+    assert not cluster.ledgers[BASE].batches.find_header("image-0")
+    assert not cluster.ledgers[BASE].machine.publisher.is_recovered
 
 
-def test_base_refuses_a_main_of_release_0_3_that_ignores_the_outage_token():
-    cluster = RecordingCluster()
-    stamp = create_token_stamp(bytes(16) + bytes([TokenFlag.OUTAGE]))
-    prepare = Prepare("image-0", Ballot(1, "main", bytes(16)), stamp)
-    cluster.ledgers[BASE].receive_message(Envelope(MAIN, prepare, cluster.scheduler.now))
-    cluster.advance_past_failover()
-    assert cluster.ledgers[BASE].disk.registers["image-0"].promised.round == 0
-
-
-@pytest.mark.parametrize("is_base_upgraded", [False, True])
-def test_summit_issues_an_outage_token_only_if_base_obeys_it(is_base_upgraded):
-    cluster = RecordingCluster()
+@pytest.mark.parametrize("site", ["summit", "base"])
+def test_rebuilt_site_commits_a_waiting_image_while_each_other_site_has_a_dead_host(site):
+    cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3)
+    results = cluster.network.add_filter(ProcessResults)
+    submit_images(cluster, 1)
     cluster.cut_links(*OCEAN_LINKS)
-    if not is_base_upgraded:
-        cluster.network.add_filter(VoterHeartbeat, source=BASE)
+    for process in cluster.list_site_processes(site):
+        process.replace_disk(None)
+    for ledger in {SUMMIT, BASE, MAIN} - {f"{site}-ledger"}:
+        cluster.ledgers[ledger].destroy_host()
+    cluster.network.filters.remove(results)
+    cluster.advance_past_failover()
+    cluster.replace_dead_hosts(*cluster.config.list_ledgers(site))
+    for process in cluster.list_site_processes(site):
+        process.start_process()
+    wait_for_batches(cluster, timeout_s=15.0)
+
+
+@pytest.mark.parametrize("ledger_count", [1, 3])
+def test_full_disks_at_the_summit_and_base_do_not_stop_votes(ledger_count):
+    cluster = RecordingCluster(Scope.SYSTEM, ledger_count=ledger_count)
+    cluster.cut_links(*OCEAN_LINKS)
+    results = cluster.network.add_filter(ProcessResults)
+    for ledger in cluster.config.list_ledgers("base"):
+        cluster.ledgers[ledger].set_disk_full(True)
+    for _ in range(3):
+        submit_images(cluster, 1)
+    for ledger in cluster.config.list_ledgers("summit"):
+        cluster.ledgers[ledger].set_disk_full(True)
+    cluster.network.filters.remove(results)
+    wait_for_batches(cluster, timeout_s=5.0)
+    assert not cluster.ledgers[BASE].disk.batches and len(cluster.ledgers[BASE].disk.registers) == 3
+
+
+@pytest.mark.parametrize("fault", ["crash", "sync"])
+def test_new_images_name_main_while_most_ledgers_of_base_cannot_vote(fault):
+    cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3)
+    failed = [cluster.ledgers[name] for name in cluster.config.list_ledgers("base")[:2]]
+    for ledger, expected in zip(failed, (Partner.STANDBY, Partner.PRIMARY), strict=True):
+        ledger.disk.fails_sync = fault == "sync"
+        if fault == "crash":
+            ledger.crash_process()
         cluster.advance_past_failover()
-        cluster.ledgers[SUMMIT].receive_message(
-            Envelope(BASE, VoterHeartbeat(bytes(16)), cluster.scheduler.now)
-        )
-    incarnation_token = cluster.ledgers[SUMMIT].machine.publisher.create_incarnation_token()
-    assert has_flag(create_token_stamp(incarnation_token), TokenFlag.OUTAGE) == is_base_upgraded
+        assert get_partner(cluster) is expected
+    assert cluster.publish_image([MAIN_GATEWAY])[1] < 3.0
+    for ledger in failed:
+        ledger.disk.fails_sync = False
+        ledger.start_process()
+    cluster.scheduler.advance_clock(1.0)
+    assert get_partner(cluster) is Partner.STANDBY
 
 
-def test_token_of_release_0_3_lets_an_unrecovered_base_vote():
+def test_summit_ledger_names_base_until_it_has_run_for_the_link_timeout():
     cluster = RecordingCluster()
-    cluster.cut_links(*OCEAN_LINKS)
-    cluster.restart_ledger(BASE)
+    cluster.ledgers[BASE].crash_process()
+    cluster.restart_ledger(SUMMIT)
+    cluster.scheduler.advance_clock(1.9)
+    assert get_partner(cluster) is Partner.STANDBY
+    cluster.scheduler.advance_clock(0.6)
+    assert get_partner(cluster) is Partner.PRIMARY
+    cluster.ledgers[MAIN].crash_process()
     cluster.advance_past_failover()
-    submission = cluster.camera.create_submission()
-    submission.is_first, submission.token = False, cluster.ledgers[SUMMIT].machine.incarnation
-    cluster.camera.submit_until_finished(submission)
+    assert get_partner(cluster) is Partner.STANDBY
+
+
+def test_status_names_the_partner_the_cause_and_the_remedy():
+    cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3)
+    for ledger in cluster.config.list_ledgers("base")[1:]:
+        cluster.ledgers[ledger].crash_process()
+    (submission,) = submit_images(cluster, 1)
+    for ledger in (SUMMIT, BASE, MAIN):
+        reason = get_waiting_reason(cluster, ledger, submission)
+        assert "its partner is base; it waits for a majority of the ledgers of base" in reason
+        assert "start base-ledger-1, base-ledger-2" in reason and "`polaris hosts replace" in reason
+        assert get_site_status(cluster.ledgers[ledger].machine).commit_waits.keys() == {"image-1"}
+    cluster.lose_disk("base-ledger-1")
     wait_for_batches(cluster)
-    stamp = cluster.list_messages(ManifestDelivery)[0][1].message.stamp
-    assert stamp["base"] == cluster.ledgers[BASE].machine.incarnation
+    cluster.scheduler.advance_clock(1.0)
+    assert get_site_status(cluster.ledgers[SUMMIT].machine).commit_waits == {}
 
 
-@pytest.mark.parametrize("size", [0, 15, 18, 32, 4097])
-def test_malformed_token_counts_as_no_token(size):
-    assert create_token_stamp(b"\x01" * size) == {}
+def test_image_without_a_token_waits_for_all_three_sites():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.camera.resubmit_object(submission := cluster.camera.create_submission())
+    cluster.advance_past_failover()
+    assert not cluster.checker.published
+    reason = get_waiting_reason(cluster, SUMMIT, submission)
+    assert "it has no partner" in reason and "it waits for a route to main" in reason
+    cluster.cut_links()
+    cluster.wait_for_convergence()
 
 
-def test_register_of_release_0_3_opens_without_a_stamp():
+@pytest.mark.parametrize("size", [0, 15, 16, 18, 33, 4097])
+def test_older_or_malformed_token_names_no_partner(size):
+    assert decode_partner(b"\x04" * size) is None
+    assert [decode_partner(bytes(16) + bytes([flags])) for flags in range(4)] == [None] * 4
+    assert [decode_partner(encode_token(bytes(16), partner)) for partner in Partner] == list(Partner)
+
+
+@pytest.mark.parametrize("stamp_fields", [[], [{"base": bytes(16)}]], ids=["0.3", "0.4"])
+def test_register_of_an_earlier_release_opens(stamp_fields):
     ballot = Ballot(3, "main", bytes(16))
-    record = encode_record(msgspec.to_builtins(["image-0", ballot, None, None, None], builtin_types=[bytes]))
+    fields = ["image-0", ballot, None, None, None, *stamp_fields]
+    record = encode_record(msgspec.to_builtins(fields, builtin_types=[bytes]))
     assert decode_record(record, Register) == Register("image-0", ballot)

@@ -3,7 +3,14 @@
 import pytest
 
 from polaris_relay.model.custody_messages import ProcessResults
-from polaris_relay.model.publication_messages import BatchAdvertisement, BatchTransfer, VoterHeartbeat
+from polaris_relay.model.publication_messages import (
+    AcceptReply,
+    AcceptRequest,
+    BatchAdvertisement,
+    BatchTransfer,
+    PrepareRequest,
+    VoterHeartbeat,
+)
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
 from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
 
@@ -22,6 +29,7 @@ def list_site_transfers(cluster):
 def test_batch_enters_each_site_once(links, crossing):
     cluster = RecordingCluster(ledger_count=3)
     cluster.cut_links(*links)
+    cluster.delay_results("main", 8.0 if links else 0.0)
     cluster.publish_image()
     cluster.wait_for_convergence()
     assert list_site_transfers(cluster) == sorted([crossing, ("base", "summit"), ("main", "archive")])
@@ -71,12 +79,13 @@ def test_image_commits_when_the_active_replica_of_every_site_fails(links, fault,
 
 
 @pytest.mark.parametrize("ledger", [SUMMIT, BASE])
-def test_emptied_replica_recovers_from_its_siblings_in_an_ocean_outage(ledger):
+def test_emptied_replica_copies_the_batches_in_an_ocean_outage(ledger):
     cluster = RecordingCluster(ledger_count=3)
     cluster.cut_links(*OCEAN_LINKS)
     cluster.publish_image([BASE_GATEWAY])
     cluster.lose_disk(ledger)
-    cluster.wait_for_recovery(ledger)
+    publisher = cluster.ledgers[ledger].machine.publisher
+    cluster.wait_until(lambda: publisher.unrecovered_sites == ["main"], "the recovery")
     assert cluster.ledgers[ledger].disk.holds_value(cluster.checker.published["image-0"])
 
 
@@ -105,19 +114,27 @@ def test_unrecovered_sibling_of_a_dead_host_votes_on_new_images():
     assert not cluster.ledgers["summit-ledger-1"].machine.publisher.is_recovered
 
 
-def test_site_that_cannot_vote_does_not_preempt_the_other_two():
-    cluster = RecordingCluster(ledger_count=3)
-    results = cluster.network.add_filter(ProcessResults, destination=MAIN)
+@pytest.mark.parametrize("ledger", [SUMMIT, BASE])
+@pytest.mark.parametrize("message_type", [AcceptRequest, AcceptReply])
+def test_siblings_finish_a_ballot_without_waiting_for_failure_detection(ledger, message_type):
+    cluster = RecordingCluster(ledger_count=3, link_timeout_s=20.0)
+    cluster.scheduler.advance_clock(20.0)
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.scheduler.advance_clock(30.0)
+    messages = cluster.network.add_filter(message_type)
     cluster.submit_object()
-    cluster.scheduler.advance_clock(0.5)
-    cluster.ledgers["base-ledger-1"].destroy_host()
-    cluster.restart_ledger("base-ledger-2")
-    cluster.scheduler.advance_clock(15.0)
-    assert cluster.ledgers[BASE].disk.registers["image-0"].promised.site == "main"
-    cluster.network.release_filter(results)
-    cluster.wait_for_commit()
-    assert cluster.checker.published["image-0"].summary.processing_site == "main"
-    assert not cluster.ledgers["base-ledger-2"].machine.publisher.is_recovered
+    cluster.wait_until(lambda: messages.withheld, "the accept phase")
+    cluster.ledgers[ledger].pause_process()
+    cluster.network.release_filter(messages)
+    cluster.wait_until(lambda: cluster.checker.published, "the commit", timeout_s=1.0)
+
+
+def test_siblings_start_no_ballot_while_the_active_ledger_waits_for_slow_votes():
+    cluster = RecordingCluster(ledger_count=3)
+    replies = cluster.network.add_filter(AcceptReply)
+    cluster.scheduler.call_later(4.0, cluster.network.release_filter, replies)
+    cluster.publish_image()
+    assert {source for source, _ in cluster.list_messages(PrepareRequest)} == {BASE}
 
 
 def test_replica_that_cannot_store_batches_gives_up_the_active_role():

@@ -170,7 +170,10 @@ def seal_named_image(cluster, reference_id):
     cluster.scheduler.advance_clock(3.0)
     submission, summit = cluster.camera.create_submission(), cluster.ledgers[SUMMIT].machine
     files = [DeclaredFile(name) for name in submission.files]
-    exposure, token = Exposure(summit.state.get_wall_time()), summit.publisher.create_incarnation_token()
+    exposure, token = (
+        Exposure(summit.state.get_wall_time()),
+        summit.publisher.issue_token(cluster.scheduler.now),
+    )
     submission.declaration = Declaration(submission.key, exposure, files, reference_id, token)
     cluster.camera.submit_until_finished(submission)
     cluster.wait_until(lambda: summit.state.manifests.list_manifests(submission.key), "the manifest")

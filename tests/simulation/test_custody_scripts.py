@@ -5,12 +5,12 @@ import pytest
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.config import Settings
 from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
-from polaris_relay.model.publication_messages import Accept
+from polaris_relay.model.publication_messages import AcceptRequest
 from polaris_relay.testbed.simulation import camera
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
 from polaris_relay.testbed.simulation.cluster import BASE, SUMMIT, Scope, SimulationOptions
-from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from polaris_relay.testbed.simulation.seeded_bugs import SeededBug, inject_bug
 from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
 
@@ -141,7 +141,7 @@ def test_rollback_to_an_earlier_confirmation_of_a_share_withdraws_the_receipt(is
 def test_image_in_the_transit_cache_is_saved_when_space_returns_although_it_has_no_batch():
     cluster = RecordingCluster(Scope.SYSTEM)
     cluster.cut_links(*OCEAN_LINKS)
-    cluster.network.add_filter(Accept)
+    cluster.network.add_filter(AcceptRequest)
     relay = cluster.relays["base-relay-0"]
     relay.disk.capacity_bytes = OBJECT_BYTES
     submission = cluster.submit_object()

@@ -2,7 +2,7 @@
 
 import pytest
 
-from polaris_relay.model.publication_messages import Accept
+from polaris_relay.model.publication_messages import AcceptRequest
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
 from polaris_relay.testbed.simulation.cluster import BASE, SUMMIT, Scope
 from polaris_relay.testbed.simulation.deadline import check_deadline, is_reference_missing_at_base
@@ -16,7 +16,7 @@ def cluster():
 
 def test_image_is_late_without_a_commit(cluster):
     check_deadline(cluster, [cluster.submit_object()], ["main", "base"])
-    cluster.network.add_filter(Accept)
+    cluster.network.add_filter(AcceptRequest)
     with pytest.raises(PromiseViolationError, match="P4: no batch has the alerts"):
         check_deadline(cluster, [cluster.submit_object()], ["base"])
 

@@ -3,7 +3,7 @@
 from polaris_relay.ledger.acquisition import FRESH_RETRY_S
 from polaris_relay.model.custody_messages import FileRequest, ProcessResults, ShareQuery
 from polaris_relay.testbed.simulation.cluster import MAIN, Scope, SimulationOptions
-from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 
 
 def test_each_retry_for_a_fresh_image_asks_the_upstream_site():

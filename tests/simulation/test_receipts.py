@@ -20,7 +20,7 @@ from polaris_relay.model.custody_messages import (
 from polaris_relay.model.shares import NO_CLAIMS
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, SUMMIT, Scope, SimulationOptions
-from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 
 SETTLING_TIME_S = 5.0
 

@@ -19,7 +19,7 @@ from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, SUMMIT, Scope, SimulationOptions
-from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 
 
 def create_cluster(relay_count=1, **settings):

@@ -3,7 +3,7 @@
 from polaris_relay.ledger.verification import SCRUB_PASS_INTERVAL_S
 from polaris_relay.model.config import Settings
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, Scope, SimulationOptions
-from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 
 
 def stop_relay_during_a_pass(replacement_timeout_s):

@@ -14,7 +14,7 @@ from polaris_relay.model.ingest_messages import SubmissionUpdate, UploadReport
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES, Submission
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope, SimulationOptions
-from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
 
 RELAY = "summit-relay-0"

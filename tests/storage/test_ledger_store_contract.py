@@ -1,10 +1,12 @@
 """One contract for a ledger's catalog, register store and batch store, on disk and in the simulator."""
 
 import errno
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.model import durable
 from polaris_relay.model.errors import RetryableError, StorageFullError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
@@ -54,6 +56,11 @@ class DiskBackend:
         self._monkeypatch.setattr(Database, "commit", fail_commit)
         self._monkeypatch.setattr(batch_store, "write_atomically", fail_write)
 
+    def fail_syncs(self):
+        self._monkeypatch.setattr(
+            durable, "sync_file", mock.Mock(side_effect=OSError(errno.ENOSPC, "injected"))
+        )
+
     def free_disk(self):
         self._monkeypatch.undo()
 
@@ -75,7 +82,11 @@ class SimulatedBackend:
     def fill_disk(self):
         self._disk.is_full = True
 
+    def fail_syncs(self):
+        self._disk.fails_sync = True
+
     def free_disk(self):
+        self._disk.fails_sync = False
         self._disk.is_full = False
 
     def corrupt_batch(self, sequence):
@@ -191,7 +202,7 @@ def test_register_writes_are_visible_at_once_and_durable_only_after_a_commit(bac
 def test_failed_register_commit_keeps_writes_pending_and_cancels_deletions(backend):
     backend.registers.put_register(REGISTERS[0])
     backend.registers.commit()
-    backend.fill_disk()
+    backend.fail_syncs()
     backend.registers.delete_register("image-0")
     backend.registers.put_register(REGISTERS[1])
     with pytest.raises(RetryableError):

@@ -55,8 +55,6 @@ PERMITTED_SENDERS: dict[type[Message], Sender] = {
     ingest.UploadReport: Sender.LOCAL_RELAY,
     ingest.SubmissionUpdate: Sender.LOCAL_LEDGER,
     ingest.PipelineUpdate: Sender.LOCAL_LEDGER,
-    publication.MarkRequest: Sender.LOCAL_LEDGER,
-    publication.MarkReply: Sender.LOCAL_LEDGER | Sender.LOCAL_RELAY,
     publication.BatchAdvertisement: Sender.LEDGER | Sender.GATEWAY,
     publication.BatchRequest: Sender.LEDGER | Sender.GATEWAY,
     publication.BatchTransfer: Sender.LEDGER | Sender.GATEWAY,

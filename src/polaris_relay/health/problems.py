@@ -67,7 +67,7 @@ PROBLEM_DEFINITIONS = {
         Severity.CRITICAL, "Repair the network. Transfers resume by themselves."
     ),
     ProblemKind.LEDGER_NOT_RECOVERED: ProblemDefinition(
-        Severity.CRITICAL, "Start or replace its dead siblings, and restore contact among the sites.", 300
+        Severity.WARNING, "Restore contact among the sites, and replace no disk elsewhere until it ends.", 300
     ),
     ProblemKind.NODE_DOWN: ProblemDefinition(Severity.WARNING, "Read the node's log, and start it."),
     ProblemKind.LINK_DOWN: ProblemDefinition(

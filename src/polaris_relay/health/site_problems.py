@@ -24,12 +24,10 @@ def find_site_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[He
         message = f"Alerts are not being delivered from {site}: it hears from no gateway"
         yield create_problem(ProblemKind.ALERTS_NOT_DELIVERED, site, message)
     if not status.is_recovered and config.sites[site].role is not SiteRole.ARCHIVE:
-        message = f"A ledger of {site} has restarted and has not yet recovered its votes"
-        dead = [node.name for node in status.nodes if node.role is NodeRole.LEDGER and not node.is_up]
-        if dead:
-            message += (
-                f". It waits for {' and '.join(dead)}; if that host is gone, run `polaris hosts replace`"
-            )
+        sources = " and ".join(status.unrecovered_sites) or "the other sites"
+        message = (
+            f"A ledger of {site} has restarted and has not yet copied the votes and batches of {sources}"
+        )
         yield create_problem(ProblemKind.LEDGER_NOT_RECOVERED, site, message)
     if status.is_full:
         yield create_problem(ProblemKind.DISK_FULL, site, f"Site {site} has no space for its backlog")
@@ -117,6 +115,10 @@ def _find_image_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[
         count, deadline_s = format_count(status.overdue_count, "image"), config.cluster.deadline_s
         message = f"No batch for {count} past the {deadline_s:g} s deadline"
         yield create_problem(ProblemKind.PUBLICATION_STALLED, "images", message)
+    for reason in dict.fromkeys(status.commit_waits.values()):
+        image_ids = [image_id for image_id, other in status.commit_waits.items() if other == reason]
+        message = f"No batch for {', '.join(image_ids)}: {reason}"
+        yield create_problem(ProblemKind.PUBLICATION_STALLED, reason.partition(";")[0], message)
     if status.partial_count:
         message = f"Declared files are missing from {format_count(status.partial_count, 'partial image')}"
         yield create_problem(ProblemKind.IMAGES_PARTIAL, "images", message)

@@ -1,7 +1,7 @@
 """The sans-I/O core of a ledger: custody bookkeeping joined to batch publication.
 
-The driver works in steps. It delivers any number of events, calls `finish_step`, commits the catalog
-and the registers, and only then sends the outbox and answers clients.
+The driver works in steps. It delivers any number of events, calls `finish_step`, commits the stores
+with `commit_step`, and only then sends the outbox and answers clients.
 """
 
 import itertools
@@ -36,6 +36,7 @@ from polaris_relay.model.custody_messages import (
     ManifestRequest,
     ProcessResults,
 )
+from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.ingest_messages import UploadReport
 from polaris_relay.model.manifest import Manifest
@@ -52,6 +53,7 @@ class LedgerCore:
         self,
         config: ClusterConfig,
         node_name: str,
+        generations: GenerationTable,
         catalog: Catalog,
         registers: RegisterStore,
         batches: BatchStore,
@@ -65,7 +67,7 @@ class LedgerCore:
         site = config.nodes[node_name].site
         self.batches = batches
         self.publisher = Publisher(
-            config, node_name, incarnation, registers, batches, outbox, rng, get_wall_time
+            config, node_name, incarnation, generations, registers, batches, outbox, rng, get_wall_time
         )
         camera_clock = self.publisher.camera_clock
         self.state = SiteState(
@@ -86,7 +88,7 @@ class LedgerCore:
         self._senders = SenderFilter(config, node_name)
         self._custodian = Custodian(self.state, self._check_batch)
         self.acquirer, self.verifier = self._custodian.acquirer, self._custodian.verifier
-        self._manifest_sync = ManifestSync(self.state, self.publisher)
+        self._manifest_sync = ManifestSync(self.state)
         context, holdings, timeline = self.state.context, self.state.holdings, self.state.timeline
         self._restorer = BatchRestorer(
             context, self.state.manifests, holdings, timeline, self.publisher, batches
@@ -189,11 +191,8 @@ class LedgerCore:
 
     def _update_state(self, now: float) -> None:
         state = self.state
-        for manifest, incarnation_token in self.ingest.seal_due_objects(now) if self.ingest else ():
-            self.publisher.register_token(manifest, incarnation_token)
+        for manifest in self.ingest.seal_due_objects(now) if self.ingest else ():
             self._manifest_sync.push_manifest(manifest, now)
-        for manifest in self.publisher.take_releases():
-            self._manifest_sync.push_to_other_sites(manifest, now)
         for manifest in state.manifests.take_new_manifests():
             self._admit_manifest(manifest, now)
         for event in self.publisher.take_events():

@@ -6,10 +6,9 @@ import math
 from polaris_relay.ledger.references.knowledge import find_unmerged_references
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.custody_messages import MAX_MANIFESTS_PER_REQUEST, ManifestDelivery, ManifestRequest
-from polaris_relay.model.manifest import Manifest, Stamp
+from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.network import Envelope, Priority
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
-from polaris_relay.publication.publisher import Publisher
 from polaris_relay.transport.routing import estimate_transfer_s
 
 REQUEST_TIMEOUT_S = 1.0
@@ -20,9 +19,8 @@ _TYPICAL_REPLY_BYTES = 1_000_000
 
 
 class ManifestSync:
-    def __init__(self, state: SiteState, publisher: Publisher) -> None:
+    def __init__(self, state: SiteState) -> None:
         self._state = state
-        self._publisher = publisher
         self._requested = EMPTY_SEQUENCES
         self._request_expiry_time = 0.0
         self._timeout_count = 0
@@ -33,23 +31,17 @@ class ManifestSync:
 
     def push_manifest(self, manifest: Manifest, now: float) -> None:
         """Send a manifest that this ledger has sealed to its siblings, and to one ledger of each site."""
-        self.push_to_other_sites(manifest, now)
-        for sibling in self._state.replicas.siblings:
-            self.send_manifest(sibling, manifest, now)
-
-    def push_to_other_sites(self, manifest: Manifest, now: float) -> None:
-        for site in self._state.inventories.reachable_sites:
-            self.send_manifest(self._state.replicas.get_active_ledger(site), manifest, now)
-
-    def send_manifest(self, ledger: str, manifest: Manifest, now: float) -> None:
-        """The only way in which a manifest leaves a site, so the summit's release precedes every copy."""
-        if ledger in self._state.replicas.siblings or self._publisher.request_release(manifest, now):
-            self._send_delivery(ledger, manifest, self._publisher.get_stamp(manifest), now)
+        replicas = self._state.replicas
+        for ledger in (
+            *map(replicas.get_active_ledger, self._state.inventories.reachable_sites),
+            *replicas.siblings,
+        ):
+            self._send_manifest(ledger, manifest, now)
 
     def handle_request(self, ledger: str, request: ManifestRequest, now: float) -> None:
         for sequence in itertools.islice(reversed(request.sequences), MAX_MANIFESTS_PER_REQUEST):
             if (manifest := self._state.manifests.get_manifest(sequence)) is not None:
-                self.send_manifest(ledger, manifest, now)
+                self._send_manifest(ledger, manifest, now)
 
     def handle_delivery(self, envelope: Envelope, delivery: ManifestDelivery, now: float) -> None:
         """Store the manifest. One from another site goes on to the siblings, so it crosses a link once."""
@@ -57,10 +49,9 @@ class ManifestSync:
         if delivery.age_s is not None:
             state.timeline.record_readout(manifest.object_key, envelope.sent_time - delivery.age_s)
         state.manifests.add_manifest(manifest)
-        self._publisher.record_stamp(manifest, delivery.stamp)
         if state.config.nodes[envelope.source].site != state.site:
             for sibling in state.replicas.siblings:
-                self._send_delivery(sibling, manifest, delivery.stamp, now)
+                self._send_manifest(sibling, manifest, now)
 
     def handle_tick(self, now: float) -> None:
         outstanding = self._requested - self._state.manifests.sequences
@@ -84,11 +75,11 @@ class ManifestSync:
         self._request_expiry_time = now + REQUEST_TIMEOUT_S
         self._state.outbox.send(source, ManifestRequest(self._requested))
 
-    def _send_delivery(self, ledger: str, manifest: Manifest, stamp: Stamp | None, now: float) -> None:
+    def _send_manifest(self, ledger: str, manifest: Manifest, now: float) -> None:
         state = self._state
         age_s = state.timeline.get_monotonic_age(manifest.object_key, now)
         priority = Priority.ALERT if state.is_fresh(manifest, now) else Priority.BULK
-        state.outbox.send(ledger, ManifestDelivery(manifest, age_s, stamp), priority)
+        state.outbox.send(ledger, ManifestDelivery(manifest, age_s), priority)
 
     def _list_offers(self) -> list[tuple[str, SequenceSet]]:
         """Return each node that holds unknown manifests, with those manifests, nearest node first."""

@@ -34,11 +34,13 @@ from polaris_relay.model.errors import NotFoundError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.publication.waits import describe_partner
 from polaris_relay.storage.catalog import CatalogRow
 from polaris_relay.transport.routing import list_neighbors
 
 _MAX_SUMMED_OBJECTS = 5000
 _MAX_LISTED_LOSSES = 32
+_MAX_LISTED_WAITS = 32
 _RECENT_BATCH_COUNT = 10
 """A detector problem degrades the cluster's health until this many batches have followed it."""
 
@@ -80,6 +82,10 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
     elif not contents.is_complete:
         reason = "the manifest is not sealed yet"
     waits = (_explain_wait(core, manifest.sequence) for manifest in manifests)
+    reason = reason or next(filter(None, waits), None)
+    if commit_wait := next(filter(None, (_explain_commit_wait(core, item) for item in manifests)), None):
+        is_about_files = reason is not None and not reason.startswith("no batch yet")
+        reason = f"{reason + '; ' if reason and is_about_files else ''}no batch yet; {commit_wait}"
     return ObjectStatus(
         site=state.site,
         summary=_summarize_contents(core, key, exposure, contents, submission),
@@ -88,7 +94,7 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
         missing_files=missing_names,
         abandoned_files=abandoned_names,
         events=state.timeline.list_events(key, exposure, now),
-        waiting_reason=reason or next(filter(None, waits), None),
+        waiting_reason=reason,
         detector_problems=_list_detector_problems(core, key),
         committed_sequence=core.batches.find_sequence(key.object_id)
         if key.kind is ObjectKind.IMAGE
@@ -153,6 +159,8 @@ def get_site_status(core: LedgerCore) -> SiteStatus:
         site=state.site,
         wall_time=state.get_wall_time(),
         is_recovered=core.publisher.is_recovered,
+        unrecovered_sites=core.publisher.unrecovered_sites,
+        commit_waits=_list_commit_waits(core),
         active_ledger=state.replicas.get_active_ledger(state.site),
         unreachable_sites=[site for site in state.config.sites if site not in visible_sites],
         nodes=[
@@ -362,6 +370,22 @@ def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
         return None
     if reason := core.pins.explain_wait(sequence):
         return f"no batch yet; {reason}"
-    if not core.publisher.is_recovered:
-        return "no batch yet; this ledger has restarted and has not recovered yet"
-    return "no batch yet; waiting for processing, or for a quorum of two sites"
+    if (manifest := state.manifests.get_manifest(sequence)) is None:
+        return "no batch yet"
+    partner = describe_partner(state.config, manifest.partner)
+    return f"no batch yet; {partner}; it waits for processing, or for the votes"
+
+
+def _explain_commit_wait(core: LedgerCore, manifest: Manifest) -> str | None:
+    if manifest.sequence not in core.state.images.without_known_batch:
+        return None
+    reason = core.publisher.explain_quorum_wait(manifest.partner)
+    return reason and f"{describe_partner(core.state.config, manifest.partner)}; {reason}"
+
+
+def _list_commit_waits(core: LedgerCore) -> dict[str, str]:
+    if core.publisher.explain_quorum_wait(None) is None:  # Then every quorum can vote.
+        return {}
+    sequences = itertools.islice(reversed(core.state.images.without_known_batch), _MAX_LISTED_WAITS)
+    manifests = filter(None, map(core.state.manifests.get_manifest, sequences))
+    return {item.object_id: reason for item in manifests if (reason := _explain_commit_wait(core, item))}

@@ -245,7 +245,7 @@ class SiteStatus(msgspec.Struct):
     site: str
     wall_time: float
     is_recovered: bool
-    """Whether this voter has recovered since it started."""
+    """Whether this voter holds everything that both other voting sites held at some time since it started."""
     unreachable_sites: list[str]
     nodes: list[NodeStatus]
     links: list[LinkStatus]
@@ -288,6 +288,10 @@ class SiteStatus(msgspec.Struct):
     """Saved objects held here that no reachable site holds on two hosts."""
     second_copies_lacking_space: int = 0
     """Those of `single_host_count` that this site has no space to copy, and no other site plans to copy."""
+    unrecovered_sites: list[str] = []
+    """The sites because of which `is_recovered` is false."""
+    commit_waits: dict[str, str] = {}
+    """For the newest images whose quorum cannot vote, by ID: the partner, the cause and the remedy."""
 
 
 class VerifyRequest(msgspec.Struct):

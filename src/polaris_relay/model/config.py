@@ -46,6 +46,8 @@ class Settings(_Table, frozen=True):
     """Time after which a site fetches again everything that a dead relay held."""
     watchdog_timeout_s: PositiveFloat = 30.0
     """Time without progress in the event loop or a monitored thread after which a node exits."""
+    register_store_mb: PositiveFloat = 64.0
+    """Disk space that each ledger preallocates for its votes. On a full disk, an image takes about 0.4 MB."""
     scrub_mb_per_s: PositiveFloat = 20.0
     standby_mode: Literal["hot", "on_demand"] = "hot"
     pipeline_id: str = "builtin-1"

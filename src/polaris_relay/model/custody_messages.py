@@ -10,7 +10,7 @@ from polaris_relay.model.api import LinkStatus
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey
-from polaris_relay.model.manifest import DetectorTask, Manifest, Stamp
+from polaris_relay.model.manifest import DetectorTask, Manifest
 from polaris_relay.model.network import Message, Priority
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
@@ -308,7 +308,6 @@ class ManifestDelivery(Message, frozen=True):
     manifest: Manifest
     age_s: float | None = None
     """None when the sender has no monotonic age, as after a restart."""
-    stamp: Stamp | None = None
 
 
 class FilesLost(Message, frozen=True):

@@ -9,6 +9,7 @@ only ever added, so the processes of a host share the directory without locks.
 """
 
 import logging
+import threading
 from collections.abc import Mapping
 
 from polaris_relay.model.config import ClusterConfig
@@ -48,8 +49,11 @@ class MembershipRecords:
 
 
 class GenerationTable:
-    def __init__(self, config: ClusterConfig) -> None:
-        self.records = MembershipRecords(config)
+    """A ledger's transport and its state machine share one table, from two threads."""
+
+    def __init__(self, config: ClusterConfig, records: MembershipRecords | None = None) -> None:
+        self.records = records or MembershipRecords(config)
+        self._lock = threading.Lock()
         self._config = config
         self._generations = {
             name: max([node.generation, *map(int, filter(str.isdecimal, self.records.list_facts(name)))])
@@ -68,7 +72,8 @@ class GenerationTable:
         """Record that `node_name` has reached `generation`, and return whether that is its newest."""
         if node_name in self._generations and generation > self._generations[node_name]:
             logger.info("node replaced: name=%s generation=%d", node_name, generation)
-            self._generations[node_name] = generation
+            with self._lock:
+                self._generations[node_name] = max(generation, self._generations[node_name])
             self.records.store_fact(node_name, str(generation))
         return generation >= self.get_generation(node_name)
 

@@ -164,7 +164,3 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
         key = self.object_key if self.parent_image_id else None
         tasks = (create_task(entry, self.pipeline_id, self.exposure, key) for entry in self.batch_entries)
         return [task for task in tasks if task is not None]
-
-
-Stamp = dict[str, bytes]
-"""Names the ledger processes that may vote on an image without recovering. See `publication.stamps`."""

@@ -14,4 +14,4 @@ class AdmissionReply(Message, frozen=True):
     generations: dict[str, int]
     """The generations at the requester's site that the sender enforces durably."""
     is_admitted: bool
-    """Whether the sender itself has been admitted."""
+    """Whether the sender itself has been admitted. Only release 0.4 reads it."""

@@ -7,11 +7,13 @@ import msgspec
 from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.camera_clock import ClockSample
-from polaris_relay.model.manifest import Stamp
 from polaris_relay.model.network import Message, Priority
+from polaris_relay.model.partner import Partner
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 
 MAX_BATCHES_PER_REQUEST = 32
+COMMIT_PROTOCOL_VERSION = 2
+"""Version 1 is that of releases 0.3 and 0.4. Neither version decodes the other's votes."""
 
 
 class BatchHeader(msgspec.Struct, frozen=True, array_like=True):
@@ -33,7 +35,8 @@ class BatchHeader(msgspec.Struct, frozen=True, array_like=True):
 class Ballot(msgspec.Struct, frozen=True, order=True, array_like=True):
     round: Annotated[int, msgspec.Meta(ge=0, lt=2**62)]
     site: str
-    incarnation: bytes
+    owner: bytes
+    """Starts with the proposer's incarnation."""
 
 
 NO_BALLOT = Ballot(0, "", b"")
@@ -51,11 +54,9 @@ class Register(msgspec.Struct, frozen=True, array_like=True):
     promised: Ballot = NO_BALLOT
     accepted: Proposal | None = None
     value: CommittedBatch | None = None
-    """The bytes of `accepted`. Omitted in a RecoveryReply."""
+    """The bytes of `accepted`. Omitted in a CatchUpReply."""
     decision: BatchHeader | None = None
-    """The committed value, learned in recovery from a voter whose copy of it was quarantined."""
-    stamp: Stamp | None = None
-    """Everything that this voter has learned of the image's stamp. Release 0.3 did not store it."""
+    """The committed value, learned in a catch-up from a voter whose copy of it was quarantined."""
 
     @property
     def accepted_ballot(self) -> Ballot:
@@ -67,17 +68,18 @@ class VoterHeartbeat(Message, frozen=True):
 
     incarnation: bytes
     is_active: bool = False
-    """The sender is the active replica of its site. A ledger of release 0.3 never says so."""
+    """The sender is the active replica of its site."""
     live_siblings: dict[str, bytes] = msgspec.field(default_factory=dict)
     """The incarnation of each sibling that the sender hears."""
     site_size: int = 1
     is_recovered: bool = False
     is_writable: bool = True
-    """False while the sender cannot store batches."""
+    """False while the sender cannot store batches or manifests."""
+    protocol_version: int = 1
 
 
 class ContactProbe(Message, frozen=True):
-    """Asks a ledger of another site for a ContactReply, which shows that a route works at this moment."""
+    """From a summit ledger, periodically, to find out which site can be the partner of new images."""
 
     probe_time: float
     """On the sender's monotonic clock."""
@@ -85,93 +87,92 @@ class ContactProbe(Message, frozen=True):
 
 class ContactReply(Message, frozen=True):
     probe_time: float
+    can_vote: bool = False
+    """Whether the sender has caught up with the summit."""
+    site_size: int = 1
 
 
-class MarkRequest(Message, frozen=True):
-    """From a summit ledger that is about to release an image's manifest, to its siblings or its relays."""
+class Origin(msgspec.Struct, frozen=True, array_like=True):
+    """The process that created a request or a reply of a vote or a catch-up."""
 
-    image_id: str | None
-    """None asks only for the witness's incarnation."""
-    requester: bytes
-    """The sender's incarnation."""
-    stamp: Stamp | None = None
-
-
-class MarkReply(Message, frozen=True):
-    image_id: str | None
-    requester: bytes
-    witness: bytes
-    """The sender's incarnation."""
-    is_first: bool
-    """No other process than `requester` has had the image marked at this witness."""
+    ledger: str
+    incarnation: bytes
+    generation: int
+    site_size: int
+    """The number of ledgers at its site."""
+    generations: dict[str, int]
+    """The generation of each voter that it knows to have been replaced."""
 
 
-class StampRequest(Message, frozen=True):
-    image_id: str
-
-
-class StampNotice(Message, frozen=True):
-    image_id: str
-    stamp: Stamp
-
-
-class Prepare(Message, frozen=True):
+class PrepareRequest(Message, frozen=True):
+    origin: Origin
+    number: int
+    """Unique for the origin's incarnation. A reply echoes both, as `number` and `requester`."""
+    partner: Partner | None
+    """Determines the sites of the ballot's quorum."""
     image_id: str
     ballot: Ballot
-    stamp: Stamp | None
 
 
-class Promise(Message, frozen=True):
-    image_id: str
-    ballot: Ballot
-    accepted: Proposal | None
-    holder: str | None = None
-    """The sibling that has the bytes of `accepted`, if the sender does not."""
+class AcceptRequest(Message, frozen=True):
+    """A ledger that gets the bytes from another site forwards the request to its siblings."""
 
-
-class Accept(Message, frozen=True):
-    """Contains no age, so that a retransmission is byte-identical and the transport can deduplicate it."""
-
+    origin: Origin
+    number: int
+    partner: Partner | None
     proposal: Proposal
-    stamp: Stamp | None
-    value: CommittedBatch | None
-    """None in a poll, which repeats the request without the bytes."""
+    batch: CommittedBatch | None
+    """None in a repeat."""
 
     @property
     def image_id(self) -> str:
         return self.proposal.header.image_id
 
 
-class AcceptReply(Message, frozen=True):
+class PrepareReply(Message, frozen=True):
+    origin: Origin
+    number: int
+    requester: bytes
     image_id: str
-    ballot: Ballot
+    accepted: Proposal | None
+
+
+class AcceptReply(Message, frozen=True):
+    origin: Origin
+    number: int
+    requester: bytes
+    image_id: str
     is_accepted: bool
     """False when the voter would accept, but has not received the bytes."""
 
 
-class Reject(Message, frozen=True):
+class VoteRejection(Message, frozen=True):
+    origin: Origin
+    number: int
+    requester: bytes
     image_id: str
     promised: Ballot
 
 
-VoteRequest = Prepare | Accept
-Vote = Promise | AcceptReply | Reject
-"""Between sites, a request goes to a coordinator, and the reply is the vote of the coordinator's site."""
+VoteRequest = PrepareRequest | AcceptRequest
+VoteReply = PrepareReply | AcceptReply | VoteRejection
 
 
-class SiblingVoteRequest(Message, frozen=True):
-    """From a coordinator that has voted for `request` itself."""
+class Candidate(Message, frozen=True):
+    """The result of the processing site that does not propose the image, for the site that does."""
 
-    request: VoteRequest
-    proposer: str
-    coordinator: bytes
-    """The sender's incarnation."""
+    batch: CommittedBatch
+    age_s: float | None
 
 
-class SiblingVoteReply(Message, frozen=True):
-    vote: Vote
-    proposer: str
-    coordinator: bytes
+class CandidateQuery(Message, frozen=True):
+    """Follows a Candidate until the commit. The answer is a CommitNotice, a CandidateRequest or nothing."""
+
+    image_id: str
+
+
+class CandidateRequest(Message, frozen=True):
+    image_id: str
 
 
 class RegisterRequest(Message, frozen=True):
@@ -185,22 +186,24 @@ class RegisterReply(Message, frozen=True):
     register: Register
 
 
-class RecoveryRequest(Message, frozen=True):
-    incarnation: bytes
+class CatchUpRequest(Message, frozen=True):
+    origin: Origin
+    number: int
+    site: str
+    """The site that the origin catches up with. A replacement also sends the request to its siblings."""
 
 
-class RecoveryReply(Message, frozen=True):
+class CatchUpReply(Message, frozen=True):
     """A snapshot of a voter's whole state, without batch bytes."""
 
-    incarnation: bytes
-    """The requester's."""
+    origin: Origin
+    number: int
+    requester: bytes
+    site: str
     registers: list[Register]
-    committed: SequenceSet
-    is_recovered: bool = False
-    site_size: int = 1
-    """The number of ledgers at the sender's site."""
-    generations: dict[str, int] = msgspec.field(default_factory=dict)
-    """The generation of each ledger that the sender knows to have been replaced at its site."""
+    batches: SequenceSet
+    is_joining: bool = False
+    """The sender is a sibling that has not joined `site` either, and the snapshot is empty."""
 
 
 class CommitNotice(Message, frozen=True):

@@ -6,8 +6,6 @@ import logging
 import time
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from polaris_relay.custody.senders import filter_senders
 from polaris_relay.gateway.revocations import RevocationSet
 from polaris_relay.health.site_problems import find_batch_problems, find_site_problems
@@ -18,7 +16,6 @@ from polaris_relay.model.custody_messages import RelayTelemetry
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.membership_messages import AdmissionReply, AdmissionRequest
 from polaris_relay.model.network import Envelope, NetworkView, Outgoing
-from polaris_relay.model.publication_messages import RecoveryReply
 from polaris_relay.node.admission import Admission
 from polaris_relay.node.http_server import create_application, refuse_revoked_readers, serve_application
 from polaris_relay.node.ledger_api import LedgerApi
@@ -36,9 +33,9 @@ logger = logging.getLogger(__name__)
 
 class Ledger:
     def __init__(self, config: ClusterConfig, node_name: str, stores: LedgerStores) -> None:
-        self.driver = LedgerDriver(config, node_name, stores, self._send_messages)
         on_message = filter_senders(config, node_name, self._handle_message)
         self.mesh = Mesh(config, node_name, on_message=on_message, on_view=self._handle_view)
+        self.driver = LedgerDriver(config, node_name, self.mesh.generations, stores, self._send_messages)
         self._site = config.nodes[node_name].site
         self._admission = Admission(config, node_name, self.mesh.generations, self.mesh.send)
         self.revocations = RevocationSet(config, node_name, self.mesh.send)
@@ -87,13 +84,8 @@ class Ledger:
 
     def _send_messages(self, messages: list[Outgoing]) -> None:
         for outgoing in messages:
-            if not self._is_peer_permitted(outgoing.destination):
-                continue
-            message = outgoing.message
-            if isinstance(message, RecoveryReply):
-                # Read after the snapshot, so it names every replacement that the snapshot has voted with.
-                message = replace(message, generations=self.mesh.generations.get_site_generations(self._site))
-            self.mesh.send(outgoing.destination, message, outgoing.priority)
+            if self._is_peer_permitted(outgoing.destination):
+                self.mesh.send(outgoing.destination, outgoing.message, outgoing.priority)
 
     def _handle_message(self, envelope: Envelope) -> None:
         if isinstance(envelope.message, AdmissionRequest | AdmissionReply):
@@ -127,7 +119,7 @@ def _merge_links(ends: list[LinkStatus]) -> LinkStatus:
 
 async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     directory = Path(config.nodes[node_name].data_directory)
-    stores = await open_ledger_stores(directory)
+    stores = await open_ledger_stores(directory, round(config.cluster.register_store_mb * 1e6))
     ledger = Ledger(config, node_name, stores)
     app = create_application()
     refuse_revoked_readers(app, ledger.revocations)

@@ -70,9 +70,7 @@ class LedgerApi:
         ]
 
     async def _get_incarnation(self, request: web.Request) -> web.Response:
-        incarnation = await self._driver.call_core(
-            lambda core, now: core.publisher.issue_incarnation_token(now)
-        )
+        incarnation = await self._driver.call_core(lambda core, now: core.publisher.issue_token(now))
         return create_json_response(SummitIdentity(incarnation, time.monotonic()))
 
     async def _declare_object(self, request: web.Request) -> web.Response:

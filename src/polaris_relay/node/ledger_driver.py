@@ -13,8 +13,10 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.step import commit_step
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import InvariantError, PolarisError, RetryableError
+from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.network import Outbox, Outgoing
 from polaris_relay.node.metrics import record_commit_latency
 from polaris_relay.node.watchdog import monitor_progress
@@ -29,7 +31,7 @@ logger = logging.getLogger(__name__)
 TICK_INTERVAL_S = 0.05
 MAX_EVENTS_PER_STEP = 512
 RESERVE_BYTES = 64 * 1024**2
-"""Room for the votes and batches of about 80 images after something else fills the disk."""
+"""Room for the manifests and batches of about 150 images after something else fills the disk."""
 
 T = TypeVar("T")
 Event = Callable[[LedgerCore, float], object]
@@ -42,13 +44,13 @@ class LedgerStores(NamedTuple):
     batches: FileBatchStore
 
 
-async def open_ledger_stores(directory: Path) -> LedgerStores:
+async def open_ledger_stores(directory: Path, register_bytes: int = 0) -> LedgerStores:
     reserve = SpaceReserve(directory, RESERVE_BYTES)
     reserve.maintain()
     return LedgerStores(
         reserve,
         await open_when_writable(partial(SqliteCatalog, directory)),
-        await open_when_writable(partial(FileRegisterStore, directory)),
+        await open_when_writable(partial(FileRegisterStore, directory, register_bytes)),
         await open_when_writable(partial(FileBatchStore, directory)),
     )
 
@@ -60,6 +62,7 @@ class LedgerDriver:
         self,
         config: ClusterConfig,
         node_name: str,
+        generations: GenerationTable,
         opened: LedgerStores,
         send: Callable[[list[Outgoing]], None],
     ) -> None:
@@ -67,7 +70,7 @@ class LedgerDriver:
         self._send = send
         self._reserve, self._catalog, self._registers, self._batches = opened
         self._outbox = Outbox()
-        stores = (self._catalog, self._registers, self._batches)
+        stores = (generations, self._catalog, self._registers, self._batches)
         self._core = LedgerCore(
             config, node_name, *stores, self._outbox, random.SystemRandom(), time.time, time.monotonic()
         )
@@ -87,6 +90,7 @@ class LedgerDriver:
         self._is_stopping = True
         await asyncio.to_thread(self._thread.join)
         self._catalog.close()
+        self._registers.close()
         self._batches.close()
 
     def post_event(self, event: Event) -> None:
@@ -153,16 +157,11 @@ class LedgerDriver:
         return events
 
     def _commit_step(self) -> None:
-        messages = self._outbox.take_messages()
-        try:
-            self._registers.commit()
-            self._catalog.commit()
-            self._commit_error = None
-        except RetryableError as error:
-            if self._commit_error is None:
-                logger.error("the ledger sends nothing until its disk accepts writes again: %s", error)
-            self._commit_error = error
-        if messages and self._commit_error is None:
+        messages, error = commit_step(self._core.publisher, self._registers, self._catalog, self._outbox)
+        if error and self._commit_error is None:
+            logger.error("the ledger withholds messages until its disk accepts writes again: %s", error)
+        self._commit_error = error
+        if messages:
             self._loop.call_soon_threadsafe(self._send, messages)
         # No message waits for this sync: a committed batch is already durable at two voters.
         self._batches.commit()

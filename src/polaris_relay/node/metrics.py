@@ -117,7 +117,11 @@ def _collect_site(site: SiteStatus) -> Iterator[Metric]:
             ("overdue_images", "Images past the deadline without a batch.", site.overdue_count),
             ("partial_images", "Images with missing files.", site.partial_count),
             ("unreachable_sites", "Sites that this site has no contact with.", len(site.unreachable_sites)),
-            ("ledger_recovered", "1 once this ledger has merged the other voters' state.", site.is_recovered),
+            (
+                "ledger_recovered",
+                "1 once this ledger holds the other sites' votes and batches.",
+                site.is_recovered,
+            ),
             ("publishing", "1 if this site processed the newest batch.", site.publishing_site == site.site),
         ]
     )

@@ -9,6 +9,7 @@ from functools import lru_cache
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.network import NetworkView, Priority
+from polaris_relay.model.partner import Partner
 from polaris_relay.model.scheduling import is_within_deadline
 from polaris_relay.transport.routing import estimate_transfer_s
 
@@ -20,15 +21,31 @@ _REPLY_MARGIN_S = 0.25
 """Allowance for a peer's fsync and scheduling delay."""
 _TRANSFER_MARGIN_S = 1.0
 """Allowance for TCP loss recovery on a large message."""
+_MAX_BACKOFF_S = 16.0
+_MAX_DOUBLINGS = 10
 
 
 def list_voting_sites(config: ClusterConfig) -> list[str]:
-    """Return the voting sites in the order that proposers prefer: standby, source, primary."""
     return [config.get_site(role) for role in (SiteRole.STANDBY, SiteRole.SOURCE, SiteRole.PRIMARY)]
 
 
 def list_voters(config: ClusterConfig) -> list[str]:
     return [ledger for site in list_voting_sites(config) for ledger in config.list_ledgers(site)]
+
+
+def get_proposing_site(config: ClusterConfig, partner: Partner | None) -> str:
+    return config.get_site(SiteRole(partner or Partner.STANDBY))
+
+
+def list_quorum_sites(config: ClusterConfig, partner: Partner | None) -> list[str]:
+    """Return the sites of which a majority must vote in a ballot with `partner`."""
+    if partner is None:
+        return list_voting_sites(config)
+    return [config.get_site(SiteRole.SOURCE), get_proposing_site(config, partner)]
+
+
+def double_timeout(timeout_s: float, doubling_count: int) -> float:
+    return max(timeout_s, min(timeout_s * (1 << min(doubling_count, _MAX_DOUBLINGS)), _MAX_BACKOFF_S))
 
 
 def estimate_size_bytes(batch: CommittedBatch) -> int:

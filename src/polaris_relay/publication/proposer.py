@@ -1,82 +1,61 @@
 """The proposer of single-decree Paxos for one image. See docs/commit.md.
 
 Invariants:
-- A ballot is (round, site, incarnation), above the proposer's own promise, and every ballot runs prepare.
-- In each phase the proposer completes its own site's vote before it asks a coordinator at another site.
-- The other site is the summit unless the image's stamp permits any quorum.
-- A ballot stops as soon as its proposer has promised a higher one.
+- Every ballot runs prepare, and no process uses a ballot twice.
+- A phase ends when a majority of each site of the ballot has confirmed its vote.
 - Only the process that owns the ballot declares the commit.
 
-The batch bytes go to one coordinator. The proposer then polls without them, and silence moves the ballot to
-another coordinator. The bytes go to the same site again only if their recipient has failed or lacks them.
+Every ledger of the proposing site has a Proposer. The active one starts at once. Its siblings start in turn
+if they see no progress, so no ballot waits for the detection of a failure.
+
+The batch bytes go to one ledger of each other site, which passes them to its siblings. They go to the same
+site again only if a ledger lacks them, and their recipient is silent or the transfer has timed out.
 """
 
 import dataclasses
-import enum
 import math
-import random
-from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
 
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.config import ClusterConfig, SiteRole
-from polaris_relay.model.network import Outbox, Priority
+from polaris_relay.model.network import Priority
+from polaris_relay.model.partner import Partner
 from polaris_relay.model.publication_messages import (
     NO_BALLOT,
-    Accept,
     AcceptReply,
+    AcceptRequest,
     Ballot,
     BatchHeader,
-    Prepare,
-    Promise,
+    PrepareReply,
+    PrepareRequest,
     Proposal,
     Register,
     RegisterRequest,
-    Reject,
-    Vote,
-    VoteRequest,
+    VoteRejection,
+    VoteReply,
 )
-from polaris_relay.publication.acceptor import Acceptor
-from polaris_relay.publication.coordinator import Coordinator
-from polaris_relay.publication.peers import TYPICAL_BATCH_BYTES, estimate_size_bytes, list_voting_sites
-from polaris_relay.publication.replicas import ReplicaMonitor
-from polaris_relay.publication.stamps import requires_summit_vote
+from polaris_relay.publication.context import VoterContext
+from polaris_relay.publication.peers import (
+    TYPICAL_BATCH_BYTES,
+    double_timeout,
+    estimate_size_bytes,
+    list_quorum_sites,
+)
+from polaris_relay.publication.poll import Poll, RetryTimer
 
-_STANDBY_BACKOFF_S = 0.02
-_PRIMARY_BACKOFF_S = 1.0
-"""The standby competes only when the primary is slow, so the primary yields for several ocean round trips."""
-_MAX_BACKOFF_S = 16.0
-_MAX_DOUBLINGS = 10
-_MAX_UNANSWERED_COUNT = 3
-_PREFERRED_COORDINATOR_COUNT = 2
-"""Two silent replicas suggest that their site cannot vote, so the other site comes before the third."""
-
-
-class ProposerContext(NamedTuple):
-    """What the proposers of one ledger share."""
-
-    config: ClusterConfig
-    replicas: ReplicaMonitor
-    acceptor: Acceptor
-    coordinator: Coordinator
-    outbox: Outbox
-    rng: random.Random
+_TAKEOVER_MARGIN_S = 0.1
+"""A proposer that is waiting for votes repeats its request this long before its next sibling would start."""
+_MAX_DEFERRAL_S = 8.0
+"""The longest wait for another proposer that keeps sending requests, because it may not hear the replies."""
 
 
-class Phase(enum.IntEnum):
-    """The states of a ballot, in their order. The comment of each names what it waits for."""
+class Value(NamedTuple):
+    header: BatchHeader
+    batch: CommittedBatch
 
-    OWN_PREPARE = enum.auto()
-    """The promise of the proposer's site."""
-    REMOTE_PREPARE = enum.auto()
-    """The promise of another site."""
-    PREPARED = enum.auto()
-    """The bytes of the highest proposal that was reported, or this site's result if there was none."""
-    OWN_ACCEPT = enum.auto()
-    """The acceptance of the proposer's site."""
-    REMOTE_ACCEPT = enum.auto()
-    """The acceptance of another site."""
+    @classmethod
+    def from_batch(cls, batch: CommittedBatch) -> "Value":
+        return cls(BatchHeader.from_batch(batch), batch)
 
 
 class _Transfer(NamedTuple):
@@ -88,212 +67,187 @@ class _Transfer(NamedTuple):
 @dataclasses.dataclass
 class _Attempt:
     ballot: Ballot
-    phase: Phase = Phase.OWN_PREPARE
-    request_count: int = 0
-    """The requests that were sent in this phase."""
-    request_time: float = -math.inf
+    poll: Poll
+    timer: RetryTimer = dataclasses.field(default_factory=RetryTimer)
+    is_prepared: bool = False
     reported_ballot: Ballot = NO_BALLOT
     """The highest accepted ballot in the promises. The value must come from this ballot or a higher one."""
     holder: str = ""
-    """The replica that has the bytes of `reported_ballot`."""
-    coordinator: str = ""
-    """The last recipient at another site."""
-    is_reply_due: bool = False
-    is_value_missing: bool = False
-    """Whether `coordinator` has answered that it lacks the bytes."""
+    """The ledger that has the bytes of `reported_ballot`."""
+    fetch_deadline: float | None = None
+    value: Value | None = None
+    """Set in the accept phase."""
     transfers: dict[str, _Transfer] = dataclasses.field(default_factory=dict)
-    """The last transfer of the bytes to each other site."""
-
-    def enter_phase(self, phase: Phase) -> None:
-        self.phase, self.request_count, self.request_time, self.is_reply_due = phase, 0, -math.inf, False
-
-
-def _double_timeout(timeout_s: float, doubling_count: int) -> float:
-    return max(timeout_s, min(timeout_s * (1 << min(doubling_count, _MAX_DOUBLINGS)), _MAX_BACKOFF_S))
+    """The last transfer of the bytes to each site."""
+    replies: dict[str, bool] = dataclasses.field(default_factory=dict)
+    """For each ledger that has answered an accept since the last timeout, whether it has the bytes."""
 
 
 class Proposer:
-    def __init__(self, context: ProposerContext, image_id: str) -> None:
-        self._config, self._replicas, self._acceptor, self._coordinator, self._outbox, self._rng = context
+    def __init__(self, context: VoterContext, image_id: str, partner: Partner | None) -> None:
+        self.partner = partner
+        self.candidate: Value | None = None
+        """The result of the other processing site."""
+        self.create_batch: Callable[[], CommittedBatch] | None = None
+        """Set while this site may propose its own result."""
+        self.other_request_time = -math.inf
+        """When another proposer last asked this ledger for a vote on the image."""
+        self._config, self._replicas, self._membership, self._acceptor, self._outbox, self._rng = context
         self._image_id = image_id
+        self._sites = list_quorum_sites(self._config, partner)
         self._attempt: _Attempt | None = None
-        self._highest_round = self._preemption_count = self._transfer_count = 0
-        self._silence_counts: Counter[str] = Counter()
-        self._retry_time = -math.inf
+        self._highest_round = self._ballot_count = self._preemption_count = self._transfer_count = 0
+        self._value_time: float | None = None
+        self._preemption_time = self._retry_time = -math.inf
 
-    @property
-    def is_accepting(self) -> bool:
-        return self._attempt is not None and self._attempt.phase >= Phase.OWN_ACCEPT
+    def reset_backoff(self) -> None:
+        if self._attempt:
+            self._attempt.timer.reset_backoff()
 
-    @property
-    def is_unanswered(self) -> bool:
-        """Whether a site has left several requests unanswered, as ineligible replicas do."""
-        attempt = self._attempt
-        return attempt is not None and attempt.request_count > _MAX_UNANSWERED_COUNT
-
-    def advance_ballot(
-        self, create_value: Callable[[], CommittedBatch] | None, priority: Priority, now: float
-    ) -> None:
-        """Take every step that is due. `create_value` is None until this site has its own result."""
+    def advance_ballot(self, priority: Priority, now: float) -> None:
+        """Take every step that is due. A late image sends nothing while a site of its quorum seems down."""
+        if priority is Priority.BULK and not all(map(self._replicas.has_majority, self._sites)):
+            return
         register = self._acceptor.get_register(self._image_id)
-        if register.decision or not self._acceptor.may_vote(self._image_id):
+        if register.decision:
             return
         if self._attempt and register.promised > self._attempt.ballot:
             self._abandon_ballot(now)
-        if not self._attempt and now >= self._retry_time and self._list_coordinators():
-            # Without a value, a ballot is started only if it cannot preempt the other site's.
-            is_harmless = register.promised.site in (NO_BALLOT.site, self._replicas.site)
-            if create_value or register.value or is_harmless:
-                self._attempt = _Attempt(self._create_ballot(register))
-        previous_phase = None
-        while (attempt := self._attempt) and attempt.phase != previous_phase:
-            previous_phase = attempt.phase
-            self._advance_phase(attempt, create_value, priority, now)
+        if self._attempt is None and self._is_ballot_due(register, now):
+            self._attempt = _Attempt(self._create_ballot(register), self._create_poll())
+        if (attempt := self._attempt) is None:
+            return
+        if attempt.is_prepared and attempt.value is None:
+            self._choose_value(attempt, register, priority, now)
+            if attempt.value is None:
+                return
+        has_timed_out = attempt.timer.is_due(self._get_reply_timeout_s(), now)
+        if has_timed_out or attempt.poll.needs_repeat():
+            self._send_requests(attempt, priority, now, has_timed_out=has_timed_out)
 
-    def handle_vote(self, source: str, vote: Vote, now: float) -> BatchHeader | None:
-        """Count the vote of the site that `source` coordinated. Returns the committed header, if any."""
+    def handle_reply(self, reply: VoteReply, now: float) -> Value | None:
+        """Count `reply`, and return the value if it is now committed."""
         attempt = self._attempt
-        if isinstance(vote, Reject):
-            self._highest_round = max(self._highest_round, vote.promised.round)
-            if attempt and vote.promised > attempt.ballot:
+        if isinstance(reply, VoteRejection):
+            self._highest_round = max(self._highest_round, reply.promised.round)
+            if attempt and reply.promised > attempt.ballot:
                 self._abandon_ballot(now)
             return None
-        if attempt is None or attempt.ballot != vote.ballot:
+        if attempt is None or not attempt.poll.has_sent(reply.number):
             return None
-        is_own_site = source == self._replicas.node_name
-        if not is_own_site and self._config.nodes[source].site not in self._list_partner_sites():
+        if isinstance(reply, PrepareReply):
+            self._count_promise(attempt, reply)
             return None
-        self._silence_counts.pop(source, None)
-        if isinstance(vote, Promise):
-            if attempt.phase is (Phase.OWN_PREPARE if is_own_site else Phase.REMOTE_PREPARE):
-                self._count_promise(attempt, source, vote)
-        elif attempt.phase is (Phase.OWN_ACCEPT if is_own_site else Phase.REMOTE_ACCEPT):
-            return self._count_accept_reply(attempt, source, vote)
-        return None
+        return attempt.value if self._count_acceptance(attempt, reply) else None
 
-    def _count_promise(self, attempt: _Attempt, source: str, promise: Promise) -> None:
-        if promise.accepted and promise.accepted.ballot > attempt.reported_ballot:
-            attempt.reported_ballot, attempt.holder = promise.accepted.ballot, promise.holder or source
-            self._acceptor.merge_register(Register(self._image_id, promise.ballot, promise.accepted))
-        attempt.coordinator = source
-        attempt.enter_phase(Phase(attempt.phase + 1))
+    def _count_promise(self, attempt: _Attempt, reply: PrepareReply) -> None:
+        if reply.accepted and reply.accepted.ballot > attempt.reported_ballot:
+            attempt.reported_ballot, attempt.holder = reply.accepted.ballot, reply.origin.ledger
+            self._acceptor.merge_register(Register(self._image_id, attempt.ballot, reply.accepted))
+        attempt.poll.record_reply(reply.origin, reply.number)
+        if attempt.poll.find_confirmed_quorum():
+            attempt.is_prepared, attempt.poll, attempt.timer = True, self._create_poll(), RetryTimer()
 
-    def _count_accept_reply(self, attempt: _Attempt, source: str, reply: AcceptReply) -> BatchHeader | None:
-        register = self._acceptor.get_register(self._image_id)
-        if not reply.is_accepted:
-            if source == attempt.coordinator:
-                attempt.is_reply_due, attempt.is_value_missing = False, True
-        elif attempt.phase is Phase.OWN_ACCEPT:
-            attempt.enter_phase(Phase.REMOTE_ACCEPT)
-        elif register.accepted and register.accepted.ballot == register.promised == reply.ballot:
-            return register.accepted.header
-        return None
+    def _count_acceptance(self, attempt: _Attempt, reply: AcceptReply) -> bool:
+        ledger = reply.origin.ledger
+        attempt.replies[ledger] = attempt.replies.get(ledger, False) or reply.is_accepted
+        if reply.is_accepted:
+            attempt.poll.record_reply(reply.origin, reply.number)
+        return attempt.poll.find_confirmed_quorum() is not None
+
+    def _create_poll(self) -> Poll:
+        membership, sites = self._membership, self._sites
+        return Poll(membership, lambda origins: all(membership.has_majority(origins, site) for site in sites))
 
     def _create_ballot(self, register: Register) -> Ballot:
-        next_round = max(register.promised.round, self._highest_round) + 1
-        return Ballot(next_round, self._replicas.site, self._replicas.incarnation)
+        """The request number keeps the ballot unique even if the image gets a second Proposer."""
+        self._ballot_count += 1
+        self._highest_round = max(register.promised.round, self._highest_round) + 1
+        owner = self._replicas.incarnation + next(self._membership.request_numbers).to_bytes(8)
+        return Ballot(self._highest_round, self._replicas.site, owner)
+
+    def _get_reply_timeout_s(self) -> float:
+        ledgers = map(self._replicas.get_active_ledger, self._sites)
+        return max(map(self._replicas.peers.get_reply_timeout_s, ledgers))
+
+    def _is_ballot_due(self, register: Register, now: float) -> bool:
+        """Without a value, only the active ledger prepares, and only once."""
+        replicas = self._replicas
+        if not (register.value or self.candidate or self.create_batch):
+            return replicas.is_active and not self._ballot_count
+        self._value_time = now if self._value_time is None else self._value_time
+        wait_time, start_time = self._preemption_time, self._retry_time
+        if rank := replicas.list_live_ledgers(replicas.site).index(replicas.node_name):
+            delay_s = rank * (self._get_reply_timeout_s() + _TAKEOVER_MARGIN_S)
+            wait_time, start_time = (
+                max(wait_time, self._value_time),
+                max(start_time, self._value_time + delay_s),
+            )
+        # Another proposer's retry interval grows, so the tolerated silence grows with the time it has run.
+        if self.other_request_time > wait_time:
+            start_time += min(2 * (self.other_request_time - wait_time), _MAX_DEFERRAL_S)
+        return now >= start_time
 
     def _abandon_ballot(self, now: float) -> None:
-        is_primary = self._config.sites[self._replicas.site].role is SiteRole.PRIMARY
-        backoff_s = _PRIMARY_BACKOFF_S if is_primary else _STANDBY_BACKOFF_S
-        backoff_s = _double_timeout(backoff_s, self._preemption_count)
-        self._retry_time = now + backoff_s * self._rng.uniform(0.5, 1.5)
+        backoff_s = double_timeout(self._get_reply_timeout_s(), self._preemption_count)
+        self._preemption_time, self._retry_time = now, now + backoff_s * self._rng.uniform(1.0, 1.5)
         self._preemption_count += 1
         self._attempt = None
 
-    def _advance_phase(
-        self,
-        attempt: _Attempt,
-        create_value: Callable[[], CommittedBatch] | None,
-        priority: Priority,
-        now: float,
+    def _choose_value(self, attempt: _Attempt, register: Register, priority: Priority, now: float) -> None:
+        """Reported bytes are requested once. If they do not come, a new ballot finds their current holder."""
+        if register.accepted_ballot < attempt.reported_ballot:
+            if attempt.fetch_deadline is None:
+                attempt.fetch_deadline = self._schedule_transfer(attempt.holder, TYPICAL_BATCH_BYTES, now)
+                self._outbox.send(attempt.holder, RegisterRequest(self._image_id, priority))
+            elif now >= attempt.fetch_deadline:
+                self._attempt, self._ballot_count = None, 0
+                self._transfer_count += 1
+        elif register.accepted and register.value:
+            attempt.value = Value(register.accepted.header, register.value)
+        elif self.candidate:
+            attempt.value = self.candidate
+        elif self.create_batch:
+            attempt.value = Value.from_batch(self.create_batch())
+
+    def _send_requests(
+        self, attempt: _Attempt, priority: Priority, now: float, *, has_timed_out: bool
     ) -> None:
-        register = self._acceptor.get_register(self._image_id)
-        prepare = Prepare(self._image_id, attempt.ballot, register.stamp)
-        if attempt.phase is Phase.PREPARED:
-            if register.accepted_ballot < attempt.reported_ballot:
-                self._fetch_value(attempt, priority, now)
-            elif value := register.value or (create_value() if create_value else None):
-                attempt.enter_phase(Phase.OWN_ACCEPT)
-                proposal = Proposal(attempt.ballot, BatchHeader.from_batch(value))
-                self._ask_own_site(attempt, Accept(proposal, register.stamp, value), now)
-        elif attempt.phase is Phase.OWN_PREPARE:
-            if now >= attempt.request_time:
-                self._ask_own_site(attempt, prepare, now)
-        elif attempt.phase is Phase.REMOTE_PREPARE:
-            if self._choose_coordinator(attempt, now):
-                self._outbox.send(attempt.coordinator, prepare)
-        elif register.accepted is None or register.accepted.ballot != attempt.ballot:
-            self._abandon_ballot(now)
-        elif attempt.phase is Phase.OWN_ACCEPT:
-            if now >= attempt.request_time:
-                self._ask_own_site(attempt, Accept(register.accepted, register.stamp, None), now)
-        elif self._choose_coordinator(attempt, now):
-            self._send_accept(
-                attempt, Accept(register.accepted, register.stamp, register.value), priority, now
-            )
+        attempt.timer.record_request(now)
+        fields = self._membership.create_origin(), attempt.poll.start_request(), self.partner
+        ledgers = [ledger for site in self._sites for ledger in self._config.list_ledgers(site)]
+        if attempt.value is None:
+            for ledger in ledgers:
+                self._outbox.send(ledger, PrepareRequest(*fields, self._image_id, attempt.ballot))
+            return
+        proposal, batch = Proposal(attempt.ballot, attempt.value.header), attempt.value.batch
+        recipients = self._choose_recipients(attempt, batch, now) if has_timed_out else []
+        for ledger in recipients:
+            self._outbox.send(ledger, AcceptRequest(*fields, proposal, batch), priority)
+        for ledger in ledgers:
+            # The reply of a remote recipient shows that it is alive while the bytes are in transit.
+            if ledger not in recipients or self._config.nodes[ledger].site != self._replicas.site:
+                self._outbox.send(ledger, AcceptRequest(*fields, proposal, None))
 
-    def _ask_own_site(self, attempt: _Attempt, request: VoteRequest, now: float) -> None:
-        node_name = self._replicas.node_name
-        attempt.request_count += 1
-        attempt.request_time = now + self._replicas.peers.get_reply_timeout_s(node_name)
-        if vote := self._coordinator.start_vote(request, node_name):
-            self.handle_vote(node_name, vote, now)
-
-    def _fetch_value(self, attempt: _Attempt, priority: Priority, now: float) -> None:
-        """Request the reported bytes once. If they do not come, a new ballot finds their current holder."""
-        if not attempt.request_count:
-            attempt.request_count = 1
-            attempt.request_time = self._schedule_transfer(attempt.holder, TYPICAL_BATCH_BYTES, now)
-            self._outbox.send(attempt.holder, RegisterRequest(self._image_id, priority))
-        elif now >= attempt.request_time:
-            self._attempt = None
-
-    def _list_partner_sites(self) -> list[str]:
-        """Return the sites whose vote completes a quorum with this site's, the preferred one first."""
-        if requires_summit_vote(self._acceptor.get_stamp(self._image_id)):
-            return [self._config.get_site(SiteRole.SOURCE)]
-        return [site for site in list_voting_sites(self._config) if site != self._replicas.site]
-
-    def _list_coordinators(self) -> list[str]:
-        sites = filter(self._replicas.has_majority, self._list_partner_sites())
-        ranked = [pair for site in sites for pair in enumerate(self._replicas.list_live_ledgers(site))]
-        ranked.sort(key=lambda pair: pair[0] >= _PREFERRED_COORDINATOR_COUNT)
-        return [ledger for _, ledger in ranked]
-
-    def _choose_coordinator(self, attempt: _Attempt, now: float) -> bool:
-        """Select the recipient of the next request to another site, and return whether that is due now."""
-        coordinators = self._list_coordinators()
-        is_live = attempt.coordinator in coordinators
-        if not coordinators or (is_live and now < attempt.request_time):
-            return False
-        if attempt.is_reply_due or not is_live:
-            self._silence_counts[attempt.coordinator] += attempt.is_reply_due
-            attempt.coordinator = min(coordinators, key=self._silence_counts.__getitem__)
-            attempt.is_value_missing = False
-        attempt.request_time = now + self._replicas.peers.get_reply_timeout_s(attempt.coordinator)
-        attempt.request_count += 1
-        attempt.is_reply_due = True
-        return True
-
-    def _send_accept(self, attempt: _Attempt, accept: Accept, priority: Priority, now: float) -> None:
-        site = self._config.nodes[attempt.coordinator].site
-        transfer = attempt.transfers.get(site)
-        is_needed = (
-            transfer is None
-            or transfer.recipient not in self._replicas.list_live_ledgers(site)
-            or (attempt.is_value_missing and now >= transfer.deadline)
-        )
-        if accept.value and is_needed:
-            deadline = self._schedule_transfer(attempt.coordinator, estimate_size_bytes(accept.value), now)
-            attempt.transfers[site] = _Transfer(attempt.coordinator, deadline)
-            attempt.is_reply_due = attempt.is_value_missing = False
-            self._outbox.send(attempt.coordinator, accept, priority)
-        else:
-            self._outbox.send(attempt.coordinator, Accept(accept.proposal, accept.stamp, None))
+    def _choose_recipients(self, attempt: _Attempt, batch: CommittedBatch, now: float) -> list[str]:
+        """Return the ledgers that get the bytes with the next request, and record the transfers."""
+        recipients, replies, attempt.replies = [], attempt.replies, {}
+        is_repeat = bool(attempt.transfers)
+        for site in self._sites:
+            ledgers, is_local = self._config.list_ledgers(site), site == self._replicas.site
+            if transfer := attempt.transfers.get(site):
+                is_lost = now >= transfer.deadline or not (is_local or transfer.recipient in replies)
+                ledgers = [ledger for ledger in ledgers if is_lost and replies.get(ledger) is False]
+            elif not is_local:
+                ledgers = [self._replicas.get_active_ledger(site)]
+            if ledgers:
+                self._transfer_count += is_repeat
+                deadline = self._schedule_transfer(ledgers[0], estimate_size_bytes(batch), now)
+                attempt.transfers[site] = _Transfer(ledgers[0], deadline)
+                recipients += ledgers if is_local else ledgers[:1]
+        return recipients
 
     def _schedule_transfer(self, peer: str, size_bytes: int, now: float) -> float:
-        """Count one transfer of batch bytes, and return the time at which it is presumed lost."""
+        """Return the time at which a transfer is presumed lost. Each repeated transfer doubles it."""
         timeout_s = self._replicas.peers.get_transfer_timeout_s(peer, size_bytes)
-        self._transfer_count += 1
-        return now + _double_timeout(timeout_s, self._transfer_count - 1)
+        return now + double_timeout(timeout_s, self._transfer_count)

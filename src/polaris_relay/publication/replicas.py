@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.network import Envelope, Outbox
-from polaris_relay.model.publication_messages import ContactProbe, ContactReply, VoterHeartbeat
+from polaris_relay.model.publication_messages import COMMIT_PROTOCOL_VERSION, VoterHeartbeat
 from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT, PeerMonitor
 
 _STARTUP_TIMEOUT_RATIO = 0.4
@@ -35,8 +35,6 @@ class ReplicaMonitor:
         self.is_active = not self.siblings
         self.is_recovered, self.is_writable = False, True
         """The state of this process, which its heartbeats report."""
-        self.incarnations = {node_name: incarnation}
-        """The last known incarnation of each ledger, live or not."""
         self._config = config
         self._outbox = outbox
         self._ledgers = {site: config.list_ledgers(site) for site in config.sites}
@@ -65,11 +63,13 @@ class ReplicaMonitor:
         """Return the last heartbeat of `ledger`, however old it is."""
         return self._reports[ledger].heartbeat if ledger in self._reports else None
 
+    def runs_older_protocol(self, ledger: str) -> bool:
+        heartbeat = self.get_heartbeat(ledger)
+        return heartbeat is not None and heartbeat.protocol_version < COMMIT_PROTOCOL_VERSION
+
     def handle_message(self, envelope: Envelope, now: float) -> None:
         source, heartbeat = envelope.source, envelope.message
         site = self._config.nodes[source].site
-        if isinstance(envelope.message, ContactProbe):
-            self._outbox.send(source, ContactReply(envelope.message.probe_time))
         if not isinstance(heartbeat, VoterHeartbeat) or source not in self._ledgers[site]:
             return
         self.peers.record_message(source, now)
@@ -77,11 +77,6 @@ class ReplicaMonitor:
         if previous and envelope.sent_time < previous.sent_time:
             return
         self._reports[source] = _Report(heartbeat, envelope.sent_time)
-        self.incarnations[source] = heartbeat.incarnation
-        if site != self.site:
-            self.incarnations |= {
-                name: value for name, value in heartbeat.live_siblings.items() if name in self._ledgers[site]
-            }
         if previous is None or previous.heartbeat != heartbeat:
             self.handle_tick(now)
         is_new_process = previous is None or previous.heartbeat.incarnation != heartbeat.incarnation
@@ -112,10 +107,11 @@ class ReplicaMonitor:
         return VoterHeartbeat(
             self.incarnation,
             self.is_active,
-            {name: self.incarnations[name] for name in live_siblings},
+            {name: self._reports[name].heartbeat.incarnation for name in live_siblings},
             site_size=1 + len(self.siblings),
             is_recovered=self.is_recovered,
             is_writable=self.is_writable,
+            protocol_version=COMMIT_PROTOCOL_VERSION,
         )
 
     def _is_sibling_live(self, name: str, now: float) -> bool:

@@ -1,49 +1,72 @@
-"""One voting replica's part in the commit protocol: acceptor, coordinator, recovery, proposers and learner.
+"""One ledger's part in the commit protocol: acceptor, catch-ups, proposers and learner. See docs/commit.md.
 
 Invariants:
+- It votes in a ballot, or starts one, only after it has caught up with the ballot's other sites.
+- It answers a catch-up whether or not it has caught up itself, unless it is still joining that site.
 - A batch reaches the replicator only when this process's own ballot has a quorum, or when another voter
   reports it as committed.
-- A processing site votes for the other one only if the image's stamp permits a quorum without the summit.
 """
 
+import dataclasses
 import math
 import random
 from collections.abc import Callable
 
+from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig, SiteRole
-from polaris_relay.model.errors import InvariantError
-from polaris_relay.model.network import Envelope, Outbox
+from polaris_relay.model.generations import GenerationTable
+from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.network import Envelope, Outbox, Priority
+from polaris_relay.model.partner import Partner, encode_token
 from polaris_relay.model.publication_messages import (
     MAX_BATCHES_PER_REQUEST,
-    Accept,
     AcceptReply,
+    AcceptRequest,
     BatchHeader,
+    Candidate,
+    CandidateQuery,
+    CandidateRequest,
+    CatchUpReply,
+    CatchUpRequest,
     CommitNotice,
-    Prepare,
-    Promise,
-    RecoveryReply,
-    RecoveryRequest,
+    ContactProbe,
+    ContactReply,
+    PrepareReply,
+    PrepareRequest,
     RegisterReply,
     RegisterRequest,
-    Reject,
-    SiblingVoteReply,
-    SiblingVoteRequest,
-    StampNotice,
-    StampRequest,
-    Vote,
+    VoteRejection,
+    VoteReply,
     VoteRequest,
 )
+from polaris_relay.model.sequence import EMPTY_SEQUENCES
 from polaris_relay.publication.acceptor import Acceptor
-from polaris_relay.publication.coordinator import Coordinator
-from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT, list_voters
-from polaris_relay.publication.proposer import Proposer, ProposerContext
-from polaris_relay.publication.recovery import Recovery
-from polaris_relay.publication.release import ManifestReleaser
+from polaris_relay.publication.candidate import CandidateSender
+from polaris_relay.publication.catch_up import CatchUp
+from polaris_relay.publication.context import VoterContext
+from polaris_relay.publication.membership import Membership
+from polaris_relay.publication.partner_choice import PartnerChooser
+from polaris_relay.publication.peers import (
+    HEARTBEATS_PER_TIMEOUT,
+    get_proposing_site,
+    list_quorum_sites,
+    select_priority,
+)
+from polaris_relay.publication.proposer import Proposer, Value
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.publication.replication import BatchReplicator
-from polaris_relay.publication.stamps import grants_eligibility, requires_summit_vote
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.register_store import RegisterStore
+
+
+@dataclasses.dataclass
+class _OpenCommit:
+    """The work on an undecided image. Only manifests with different partners give it both roles."""
+
+    readout_monotonic: float | None = None
+    create_batch: Callable[[], CommittedBatch] | None = None
+    proposer: Proposer | None = None
+    sender: CandidateSender | None = None
 
 
 class Voter:
@@ -52,205 +75,301 @@ class Voter:
         config: ClusterConfig,
         replicas: ReplicaMonitor,
         *,
+        generations: GenerationTable,
         registers: RegisterStore,
         batches: BatchStore,
         replicator: BatchReplicator,
         outbox: Outbox,
         rng: random.Random,
-        get_readout_monotonic: Callable[[str], float | None],
     ) -> None:
-        self._summit_site = config.get_site(SiteRole.SOURCE)
-        is_summit = replicas.site == self._summit_site
-        self.acceptor = Acceptor(registers, batches, replicas.incarnation, is_summit=is_summit)
-        self.releaser = ManifestReleaser(config, replicas, self.acceptor, outbox) if is_summit else None
-        self.accepted_ids: set[str] = set()
-        """The undecided images on which this process has completed its site's acceptance for another site."""
         self._config = config
         self._replicas = replicas
+        self._registers = registers
         self._batches = batches
         self._replicator = replicator
         self._outbox = outbox
-        self._get_readout_monotonic = get_readout_monotonic
-        self._peers = [voter for voter in list_voters(config) if voter != replicas.node_name]
-        self._coordinator = Coordinator(replicas, self.acceptor, outbox)
-        self._recovery = Recovery(config, replicas, self.acceptor, batches, replicator, outbox)
-        self._context = ProposerContext(config, replicas, self.acceptor, self._coordinator, outbox, rng)
-        self._proposers: dict[str, Proposer] = {}
-        self._resolution_time = -math.inf
+        self._acceptor = Acceptor(registers, batches)
+        self._membership = Membership(
+            config,
+            replicas.node_name,
+            replicas.incarnation,
+            generations,
+            has_run_before=registers.is_upgrading,
+        )
+        self._context = VoterContext(config, replicas, self._membership, self._acceptor, outbox, rng)
+        self.catch_ups = {site: CatchUp(self._context, site) for site in self._membership.other_sites}
+        self._peers = [voter for voter in self._membership.voters if voter != replicas.node_name]
+        self._summit_site = config.get_site(SiteRole.SOURCE)
+        self._chooser = PartnerChooser(config, outbox) if replicas.site == self._summit_site else None
+        self._commits: dict[str, _OpenCommit] = {}
+        self._resolution_time = self._sync_time = -math.inf
 
-    def get_proposer(self, image_id: str) -> Proposer:
-        if image_id not in self._proposers:
-            self._proposers[image_id] = Proposer(self._context, image_id)
-        return self._proposers[image_id]
+    def issue_token(self, now: float) -> bytes:
+        """Name no partner while a quorum of release 0.4 could still commit the image without it."""
+        if self._chooser is None or self._registers.is_upgrading:
+            return self._replicas.incarnation
+        return encode_token(self._replicas.incarnation, self._chooser.choose_partner(now))
 
-    def remove_proposer(self, image_id: str) -> None:
-        self._proposers.pop(image_id, None)
-        self.accepted_ids.discard(image_id)
+    def open_image(self, manifest: Manifest, readout_monotonic: float | None, now: float) -> None:
+        """Prepare a ballot for `manifest` if this site proposes it."""
+        commit = self._open_commit(manifest)
+        if readout_monotonic is not None:
+            commit.readout_monotonic = readout_monotonic
+        self._advance_commit(commit, now)
 
-    def is_designated_proposer(self, image_id: str) -> bool:
-        """Return whether this is the active replica, or the next one while that may not vote on the image."""
-        replicas = self._replicas
-        first = (self._list_eligible_replicas(image_id) or replicas.list_live_ledgers(replicas.site))[0]
-        is_elected = replicas.is_active or first != replicas.get_active_ledger(replicas.site)
-        return first == replicas.node_name and is_elected
+    def offer_result(
+        self, manifest: Manifest, create_batch: Callable[[], CommittedBatch] | None, now: float
+    ) -> None:
+        """Propose this site's result, or send it to the proposing site. None withdraws the last offer."""
+        commit, site = self._open_commit(manifest), get_proposing_site(self._config, manifest.partner)
+        commit.create_batch = create_batch
+        if commit.proposer:
+            commit.proposer.create_batch = create_batch
+        if site != self._replicas.site:
+            commit.sender = CandidateSender(self._context, site, create_batch) if create_batch else None
+        self._advance_commit(commit, now)
 
-    def can_site_vote(self, image_id: str) -> bool:
-        """Return whether most replicas of this site are live and may vote on the image.
+    def close_image(self, image_id: str) -> None:
+        self._commits.pop(image_id, None)
 
-        Otherwise a ballot from here cannot succeed, and its promise would make this replica reject the
-        ballots of the other processing site again and again.
-        """
-        return 2 * len(self._list_eligible_replicas(image_id)) > 1 + len(self._replicas.siblings)
+    def reset_backoffs(self) -> None:
+        """Call this when a route has appeared, so that no request waits for a long retry interval."""
+        for catch_up in self.catch_ups.values():
+            catch_up.timer.reset_backoff()
+        for commit in self._commits.values():
+            if commit.proposer:
+                commit.proposer.reset_backoff()
 
-    def lacks_stamp(self, image_id: str) -> bool:
-        """Return whether a stamp that another voter holds could allow more ballots here."""
-        is_eligible = self.acceptor.may_vote(image_id) and self.can_site_vote(image_id)
-        return not is_eligible or not self.acceptor.get_stamp(image_id)
-
-    def request_stamp(self, image_id: str) -> None:
-        for ledger in self._peers if self._replicas.is_active else self._replicas.siblings:
-            self._outbox.send(ledger, StampRequest(image_id))
-
-    def handle_message(self, envelope: Envelope, now: float) -> str | None:
-        """Handle a message from another voter. Returns the ID of an image whose ballot may now advance."""
+    def handle_message(self, envelope: Envelope, now: float) -> None:
         source, message = envelope.source, envelope.message
-        if self.releaser:
-            self.releaser.handle_message(envelope, now)
-        if source not in self._peers:
-            return None
-        is_sibling = source in self._replicas.siblings
+        if source not in self._membership.voters:
+            return
+        if isinstance(message, VoteRequest | VoteReply | CatchUpRequest | CatchUpReply):
+            is_foreign_reply = (
+                isinstance(message, VoteReply | CatchUpReply)
+                and message.requester != self._replicas.incarnation
+            )
+            if not self._membership.accept_origin(message.origin) or is_foreign_reply:
+                return
         match message:
-            case Prepare() | Accept() if not is_sibling:
-                self._handle_site_request(source, message, now)
-                return message.image_id
-            case Promise() | Reject() | AcceptReply() if not is_sibling:
-                self._count_vote(source, message, now)
-                return message.image_id
-            case SiblingVoteRequest() if is_sibling:
-                if not self._answer_if_decided(source, message.request.image_id, now):
-                    self._coordinator.handle_sibling_request(source, message)
-            case SiblingVoteReply() if is_sibling:
-                if vote := self._coordinator.handle_sibling_reply(source, message):
-                    self._deliver_site_vote(message.proposer, vote, now)
-                return message.vote.image_id
+            case PrepareRequest() | AcceptRequest():
+                self._handle_vote_request(source, message, now)
+            case PrepareReply() | AcceptReply() | VoteRejection():
+                self._handle_vote_reply(message, now)
+            case Candidate():
+                self._handle_candidate(envelope, message, now)
+            case CandidateQuery(image_id) if not self._answer_if_decided(source, image_id, now):
+                proposer = self._commits[image_id].proposer if image_id in self._commits else None
+                if not (proposer and proposer.candidate) and not self._acceptor.get_register(image_id).value:
+                    self._outbox.send(source, CandidateRequest(image_id))
+            case CandidateRequest(image_id) if (commit := self._commits.get(image_id)) and commit.sender:
+                commit.sender.handle_request(source, now)
             case CommitNotice():
                 readout_monotonic = None if message.age_s is None else envelope.sent_time - message.age_s
                 self._learn_commit(message.header, readout_monotonic, message.commit_time, now)
-            case StampRequest(image_id) if stamp := self.acceptor.get_stamp(image_id):
-                self._outbox.send(source, StampNotice(image_id, stamp))
-            case StampNotice():
-                self.acceptor.merge_stamp(message.image_id, message.stamp)
-                return message.image_id
             case RegisterRequest():
                 self._handle_register_request(source, message, now)
-            case RegisterReply():
-                self.acceptor.merge_register(message.register)
-                return message.register.image_id
-            case RecoveryRequest():
-                self._recovery.handle_request(source, message)
-            case RecoveryReply():
-                self._recovery.handle_reply(source, message, now)
-        return None
+            case RegisterReply(register):
+                self._acceptor.merge_register(register)
+                self._advance_catch_ups(now)
+                self._advance_image(register.image_id, now)
+            case CatchUpRequest():
+                self._handle_catch_up_request(message)
+            case CatchUpReply() if message.site in self.catch_ups:
+                self.catch_ups[message.site].handle_reply(message)
+                self._advance_catch_ups(now)
+            case ContactProbe():
+                self._handle_probe(source, message, now)
+            case ContactReply() if self._chooser:
+                self._chooser.handle_reply(source, message)
 
     def handle_tick(self, now: float) -> None:
-        self._recovery.handle_tick(now)
-        if self.releaser:
-            self.releaser.handle_tick(now)
+        self._advance_catch_ups(now)
+        if self._chooser:
+            self._chooser.handle_tick(now)
         if now >= self._resolution_time:
             self._resolution_time = now + self._config.cluster.link_timeout_s / HEARTBEATS_PER_TIMEOUT
             self._resolve_decisions(now)
+        for commit in self._commits.values():
+            self._advance_commit(commit, now)
 
-    def _list_eligible_replicas(self, image_id: str) -> list[str]:
-        """Return this site's live replicas that may vote on the image, the active one first."""
-        stamp = self.acceptor.get_stamp(image_id)
+    def may_vote(self, partner: Partner | None) -> bool:
+        sites = list_quorum_sites(self._config, partner)
+        others = (self.catch_ups[site] for site in sites if site != self._replicas.site)
+        return self._replicas.site in sites and all(catch_up.is_caught_up for catch_up in others)
 
-        def is_eligible(ledger: str) -> bool:
-            heartbeat = self._replicas.get_heartbeat(ledger)
-            if ledger == self._replicas.node_name or heartbeat is None:
-                return self.acceptor.may_vote(image_id)
-            return heartbeat.is_recovered or grants_eligibility(stamp, heartbeat.incarnation, is_summit=False)
+    def _open_commit(self, manifest: Manifest) -> _OpenCommit:
+        """A manifest that names this site replaces the proposer of one that names no partner."""
+        commit = self._commits.setdefault(manifest.object_id, _OpenCommit())
+        previous, partner = commit.proposer, manifest.partner
+        is_better = previous is None or (previous.partner is None and partner is not None)
+        if is_better and get_proposing_site(self._config, partner) == self._replicas.site:
+            commit.proposer = Proposer(self._context, manifest.object_id, partner)
+            commit.proposer.create_batch = commit.create_batch
+            commit.proposer.candidate = previous.candidate if previous else None
+        return commit
 
-        return list(filter(is_eligible, self._replicas.list_live_ledgers(self._replicas.site)))
+    def _resume_accepted_value(self, image_id: str) -> None:
+        """The proposer of an accepted value may fail, and the value may be the only copy of its manifest."""
+        batch = self._acceptor.get_register(image_id).value
+        if batch and get_proposing_site(self._config, batch.manifest.partner) == self._replicas.site:
+            self._open_commit(batch.manifest)
+
+    def _advance_image(self, image_id: str, now: float) -> None:
+        if commit := self._commits.get(image_id):
+            self._advance_commit(commit, now)
+
+    def _advance_commit(self, commit: _OpenCommit, now: float) -> None:
+        age_s = None if commit.readout_monotonic is None else now - commit.readout_monotonic
+        priority = select_priority(self._config, age_s)
+        if commit.proposer and self.may_vote(commit.proposer.partner):
+            commit.proposer.advance_ballot(priority, now)
+        if commit.sender:
+            commit.sender.advance_transfer(age_s, priority, now)
+
+    def _advance_catch_ups(self, now: float) -> None:
+        if not all(catch_up.is_recovered for catch_up in self.catch_ups.values()):
+            refused = self._replicator.refused
+            stored_batches = self._batches.durable | refused if refused else self._batches.durable
+            for catch_up in self.catch_ups.values():
+                catch_up.advance_catch_up(stored_batches, now)
+        if self._registers.is_upgrading and self._count_upgraded_sites() >= 2:
+            self._registers.finish_upgrade()
+
+    def _count_upgraded_sites(self) -> int:
+        """Count the sites whose majority runs this protocol. With two, release 0.4 has no quorum left."""
+        replicas = self._replicas
+        siblings = [name for name in replicas.siblings if replicas.get_heartbeat(name)]
+        is_own_site_upgraded = not replicas.siblings or not all(map(replicas.runs_older_protocol, siblings))
+        return is_own_site_upgraded + sum(catch_up.is_caught_up for catch_up in self.catch_ups.values())
+
+    def _handle_catch_up_request(self, request: CatchUpRequest) -> None:
+        origin = request.origin
+        is_sibling = origin.ledger in self._replicas.siblings
+        site = request.site if is_sibling else self._config.nodes[origin.ledger].site
+        if (catch_up := self.catch_ups.get(site)) is None:
+            return
+        catch_up.timer.reset_backoff()
+        fields = self._membership.create_origin(), request.number, origin.incarnation, request.site
+        if not catch_up.is_joining:
+            reply = CatchUpReply(*fields, self._acceptor.list_registers(), self._batches.durable)
+            self._outbox.send(origin.ledger, reply)
+        elif is_sibling:
+            self._outbox.send(origin.ledger, CatchUpReply(*fields, [], EMPTY_SEQUENCES, is_joining=True))
+
+    def _handle_probe(self, source: str, probe: ContactProbe, now: float) -> None:
+        """The driver sends no reply after a failed sync, so an idle ledger also syncs now and then."""
+        if now >= self._sync_time:
+            self._sync_time = now + self._config.cluster.link_timeout_s
+            self._registers.request_sync()
+        catch_up = self.catch_ups.get(self._summit_site)
+        can_vote = catch_up is not None and catch_up.is_caught_up
+        self._outbox.send(source, ContactReply(probe.probe_time, can_vote, 1 + len(self._replicas.siblings)))
+
+    def _handle_candidate(self, envelope: Envelope, candidate: Candidate, now: float) -> None:
+        manifest = candidate.batch.manifest
+        if self._answer_if_decided(envelope.source, manifest.object_id, now):
+            return
+        commit = self._open_commit(manifest)
+        if commit.readout_monotonic is None and candidate.age_s is not None:
+            commit.readout_monotonic = envelope.sent_time - candidate.age_s
+        if commit.proposer:
+            commit.proposer.candidate = Value.from_batch(candidate.batch)
+        if not self.may_vote(manifest.partner):
+            self._forward_to_siblings(envelope.source, candidate)
+        self._advance_commit(commit, now)
+
+    def _forward_to_siblings(self, source: str, message: Candidate | AcceptRequest) -> None:
+        if self._config.nodes[source].site != self._replicas.site:
+            for sibling in self._replicas.siblings:
+                self._outbox.send(sibling, message, Priority.ALERT)
+
+    def _handle_vote_request(self, source: str, request: VoteRequest, now: float) -> None:
+        image_id, origin = request.image_id, request.origin
+        if self._answer_if_decided(origin.ledger, image_id, now):
+            return
+        if isinstance(request, AcceptRequest) and request.batch:
+            self._forward_to_siblings(source, request)
+        if not self.may_vote(request.partner):
+            for catch_up in self.catch_ups.values():
+                catch_up.timer.reset_backoff()
+            return
+        if reply := self._acceptor.cast_vote(request, self._membership.create_origin()):
+            self._outbox.send(origin.ledger, reply)
+        self._resume_accepted_value(image_id)
+        if (commit := self._commits.get(image_id)) and commit.proposer:
+            if origin.ledger != self._replicas.node_name and not isinstance(reply, VoteRejection):
+                commit.proposer.other_request_time = now
+            self._advance_commit(commit, now)
+
+    def _handle_vote_reply(self, reply: VoteReply, now: float) -> None:
+        if (commit := self._commits.get(reply.image_id)) and commit.proposer:
+            if value := commit.proposer.handle_reply(reply, now):
+                self._declare_commit(value, commit.proposer.partner, commit.readout_monotonic, now)
+            else:
+                self._advance_commit(commit, now)
+
+    def _handle_register_request(self, source: str, request: RegisterRequest, now: float) -> None:
+        register = self._acceptor.get_register(request.image_id)
+        if register.value is not None:
+            self._outbox.send(source, RegisterReply(register), request.priority)
+        else:
+            self._answer_if_decided(source, request.image_id, now)
 
     def _create_notice(self, header: BatchHeader, now: float) -> CommitNotice:
         age_s = self._replicator.get_age_s(header.sequence, now)
         return CommitNotice(header, age_s, self._batches.get_commit_time(header.image_id))
 
     def _answer_if_decided(self, source: str, image_id: str, now: float) -> bool:
-        if decision := self.acceptor.find_decision(image_id):
+        if decision := self._acceptor.find_decision(image_id):
             self._outbox.send(source, self._create_notice(decision, now))
         return decision is not None
 
-    def _handle_site_request(self, source: str, request: VoteRequest, now: float) -> None:
-        if self._answer_if_decided(source, request.image_id, now):
-            return
-        self.acceptor.merge_stamp(request.image_id, request.stamp)
-        is_summit = self._replicas.site == self._summit_site
-        is_permitted = is_summit or not requires_summit_vote(self.acceptor.get_stamp(request.image_id))
-        if is_permitted and (vote := self._coordinator.start_vote(request, source)):
-            self._deliver_site_vote(source, vote, now)
-
-    def _deliver_site_vote(self, proposer: str, vote: Vote, now: float) -> None:
-        if proposer == self._replicas.node_name:
-            self._count_vote(proposer, vote, now)
-            return
-        self._outbox.send(proposer, vote)
-        is_open = self.acceptor.find_decision(vote.image_id) is None
-        if isinstance(vote, AcceptReply) and vote.is_accepted and is_open:
-            self.accepted_ids.add(vote.image_id)
-
-    def _count_vote(self, source: str, vote: Vote, now: float) -> None:
-        proposer = self._proposers.get(vote.image_id)
-        if proposer and (header := proposer.handle_vote(source, vote, now)):
-            self._declare_commit(header, self._config.nodes[source].site, now)
-
-    def _handle_register_request(self, source: str, request: RegisterRequest, now: float) -> None:
-        register = self.acceptor.get_register(request.image_id)
-        if register.value is not None:
-            self._outbox.send(source, RegisterReply(register), request.priority)
-        else:
-            self._answer_if_decided(source, request.image_id, now)
-
-    def _declare_commit(self, header: BatchHeader, accepting_site: str, now: float) -> None:
-        """Publish the value, notify the sites that hold its bytes, and push it to the primary site.
-
-        The standby site gets a batch that the primary committed with the summit from there.
-        """
-        value = self.acceptor.find_value(header)
-        if value is None:
-            raise InvariantError(f"the committed value is not in the proposer's register: header={header}")
-        readout_monotonic = self._get_readout_monotonic(header.image_id)
+    def _declare_commit(
+        self, value: Value, partner: Partner | None, readout_monotonic: float | None, now: float
+    ) -> None:
+        """Publish the value, notify the sites that hold it, and push it to the other processing site."""
+        header, batch = value
         commit_time = None if readout_monotonic is None else header.readout_time + now - readout_monotonic
-        self._replicator.add_batch(value, readout_monotonic, now, commit_time)
-        holding_sites = (self._replicas.site, accepting_site, value.processing_site)
+        self._replicator.add_batch(batch, readout_monotonic, now, commit_time)
+        self.close_image(header.image_id)
+        holding_sites = {*list_quorum_sites(self._config, partner), batch.processing_site}
         notice = self._create_notice(header, now)
         for peer in self._peers:
             if self._config.nodes[peer].site in holding_sites:
                 self._outbox.send(peer, notice)
-        if (primary_site := self._config.get_site(SiteRole.PRIMARY)) not in holding_sites:
-            self._replicator.push_batch(self._replicas.get_active_ledger(primary_site), value, now)
+        for site in self._config.processing_sites:
+            if site not in holding_sites:
+                self._replicator.push_batch(self._replicas.get_active_ledger(site), batch, now)
 
     def _learn_commit(
         self, header: BatchHeader, readout_monotonic: float | None, commit_time: float | None, now: float
     ) -> bool:
-        """Publish the accepted bytes if `header` identifies them. Returns whether the batch is now held."""
-        if header.sequence not in self._batches.sequences and (value := self.acceptor.find_value(header)):
-            if readout_monotonic is None:
-                readout_monotonic = self._get_readout_monotonic(header.image_id)
-            self._replicator.add_batch(value, readout_monotonic, now, commit_time)
+        """Publish the bytes that `header` identifies if they are here. Returns whether the batch is held."""
+        if header.sequence not in self._batches.sequences:
+            commit = self._commits.get(header.image_id, _OpenCommit())
+            sent = commit.sender.value if commit.sender else None
+            batch = sent.batch if sent and sent.header == header else self._acceptor.find_value(header)
+            if batch:
+                readout_monotonic = (
+                    commit.readout_monotonic if readout_monotonic is None else readout_monotonic
+                )
+                self._replicator.add_batch(batch, readout_monotonic, now, commit_time)
         return header.sequence in self._batches.sequences
 
     def _resolve_decisions(self, now: float) -> None:
-        """Release the registers of stored batches, and announce the decisions whose bytes are missing here.
+        """Delete the registers of stored batches, and announce the decisions whose bytes are missing here.
 
         The only other copy of a quarantined batch may be a register whose voter never learned of the commit.
         """
-        unresolved = self.acceptor.list_quarantined(MAX_BATCHES_PER_REQUEST)
-        for header in self.acceptor.list_open_decisions():
-            if not self._learn_commit(header, None, None, now):
+        unresolved = self._acceptor.list_quarantined(MAX_BATCHES_PER_REQUEST)
+        for image_id in list(self._registers.registers):
+            if (header := self._acceptor.find_decision(image_id)) is None:
+                self._resume_accepted_value(image_id)
+            elif self._learn_commit(header, None, None, now):
+                self._acceptor.delete_register(header)
+            else:
                 unresolved.append(header)
-            elif self.acceptor.release_register(header) and self.releaser:
-                self.releaser.remove_image(header.image_id)
         for header in unresolved:
             for peer in self._peers:
                 self._outbox.send(peer, self._create_notice(header, now))

@@ -14,7 +14,6 @@ from polaris_relay.custody.relay.bulk_pause import BulkPause
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody
 from polaris_relay.custody.relay.ledger_group import LedgerGroup
 from polaris_relay.custody.relay.link_reservation import LinkReservation
-from polaris_relay.custody.relay.mark_witness import MarkWitness
 from polaris_relay.custody.relay.sender import FileSender
 from polaris_relay.custody.relay.share_reporter import ShareReporter, StoreState
 from polaris_relay.custody.relay.task_scheduler import TaskScheduler
@@ -41,7 +40,6 @@ from polaris_relay.model.custody_messages import (
 )
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.network import Envelope, Message, NetworkView, Outbox, Priority
-from polaris_relay.model.publication_messages import MarkRequest
 from polaris_relay.model.scheduling import SchedulingKey
 from polaris_relay.storage.space import get_reserved_bytes
 
@@ -86,7 +84,6 @@ class RelayCore:
             outbox,
             self._instructions,
         )
-        self._witness = MarkWitness(rng)
         self._live_ledgers: frozenset[str] = frozenset()
         self._unsent_signals: dict[str, list[FileCustody]] = {}
         self._unreported_files: dict[FileKey, None] = {}
@@ -154,8 +151,6 @@ class RelayCore:
                 self._answer_query(envelope.source, query)
             case FileRequest() as request:
                 self._sender.handle_request(request, envelope.sent_time)
-            case MarkRequest() as mark_request:
-                self._outbox.send(envelope.source, self._witness.handle_request(mark_request))
             case _ if envelope.source in self._ledgers.names:
                 self._handle_ledger_message(envelope, now)
 

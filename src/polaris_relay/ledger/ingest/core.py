@@ -157,7 +157,7 @@ class IngestCore:
         missing_count = sum(map(self._count_missing_files, self._open_objects.objects))
         self._state.holdings.expected_bytes = int(missing_count * self._space_grants.file_bytes)
 
-    def seal_due_objects(self, now: float) -> list[tuple[Manifest, bytes | None]]:
+    def seal_due_objects(self, now: float) -> list[Manifest]:
         return self._sealer.seal_due_objects(now)
 
     def _has_waited_for_peers(self, now: float) -> bool:

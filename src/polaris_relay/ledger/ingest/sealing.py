@@ -42,8 +42,8 @@ class Sealer:
         self._resume_time = state.start_time
         """When this process started or last resumed from a pause."""
 
-    def seal_due_objects(self, now: float) -> list[tuple[Manifest, bytes | None]]:
-        """Return the new manifests, each with its client's token. Call this in every step."""
+    def seal_due_objects(self, now: float) -> list[Manifest]:
+        """Return the new manifests. Call this in every step."""
         if now > self._step_time + TAKEOVER_DELAY_S:
             self._resume_time = now
         was_paused = now > self._step_time + STALL_TIMEOUT_S
@@ -55,7 +55,7 @@ class Sealer:
             if now >= open_object.check_time:
                 open_object.check_time = now + _CHECK_INTERVAL_S
                 if submission := self._choose_submission(open_object, now):
-                    sealed.append((self._seal_submission(open_object, submission), submission.token))
+                    sealed.append(self._seal_submission(open_object, submission))
         return sealed
 
     def _choose_submission(self, open_object: OpenObject, now: float) -> Submission | None:

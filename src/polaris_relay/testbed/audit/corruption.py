@@ -26,10 +26,10 @@ def flip_bit(path: Path, rng: random.Random) -> bool:
 
 
 def corrupt_database(path: Path, rng: random.Random) -> None:
-    """Overwrite random sectors of an SQLite file and of its write-ahead log."""
+    """Overwrite random sectors of a store and of its write-ahead log, apart from preallocated zeros."""
     for file_path in (path, Path(f"{path}-wal")):
         with contextlib.suppress(FileNotFoundError), open_descriptor(file_path, os.O_RDWR) as descriptor:
-            offsets = range(0, os.fstat(descriptor).st_size - _SECTOR_BYTES + 1, _SECTOR_BYTES)
+            offsets = range(0, len(file_path.read_bytes().rstrip(b"\0")), _SECTOR_BYTES)
             for offset in rng.sample(offsets, min(_CORRUPT_SECTOR_COUNT, len(offsets))):
                 os.pwrite(descriptor, rng.randbytes(_SECTOR_BYTES), offset)
 

@@ -33,7 +33,8 @@ _POLL_INTERVAL_S = 0.25
 _PAUSE_DELAY_S = 0.5
 """Time for the system calls of a node to return after SIGSTOP."""
 _BIT_ROT_ATTEMPT_COUNT = 120
-_VOTE_DATABASES = ("registers.sqlite", "batches.sqlite")
+_REGISTER_FILES = ("registers.dat", "registers.sqlite")
+"""The name of the register store in this release, and in earlier ones."""
 
 
 class FaultInjector:
@@ -65,7 +66,9 @@ class FaultInjector:
         self._has_host_died = False
         self._bit_rot_lock = asyncio.Lock()
         directory = hosts[self._config.list_ledgers("summit")[0]].data_directory
-        for path in (directory / name for name in (*_VOTE_DATABASES, "catalog.sqlite")):
+        register_file = min(_REGISTER_FILES, key=lambda name: not (directory / name).exists())
+        self._vote_files = (register_file, "batches.sqlite")
+        for path in (directory / name for name in (*self._vote_files, "catalog.sqlite")):
             if not path.exists():
                 raise FileNotFoundError(f"the audit would corrupt {path}, which this release does not have")
 
@@ -252,7 +255,7 @@ class FaultInjector:
             self._set_disk_full(name, False)
             keys = await asyncio.to_thread(self._inspector.record_disk_loss, name)
             if kind is FaultKind.CORRUPT_VOTES:
-                for file_name in _VOTE_DATABASES:
+                for file_name in self._vote_files:
                     corruption.corrupt_database(host.data_directory / file_name, rng)
             else:
                 await (host.restore_snapshot() if kind is FaultKind.ROLLED_BACK_DISK else host.erase_disk())

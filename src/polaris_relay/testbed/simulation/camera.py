@@ -30,6 +30,7 @@ class Submission:
     files: dict[str, FileKey]
     """The declared files, by name."""
     token: bytes | None = None
+    sent_tokens: set[bytes | None] = dataclasses.field(default_factory=set)
     is_first: bool = True
     is_finished: bool = False
     is_single_host: bool = True
@@ -60,7 +61,7 @@ class SimulatedCamera:
         self.renames_files = False
         """Whether an image's files have names of their own, and pair with the reference by their headers."""
         self._scheduler = scheduler
-        self._ledgers = ledgers
+        self.ledgers = ledgers
         self._relays = relays
         self._checker = checker
 
@@ -103,18 +104,15 @@ class SimulatedCamera:
 
     def submit_once(self, submission: Submission, ledger: LedgerProcess | None = None) -> None:
         """Send one request to `ledger`, by default to any replica that answers."""
-        if ledgers := [item for item in ([ledger] if ledger else self._ledgers) if item.is_responsive]:
+        if ledgers := [item for item in ([ledger] if ledger else self.ledgers) if item.is_responsive]:
             ledger = self._scheduler.rng.choice(ledgers) if len(ledgers) > 1 else ledgers[0]
             ledger.run_event(self._send_request, ledger, submission)
 
     def _send_request(self, ledger: LedgerProcess, submission: Submission) -> None:
         core = ledger.machine
         if submission.is_first:
-            try:
-                submission.token = core.publisher.issue_incarnation_token(self._scheduler.now)
-            except RetryableError:
-                return
-            submission.is_first = False
+            submission.token, submission.is_first = core.publisher.issue_token(self._scheduler.now), False
+        submission.sent_tokens.add(submission.token)
         self._scheduler.trace_event("camera submits", submission.key, "to", ledger.name)
         if not isinstance(core, LedgerCore):
             exposure = Exposure(WALL_CLOCK_ORIGIN + self._scheduler.now)

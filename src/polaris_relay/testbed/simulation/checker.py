@@ -203,6 +203,7 @@ class SafetyChecker:
     def _check_batch_copies(self, header: BatchHeader) -> None:
         holders = self.find_batch_holders(header)
         counted = holders | self._find_corrupt_holders(header) | self.losses.unrecovered_ledgers
+        counted |= self.losses.dead_ledgers
         if len(self.find_majority_sites(counted)) < REQUIRED_SITE_COUNT:
             raise PromiseViolationError(
                 f"P3: the published batch of {header.image_id} is durable only at ledgers={sorted(holders)}"

@@ -5,6 +5,8 @@ import enum
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from msgspec.structs import replace
+
 from polaris_relay.deployment.topology import STANDARD_LINKS, STANDARD_SITES, plan_nodes
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.model.config import ClusterConfig, LinkConfig, NodeConfig, NodeRole, Settings
@@ -36,6 +38,8 @@ class SimulationOptions:
     gateways_per_site: int = 1
     ledger_counts: dict[str, int] = dataclasses.field(default_factory=dict)
     """Ledgers by site: 1 or 3. A site that is not listed has one."""
+    growing_site: str | None = None
+    """A site of `ledger_counts` that runs only its first ledger until `grow_site`."""
     has_bypass: bool = False
     """Adds a summit-main link."""
     settings: Settings = dataclasses.field(default_factory=Settings)
@@ -59,7 +63,7 @@ class SimulatedCluster:
         self.scheduler = scheduler
         self.network = SimulatedNetwork(config, scheduler, self._deliver_message)
         self.checker = SafetyChecker(config)
-        environment = Environment(
+        self._environment = environment = Environment(
             config,
             scheduler,
             self.network,
@@ -83,6 +87,13 @@ class SimulatedCluster:
         summit_ledgers = [self.ledgers[name] for name in config.list_ledgers("summit")]
         self.camera = SimulatedCamera(scheduler, summit_ledgers, self.relays, self.checker)
         self._stale_views: set[str] = set()
+        self._replaced_ledgers: list[LedgerProcess] = []
+        self._newest_config = config
+        self.added_ledgers = config.list_ledgers(options.growing_site)[1:] if options.growing_site else []
+        """The ledgers that `grow_site` has yet to add."""
+        for name in self.added_ledgers:
+            self.ledgers[name].destroy_host()
+        self._install_config(*self.ledgers.values())
 
     def start_cluster(self) -> None:
         """Start every process and, where there are relays, distribute a reference."""
@@ -98,6 +109,47 @@ class SimulatedCluster:
         submission = self.camera.create_submission(kind)
         self.camera.submit_until_finished(submission)
         return submission
+
+    def replace_ledgers(self, names: list[str]) -> list[LedgerProcess]:
+        """Give `names`, all of one site, new hosts of the next generation. Returns the old processes."""
+        nodes, site = dict(self._newest_config.nodes), self.config.nodes[names[0]].site
+        nodes |= {name: replace(nodes[name], generation=nodes[name].generation + 1) for name in names}
+        self._newest_config = replace(self._newest_config, nodes=nodes)
+        siblings = [name for name in self.config.list_ledgers(site) if name not in names]
+        replaced = [self.ledgers[name] for name in names]
+        for old in replaced:
+            self.scheduler.trace_event(old.name, "is replaced")
+            old.is_replaced = True
+            new = self.ledgers[old.name] = self.processes[old.name] = LedgerProcess(
+                self._environment, old.name
+            )
+            self.batch_holders[self.batch_holders.index(old)] = new
+            self.camera.ledgers = [new if ledger is old else ledger for ledger in self.camera.ledgers]
+            self.checker.replaced_ledgers.add(old.name)
+            self.checker.losses.record_replacement(old.name, siblings)
+            if len(siblings) != 2:
+                self.checker.losses.record_loss(old.name)
+            self._install_config(new)
+            new.start_process()
+        self._replaced_ledgers += replaced
+        return replaced
+
+    def grow_site(self) -> None:
+        """Install the new configuration everywhere. Admission makes the new ledgers wait for the first."""
+        added, self.added_ledgers = [self.ledgers[name] for name in self.added_ledgers], []
+        self._install_config(*self.ledgers.values())
+        first = self.ledgers[self.config.list_ledgers(added[0].site)[0]]
+        first.crash_process()
+        first.start_process()
+        for ledger in added:
+            ledger.replace_host()
+
+    def _install_config(self, *ledgers: LedgerProcess) -> None:
+        nodes = {
+            name: node for name, node in self._newest_config.nodes.items() if name not in self.added_ledgers
+        }
+        for ledger in ledgers:
+            ledger.installed_config = replace(self._newest_config, nodes=nodes)
 
     def list_site_processes(self, site: str) -> list[SimulatedProcess[Any]]:
         return [process for process in self.processes.values() if process.site == site]
@@ -138,6 +190,9 @@ class SimulatedCluster:
 
     def _deliver_message(self, destination: str, envelope: Envelope) -> None:
         self.processes[destination].receive_message(envelope)
+        for ledger in self._replaced_ledgers:
+            if ledger.name == destination:
+                ledger.receive_message(envelope)
 
     def _update_view(self, name: str) -> None:
         self._stale_views.remove(name)

@@ -9,9 +9,11 @@ from collections.abc import Callable
 
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
+from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, FileEntry, Manifest
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
+from polaris_relay.model.partner import decode_partner
 from polaris_relay.model.sequence import SequenceNumber, create_epoch
 from polaris_relay.publication.publisher import Publisher
 from polaris_relay.storage.batch_store import BatchStore
@@ -30,6 +32,7 @@ class CommitCore:
         self,
         config: ClusterConfig,
         node_name: str,
+        generations: GenerationTable,
         catalog: Catalog,
         registers: RegisterStore,
         batches: BatchStore,
@@ -39,7 +42,7 @@ class CommitCore:
     ) -> None:
         self.incarnation = create_incarnation(catalog, rng)
         self.publisher = Publisher(
-            config, node_name, self.incarnation, registers, batches, outbox, rng, get_wall_time
+            config, node_name, self.incarnation, generations, registers, batches, outbox, rng, get_wall_time
         )
         self._config = config
         self._node_name = node_name
@@ -55,7 +58,7 @@ class CommitCore:
         self._unsent: list[Manifest] = []
 
     def seal_image(
-        self, key: ObjectKey, exposure: Exposure, entries: list[FileEntry], incarnation_token: bytes | None
+        self, key: ObjectKey, exposure: Exposure, entries: list[FileEntry], token: bytes | None
     ) -> None:
         if self._catalog.list_sequences(key):
             return
@@ -66,17 +69,16 @@ class CommitCore:
             entries=tuple(entries),
             reference_id="reference",
             pipeline_id=self._config.cluster.pipeline_id,
+            partner=decode_partner(token),
         )
         self._catalog.put_manifest(manifest)
         self._unresolved.append(manifest)
         self._unsent.append(manifest)
-        self.publisher.register_token(manifest, incarnation_token)
 
     def handle_message(self, envelope: Envelope, now: float) -> None:
         if not isinstance(delivery := envelope.message, ManifestDelivery):
             self.publisher.handle_message(envelope, now)
             return
-        self.publisher.record_stamp(delivery.manifest, delivery.stamp)
         self.publisher.add_image(delivery.manifest, envelope.sent_time - (delivery.age_s or 0), now)
         if delivery.manifest not in self._unresolved:
             self._unresolved.append(delivery.manifest)
@@ -98,16 +100,13 @@ class CommitCore:
     def finish_step(self, now: float) -> None:
         self.publisher.take_events()
         unsent, self._unsent = self._unsent, []
-        for manifest in (*unsent, *self.publisher.take_releases()):
+        for manifest in unsent:
             self._send_manifest(manifest, now)
 
     def _send_manifest(self, manifest: Manifest, now: float) -> None:
         sites = self._config.processing_sites
-        is_reachable = any(map(self.publisher.replicas.list_live_ledgers, sites))
-        if not is_reachable or not self.publisher.request_release(manifest, now):
-            return
         age_s = max(0.0, self._get_wall_time() - manifest.exposure.readout_time)
-        delivery = ManifestDelivery(manifest, age_s, self.publisher.get_stamp(manifest))
+        delivery = ManifestDelivery(manifest, age_s)
         for ledger in itertools.chain(*map(self._config.list_ledgers, sites)):
             self._outbox.send(ledger, delivery)
 

@@ -6,13 +6,14 @@ host may die at each site whose files two other sites have.
 
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
 from polaris_relay.model import custody_messages, publication_messages
 from polaris_relay.model.batch_listing import remove_listing_fields
 from polaris_relay.model.network import Message
+from polaris_relay.model.partner import Partner, encode_token
 from polaris_relay.model.wire import MESSAGE_TYPES
 from polaris_relay.publication.peers import list_voters
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
@@ -49,11 +50,15 @@ class FaultInjector:
             "disk_loss": partial(self._inject_disk_loss, is_rollback=False),
             "disk_rollback": partial(self._inject_disk_loss, is_rollback=True),
             "host_death": self._inject_host_death,
+            "host_replacement": self._inject_host_replacement,
+            "site_growth": self._inject_site_growth,
+            "sync_failure": self._inject_sync_failure,
             "full_disk": self._inject_full_disk,
             "file_bit_rot": self._inject_file_bit_rot,
             "batch_bit_rot": self._inject_batch_bit_rot,
             "clock_step": self._inject_clock_step,
             "resubmission": self._inject_resubmission,
+            "rival": self._inject_rival,
             "camera_stall": self._inject_camera_stall,
             "client_death": self._inject_client_death,
         }
@@ -84,6 +89,17 @@ class FaultInjector:
     def isolate_sites(self, sites: list[str]) -> None:
         """Until `end_faults`, cut every link between `sites` and the other sites."""
         self._active_faults.append(self._cut_partition(sites, list(self._cluster.config.sites)))
+
+    def stop_processes(self, processes: list[SimulatedProcess[Any]]) -> None:
+        """Keep `processes` down until `end_faults`."""
+        self._active_faults.append(self._crash_processes(processes))
+
+    def disable_ledger_majority(self, site: str) -> None:
+        """Until `end_faults`, most ledgers of `site` are down, or cannot sync."""
+        names = self._cluster.config.list_ledgers(site)
+        live = [self._cluster.ledgers[name] for name in names if not self._cluster.ledgers[name].is_destroyed]
+        ledgers = self._rng.sample(live, min(len(live), 2))
+        self._active_faults.append(self._rng.choice((self._crash_processes, self._fail_syncs))(ledgers))
 
     def end_faults(self) -> None:
         for repairs in self._active_faults:
@@ -127,6 +143,8 @@ class FaultInjector:
             or any(replica.is_destroyed for replica in replicas)
         ):
             return None
+        if any(cluster.checker.losses.joining_sites.get(replica.name) for replica in replicas):
+            return None  # A replacement needs both siblings.
         relays = [relay for relay in cluster.relays.values() if relay.site == ledger.site]
         processes: list[SimulatedProcess[Any]] = [ledger]
         if len(relays) > max(1, index := replicas.index(ledger)):
@@ -143,11 +161,59 @@ class FaultInjector:
         self.counts["relay_death"] += len(processes) - 1
         return []
 
-    def _inject_crash(self) -> list[Repair]:
-        processes = self._choose_processes()
+    def _inject_host_replacement(self) -> list[Repair] | None:
+        """Replace one or more ledgers of a site, with its dead one. Without relays, the old ones run on."""
+        cluster, losses = self._cluster, self._cluster.checker.losses
+        chosen = {self._rng.choice(self._voters)}
+        names = cluster.config.list_ledgers(cluster.config.nodes[min(chosen)].site)
+        if self._rng.random() < 0.3:
+            chosen.update(self._rng.sample(names, self._rng.randint(1, len(names))))
+        chosen.update(losses.dead_ledgers.intersection(names))
+        siblings = [name for name in names if name not in chosen]
+        is_loss = len(siblings) != 2 or any(map(losses.joining_sites.get, siblings))
+        if not chosen.isdisjoint(cluster.added_ledgers) or (
+            (is_loss or cluster.relays or not cluster.checker.has_only_ledger_losses())
+            and not self._may_lose_disks([cluster.ledgers[name] for name in chosen])
+        ):
+            return None
+        repairs: list[Repair] = [old.crash_process for old in cluster.replace_ledgers(sorted(chosen))]
+        if cluster.relays:
+            self._end_fault(repairs)
+        return repairs
+
+    def _inject_site_growth(self) -> list[Repair] | None:
+        """The ledgers of the other sites keep the old configuration until they restart."""
+        cluster = self._cluster
+        added = [cluster.processes[name] for name in cluster.added_ledgers]
+        if not added or not self._may_lose_disks(added):
+            return None
+        cluster.grow_site()
+
+        def restart_outdated_ledgers() -> None:
+            for ledger in cluster.ledgers.values():
+                if ledger.is_running and ledger.running_config is not ledger.installed_config:
+                    ledger.crash_process()
+                    ledger.start_process()
+
+        return [restart_outdated_ledgers]
+
+    def _fail_syncs(self, processes: Sequence[SimulatedProcess[Any]]) -> list[Repair]:
+        disks = [process.disk for process in processes if process.name in self._cluster.ledgers]
+        self._cluster.scheduler.trace_event("syncs fail at", [process.name for process in processes])
+        for disk in disks:
+            disk.fails_sync = True
+        return [partial(setattr, disk, "fails_sync", False) for disk in disks]
+
+    def _inject_sync_failure(self) -> list[Repair]:
+        return self._fail_syncs(self._choose_processes())
+
+    def _crash_processes(self, processes: Sequence[SimulatedProcess[Any]]) -> list[Repair]:
         for process in processes:
             process.crash_process()
         return [process.start_process for process in processes]
+
+    def _inject_crash(self) -> list[Repair]:
+        return self._crash_processes(self._choose_processes())
 
     def _inject_pause(self) -> list[Repair]:
         processes = self._choose_processes()
@@ -270,6 +336,20 @@ class FaultInjector:
         if not self._cluster.relays:
             return None
         self._cluster.camera.restart_client()
+        return []
+
+    def _inject_rival(self) -> list[Repair] | None:
+        """A camera with another journal submits an image's ID, and has drawn either partner."""
+        camera, losses = self._cluster.camera, self._cluster.checker.losses
+        if self._cluster.relays or not camera.submissions or losses.is_summit_impaired():
+            return None
+        losses.has_rivals = True
+        submission = self._rng.choice(camera.submissions)
+        submission.token, submission.is_first = (
+            encode_token(bytes(16), self._rng.choice(list(Partner))),
+            False,
+        )
+        camera.submit_once(submission)
         return []
 
     def _inject_resubmission(self) -> list[Repair] | None:

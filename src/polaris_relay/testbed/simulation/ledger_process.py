@@ -5,9 +5,11 @@ import random
 from functools import partial
 
 from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.step import commit_step
 from polaris_relay.model.config import NodeRole
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.network import Outgoing
+from polaris_relay.model.generations import GenerationTable
+from polaris_relay.model.network import Envelope, Outgoing
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.testbed.simulation.commit_core import CommitCore
@@ -15,6 +17,7 @@ from polaris_relay.testbed.simulation.ledger_stores import (
     LedgerDisk,
     MemoryBatchStore,
     MemoryCatalog,
+    MemoryMembershipRecords,
     MemoryRegisterStore,
 )
 from polaris_relay.testbed.simulation.process import Environment, SimulatedProcess
@@ -68,6 +71,24 @@ class LedgerProcess(BatchHolderProcess):
     def __init__(self, environment: Environment, name: str) -> None:
         super().__init__(environment, name)
         self._checker.ledger_disks[name] = self.disk
+        self.installed_config = self.running_config = environment.config
+        """The host's configuration, and the one with which the process started."""
+        self.is_replaced = False
+        """Whether another host has taken over the name. This one may still run."""
+        self._membership_records = MemoryMembershipRecords()
+
+    def destroy_host(self) -> None:
+        super().destroy_host()
+        self._checker.losses.record_death(self.name)
+
+    def replace_host(self) -> None:
+        """Start an empty host under the same generation, which is a disk loss."""
+        self.is_destroyed = False
+        super().replace_host()
+
+    def start_process(self) -> None:
+        if not self.is_replaced:
+            super().start_process()
 
     def crash_process(self) -> None:
         """Crash before, between or after the commits of the open step, without sending its messages."""
@@ -77,14 +98,14 @@ class LedgerProcess(BatchHolderProcess):
         super().crash_process()
 
     def _create_machine(self, rng: random.Random) -> None:
-        config = self._environment.config
-        self._checker.losses.record_start(self.name)
+        config = self.running_config = self.installed_config
         self._open_batches()
         catalog, registers = MemoryCatalog(self.disk), MemoryRegisterStore(self.disk)
         self._stores = (registers, catalog, self.batches)
         arguments = (
             config,
             self.name,
+            GenerationTable(config, self._membership_records),
             catalog,
             registers,
             self.batches,
@@ -98,8 +119,14 @@ class LedgerProcess(BatchHolderProcess):
             self.machine = CommitCore(*arguments)
             self._scrub_batches()
 
+    def _handle_message(self, envelope: Envelope) -> None:
+        if envelope.source in self.running_config.nodes:
+            super()._handle_message(envelope)
+
     def _record_disk_loss(self, replacement: LedgerDisk) -> None:
-        self._checker.losses.record_loss(self.name)
+        replacement.fails_sync = False
+        if not self.is_destroyed:
+            self._checker.losses.record_loss(self.name)
         self._checker.replaced_ledgers.add(self.name)
 
     def _commit_stores(self, store_count: int) -> None:
@@ -108,17 +135,17 @@ class LedgerProcess(BatchHolderProcess):
             store.commit()
 
     def _finish_step(self) -> list[Outgoing]:
-        try:
-            # The production driver commits the batches after it sends, so a crash must be able to lose them.
-            self._commit_stores(len(self._stores) - self._scheduler.rng.randint(0, 1))
-        except RetryableError:
-            self._outbox.take_messages()
-        else:
-            if self.machine.publisher.is_recovered:
-                self._checker.losses.record_recovery(self.name)
+        self.machine.finish_step(self._scheduler.now)
+        registers, catalog, _ = self._stores
+        messages, _ = commit_step(self.machine.publisher, registers, catalog, self._outbox)
+        # The production driver commits the batches after it sends, so a crash must be able to lose them.
+        if self._scheduler.rng.randint(0, 1):
+            self.batches.commit()
+        if not self.is_replaced:
+            self._checker.losses.record_recovery(self.name, self.machine.publisher.unrecovered_sites)
         self._checker.check_ledger_commit(self.name)
         if isinstance(self.machine, LedgerCore):
             for sequence, manifest in self.disk.manifests.items():
                 if sequence not in self._checker.saved_sequences and self.machine.state.is_saved(sequence):
                     self._checker.check_saved(manifest)
-        return self._outbox.take_messages()
+        return messages

@@ -6,7 +6,8 @@ from collections.abc import Callable
 
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.batch_listing import create_listed_header, remove_listing_fields
-from polaris_relay.model.errors import StorageFullError
+from polaris_relay.model.errors import RetryableError, StorageFullError
+from polaris_relay.model.generations import MembershipRecords
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.publication_messages import BatchHeader, Register
@@ -26,9 +27,16 @@ class LedgerDisk:
     batches: dict[SequenceNumber, CommittedBatch | None] = dataclasses.field(default_factory=dict)
     """None is a corrupt file that no read has detected yet."""
     is_full: bool = False
+    """Only the preallocated registers can be written."""
+    fails_sync: bool = False
+    is_upgrading: bool = False
+
+    @property
+    def is_writable(self) -> bool:
+        return not self.is_full and not self.fails_sync
 
     def check_space(self) -> None:
-        if self.is_full:
+        if not self.is_writable:
             raise StorageFullError("the simulated disk is full")
 
     def knows_decision(self, header: BatchHeader) -> bool:
@@ -108,6 +116,21 @@ class MemoryRegisterStore:
     def __init__(self, disk: LedgerDisk) -> None:
         self._disk = disk
         self.registers = dict(disk.registers)
+        self._is_sync_requested = False
+
+    @property
+    def is_upgrading(self) -> bool:
+        return self._disk.is_upgrading
+
+    @property
+    def is_synced(self) -> bool:
+        return self.registers.items() <= self._disk.registers.items()
+
+    def finish_upgrade(self) -> None:
+        self._disk.is_upgrading = False
+
+    def request_sync(self) -> None:
+        self._is_sync_requested = True
 
     def put_register(self, register: Register) -> None:
         self.registers[register.image_id] = register
@@ -116,11 +139,24 @@ class MemoryRegisterStore:
         del self.registers[image_id]
 
     def commit(self) -> None:
-        if self.registers != self._disk.registers:
-            if self._disk.is_full:
-                self.registers = self._disk.registers | self.registers
-            self._disk.check_space()
-            self._disk.registers = dict(self.registers)
+        if self._disk.fails_sync and (self._is_sync_requested or not self.is_synced):
+            self.registers = self._disk.registers | self.registers
+            raise RetryableError("the simulated disk fails to sync")
+        self._disk.registers, self._is_sync_requested = dict(self.registers), False
+
+
+class MemoryMembershipRecords(MembershipRecords):
+    """What a host stores outside its data directory."""
+
+    def __init__(self) -> None:
+        self._facts: set[tuple[str, str]] = set()
+
+    def list_facts(self, node_name: str) -> list[str]:
+        return [fact for name, fact in self._facts if name == node_name]
+
+    def store_fact(self, node_name: str, fact: str) -> bool:
+        self._facts.add((node_name, fact))
+        return True
 
 
 class MemoryBatchStore(BatchStore):
@@ -165,7 +201,7 @@ class MemoryBatchStore(BatchStore):
         return sorted(headers, key=lambda header: -header.readout_time)[:limit]
 
     def commit(self) -> None:
-        self.is_writable = not (self._unwritten and self._disk.is_full)
+        self.is_writable = not self._unwritten or self._disk.is_writable
         if self._unwritten and self.is_writable:
             self._disk.batches.update(self._unwritten)
             self._disk.headers = dict(self._headers)

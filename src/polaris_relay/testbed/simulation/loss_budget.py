@@ -1,42 +1,65 @@
-"""The disk losses of voting ledgers that the commit protocol must survive.
+"""The fault budget of the commit protocol: the summit and a partner never have a loss toward each other.
 
-A loss lasts until its replica has recovered. Among the losses that overlap one recovery from a loss, only one
-site may lose a majority of its ledgers.
+A loss begins when a ledger starts on an empty or old disk. It ends toward a site when the ledger has
+recovered from that site, or stops for good.
 """
 
 from collections.abc import Collection
 
 from polaris_relay.model.config import ClusterConfig
-from polaris_relay.publication.peers import list_voting_sites
+
+_VOTING_SITES = ("summit", "base", "main")
 
 
 class LossBudget:
     def __init__(self, config: ClusterConfig) -> None:
-        self._site_ledgers = [set(config.list_ledgers(site)) for site in list_voting_sites(config)]
-        self._overlaps: dict[str, set[str]] = {}
-        """For each ledger whose loss lasts, the losses that overlap its current recovery."""
+        self.dead_ledgers: set[str] = set()
+        self.has_rivals = False
+        """Whether an image has had both partners. The protocol then assumes no loss at the summit."""
+        self.joining_sites: dict[str, set[str]] = {}
+        """For each replacement that is no loss, the sites that it has not joined."""
+        self._sites = {name: node.site for name, node in config.nodes.items()}
+        self._ledgers = {ledger for site in config.sites for ledger in config.list_ledgers(site)}
+        self._losses: dict[str, set[str]] = {}
+        """For each ledger, the sites toward which it has a loss."""
 
     @property
     def unrecovered_ledgers(self) -> set[str]:
-        return set(self._overlaps)
+        return {ledger for ledger, sites in (*self._losses.items(), *self.joining_sites.items()) if sites}
 
-    def permits_loss(self, ledgers: Collection[str]) -> bool:
-        overlaps = [losses for name, losses in self._overlaps.items() if name not in ledgers]
-        return all(
-            self._is_survivable(losses.union(ledgers)) for losses in (self.unrecovered_ledgers, *overlaps)
+    def is_summit_impaired(self) -> bool:
+        return any(self._sites[ledger] == "summit" for ledger in self.unrecovered_ledgers)
+
+    def permits_loss(self, nodes: Collection[str]) -> bool:
+        sites = {self._sites[node] for node in nodes if node in self._ledgers}
+        if self.has_rivals and "summit" in sites:
+            return False
+        return not any(
+            "summit" in (site, self._sites[ledger]) and site in loss_sites
+            for site in sites
+            for ledger, loss_sites in self._losses.items()
         )
 
     def record_loss(self, ledger: str) -> None:
-        for losses in self._overlaps.values():
-            losses.add(ledger)
-        self._overlaps[ledger] = self.unrecovered_ledgers | {ledger}
+        self.dead_ledgers.discard(ledger)
+        self._losses[ledger] = self._list_other_sites(ledger)
 
-    def record_start(self, ledger: str) -> None:
-        if ledger in self._overlaps:
-            self._overlaps[ledger] = self.unrecovered_ledgers
+    def record_death(self, ledger: str) -> None:
+        self.record_recovery(ledger, ())
+        self.dead_ledgers.add(ledger)
 
-    def record_recovery(self, ledger: str) -> None:
-        self._overlaps.pop(ledger, None)
+    def record_replacement(self, ledger: str, siblings: Collection[str]) -> None:
+        """Record that only `ledger` of its site is replaced. It is a loss where a sibling is joining."""
+        self.dead_ledgers.discard(ledger)
+        self.joining_sites[ledger], self._losses[ledger] = self._list_other_sites(ledger), set()
+        for sibling in siblings:
+            self._losses[ledger] |= (sites := self.joining_sites.get(sibling, set()))
+            self._losses[sibling] = self._losses.get(sibling, set()) | sites
 
-    def _is_survivable(self, losses: set[str]) -> bool:
-        return sum(2 * len(losses & ledgers) > len(ledgers) for ledgers in self._site_ledgers) <= 1
+    def record_recovery(self, ledger: str, unrecovered_sites: Collection[str]) -> None:
+        for sites in filter(None, (self._losses.get(ledger), self.joining_sites.get(ledger))):
+            sites.intersection_update(unrecovered_sites)
+
+    def _list_other_sites(self, ledger: str) -> set[str]:
+        site = self._sites[ledger]
+        return set(_VOTING_SITES) - {site} if site in _VOTING_SITES else set()

@@ -15,14 +15,10 @@ from polaris_relay.model.config import Settings
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
 from polaris_relay.testbed.simulation.cluster import Scope, SimulatedCluster, SimulationOptions
-from polaris_relay.testbed.simulation.deadline import (
-    check_deadline,
-    find_missing_alerts,
-    is_reference_missing_at_base,
-)
-from polaris_relay.testbed.simulation.eligibility import wait_for_decidable_images
+from polaris_relay.testbed.simulation.deadline import check_deadline
 from polaris_relay.testbed.simulation.extra_faults import HOST_LOSS_FAULTS, ExtraFault, ExtraFaultRunner
 from polaris_relay.testbed.simulation.faults import FaultInjector
+from polaris_relay.testbed.simulation.liveness import SETTLING_TIME_S, check_lasting_outage
 from polaris_relay.testbed.simulation.network import MessageFaults
 from polaris_relay.testbed.simulation.receipt_monitor import ReceiptMonitor
 from polaris_relay.testbed.simulation.scheduler import Scheduler
@@ -37,8 +33,7 @@ _LASTING_OUTAGE_SHARE = 0.25
 _EXTRA_FAULT_SHARE = 0.0
 """Share of the whole-system schedules that draw an ExtraFault. Release 0.4.0 fails each kind, so it is 0.
 Set it to 0.25 once `--extra-fault` passes for every kind. See journal/extra-faults.md."""
-_SETTLING_TIME_S = 10.0
-"""Longer than any failure detection, and than a recovery that nothing blocks."""
+_GROWTH_SHARE = 0.15
 
 
 class ScheduleResult(msgspec.Struct, frozen=True):
@@ -63,11 +58,14 @@ def _draw_options(scope: Scope, rng: random.Random) -> SimulationOptions:
         relay_replacement_timeout_s=_REPLACEMENT_TIMEOUT_S,
         standby_mode="hot" if rng.random() < 0.7 else "on_demand",
     )
+    ledger_counts = _draw_ledger_counts(rng)
+    has_growth = scope is Scope.COMMIT and ledger_counts and rng.random() < _GROWTH_SHARE
     return SimulationOptions(
         scope,
         relays_per_site=rng.choice((1, 1, 2, 2, 3)),
         gateways_per_site=rng.choice((0, 0, 1)),
-        ledger_counts=_draw_ledger_counts(rng),
+        ledger_counts=ledger_counts,
+        growing_site=rng.choice(list(ledger_counts)) if has_growth else None,
         has_bypass=rng.random() < 0.3,
         settings=settings,
         tick_interval_s=rng.choice((0.25, 0.5)),
@@ -110,33 +108,11 @@ def _run_fault_period(cluster: SimulatedCluster, injector: FaultInjector) -> Non
         ReceiptMonitor(cluster).check_periodically()
 
 
-def _check_deadline_during_outage(cluster: SimulatedCluster, injector: FaultInjector) -> None:
-    """Cut the ocean as the other faults end. The path to `base` is up, so a new image must be on time.
-
-    An older image that `base` cannot commit without `main` is counted as stranded.
-    """
-    earlier_submissions = list(cluster.camera.submissions)
-    injector.isolate_sites(["summit", "base"])
-    cluster.scheduler.advance_clock(_SETTLING_TIME_S)
-    submission = cluster.submit_object()
-    if is_reference_missing_at_base(cluster):
-        injector.counts["outage_without_reference"] += 1
-    else:
-        check_deadline(cluster, [submission], ["base"])
-    cluster.scheduler.advance_clock(_SETTLING_TIME_S)
-    injector.counts["lasting_outage"] += 1
-    injector.counts["stranded_images"] += sum(
-        any(find_missing_alerts(cluster, submission, "base")) for submission in earlier_submissions
-    )
-    injector.end_faults()
-
-
 def _check_progress_without_destroyed_hosts(cluster: SimulatedCluster) -> None:
-    """A new image must be saved and commit. The hosts are replaced only if one blocks a ledger's recovery."""
-    destroyed = [process for process in cluster.processes.values() if process.is_destroyed]
-    if not destroyed:
+    """A new image must be saved and commit. No host is replaced."""
+    if not any(process.is_destroyed for process in cluster.processes.values()):
         return
-    cluster.scheduler.advance_clock(_SETTLING_TIME_S)
+    cluster.scheduler.advance_clock(SETTLING_TIME_S)
     submission = cluster.submit_object()
     image_id = submission.key.object_id
     cluster.wait_until(
@@ -144,13 +120,6 @@ def _check_progress_without_destroyed_hosts(cluster: SimulatedCluster) -> None:
         "the batch of a new image while hosts are dead",
     )
     cluster.wait_until(lambda: submission.is_finished, "the saved state of a new image while hosts are dead")
-    if not cluster.relays:  # With relays, an image may also wait for files that only dead hosts had.
-        wait_for_decidable_images(cluster)
-    dead_sites = {process.site for process in destroyed}
-    siblings = [ledger for ledger in cluster.ledgers.values() if ledger.site in dead_sites]
-    if not all(ledger.is_destroyed or ledger.machine.publisher.is_recovered for ledger in siblings):
-        for process in destroyed:
-            process.replace_host()
 
 
 def run_schedule(
@@ -179,11 +148,10 @@ def run_schedule(
         with inject_bug(bug):
             cluster.start_cluster()
             _run_fault_period(cluster, injector)
-            if cluster.relays and scheduler.rng.random() < _LASTING_OUTAGE_SHARE:
-                _check_deadline_during_outage(cluster, injector)
+            if scheduler.rng.random() < _LASTING_OUTAGE_SHARE:
+                check_lasting_outage(cluster, injector)
             _check_progress_without_destroyed_hosts(cluster)
-            if cluster.relays:
-                check_deadline(cluster, cluster.camera.submissions, cluster.config.processing_sites)
+            check_deadline(cluster, cluster.camera.submissions, cluster.config.processing_sites)
             cluster.wait_for_convergence()
             if extra_fault:
                 ExtraFaultRunner(cluster, injector, extra_rng).run_fault(extra_fault)

@@ -2,7 +2,6 @@
 
 import contextlib
 import enum
-import random
 from collections.abc import Callable, Iterator
 from typing import Any
 from unittest import mock
@@ -14,31 +13,21 @@ from polaris_relay.ledger.receipts import ReceiptCalculator
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.custody_messages import Chunk, FileCustody
-from polaris_relay.model.manifest import Manifest
-from polaris_relay.model.network import Envelope
-from polaris_relay.model.publication_messages import (
-    Ballot,
-    Prepare,
-    RecoveryReply,
-    RecoveryRequest,
-    Register,
-    VoteRequest,
-)
-from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber
+from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.publication import proposer as proposer_module
 from polaris_relay.publication import voter as voter_module
 from polaris_relay.publication.acceptor import Acceptor
-from polaris_relay.publication.coordinator import Coordinator
-from polaris_relay.publication.proposer import Phase, Proposer
+from polaris_relay.publication.catch_up import CatchUp
+from polaris_relay.publication.membership import Membership
+from polaris_relay.publication.poll import Poll
+from polaris_relay.publication.proposer import Proposer
 from polaris_relay.publication.publisher import Publisher
-from polaris_relay.publication.recovery import Recovery
-from polaris_relay.publication.release import ManifestReleaser
 from polaris_relay.publication.voter import Voter
-from polaris_relay.storage.catalog import Catalog
-from polaris_relay.testbed.simulation import commit_core, replica_bugs
+from polaris_relay.testbed.simulation import commit_bugs, commit_core
+from polaris_relay.testbed.simulation.camera import SimulatedCamera
+from polaris_relay.testbed.simulation.commit_bugs import Original
 from polaris_relay.testbed.simulation.loss_budget import LossBudget
 from polaris_relay.testbed.simulation.relay_process import RelayProcess
-from polaris_relay.testbed.simulation.replica_bugs import Original
 
 
 class SeededBug(enum.StrEnum):
@@ -46,28 +35,32 @@ class SeededBug(enum.StrEnum):
     PUBLISH_BEFORE_COMMIT = "publish-before-commit"
     EVICT_WITH_ONE_COPY = "evict-with-one-copy"
     STORE_RECEIPTS = "store-receipts"
-    VOTE_BEFORE_RECOVERY = "vote-before-recovery"
-    STAMP_WITHOUT_TOKEN = "stamp-without-token"
-    STAMP_AFTER_RECOVERY = "stamp-after-recovery"
-    FIXED_FIRST_BALLOT = "fixed-first-ballot"
-    OWN_PROMISE_LAST = "own-promise-last"
-    INCARNATION_COUNTER = "incarnation-counter"
-    FENCE_BY_INCARNATION = "fence-by-incarnation"
-    ANSWER_ONLY_RECOVERED = "answer-only-recovered"
-    MERGE_WITHOUT_BYTES = "merge-without-bytes"
     CONTINUE_SEQUENCE = "continue-sequence"
     LOCAL_SEQUENCE = "local-sequence"
-    COORDINATOR_VOTES_LAST = "coordinator-votes-last"
-    SIBLING_REPLIES_DIRECTLY = "sibling-replies-directly"
-    SITES_IN_PARALLEL = "sites-in-parallel"
-    SKIP_SILENT_SIBLING = "skip-silent-sibling"
-    ASK_SITES_EARLY = "ask-sites-early"
-    ANY_MAJORITY_ANSWERS = "any-majority-answers"
-    SIMULTANEOUS_BUDGET = "simultaneous-budget"
-    EXTEND_ALONE = "extend-alone"
-    EXTEND_WITH_ONE_RELAY = "extend-with-one-relay"
-    DELETE_FOR_SIBLING = "delete-for-sibling"
-    EXEMPT_RESUBMISSION = "exempt-resubmission"
+    NEW_PARTNER_ON_RETRY = "new-partner-on-retry"
+    NO_PARTNER_MEANS_BASE = "no-partner-means-base"
+    PARTNER_DURING_UPGRADE = "partner-during-upgrade"
+    HEARTBEATS_CHOOSE_PARTNER = "heartbeats-choose-partner"
+    REGISTER_PER_PARTNER = "register-per-partner"
+    DELETE_WITHOUT_BATCH = "delete-without-batch"
+    FIXED_FIRST_BALLOT = "fixed-first-ballot"
+    INCARNATION_COUNTER = "incarnation-counter"
+    UNCONFIRMED_PREPARE = "unconfirmed-prepare"
+    UNCONFIRMED_ACCEPT = "unconfirmed-accept"
+    UNCONFIRMED_CATCH_UP = "unconfirmed-catch-up"
+    ANY_INCARNATION_CONFIRMS = "any-incarnation-confirms"
+    MAJORITY_OF_ALL_LEDGERS = "majority-of-all-ledgers"
+    CATCH_UP_ONLY_WITH_SUMMIT = "catch-up-only-with-summit"
+    MERGE_WITHOUT_BYTES = "merge-without-bytes"
+    MERGE_ONE_PARTNER = "merge-one-partner"
+    LOSS_ENDS_BEFORE_BATCHES = "loss-ends-before-batches"
+    WAIT_FOR_JOINING_SIBLING = "wait-for-joining-sibling"
+    JOIN_WITHOUT_SIBLINGS = "join-without-siblings"
+    JOIN_BOTH_SITES_AT_ONCE = "join-both-sites-at-once"
+    IGNORE_GENERATIONS = "ignore-generations"
+    ANSWER_ONLY_AFTER_CATCH_UP = "answer-only-after-catch-up"
+    OVERLAPPING_LOSSES = "overlapping-losses"
+    IMPAIRED_ONLY_DURING_LOSS = "impaired-only-during-loss"
 
 
 def _signal_before_sync(
@@ -88,68 +81,6 @@ def _publish_before_commit(original: Original, publisher: Publisher, image: Any)
     value = original(publisher, image)
     publisher._replicator.add_batch(value, None, image.readout_monotonic)
     return value
-
-
-def _stamp_without_token(
-    original: Original, publisher: Publisher, manifest: Manifest, incarnation_token: bytes | None
-) -> None:
-    """Every simulated submission has a current readout time, so trusting that time means stamping always."""
-    original(publisher, manifest, publisher.create_incarnation_token())
-
-
-def _stamp_after_recovery(
-    original: Original, publisher: Publisher, manifest: Manifest, incarnation_token: bytes | None
-) -> None:
-    original(
-        publisher,
-        manifest,
-        publisher.create_incarnation_token() if publisher.is_recovered else incarnation_token,
-    )
-
-
-def _use_fixed_first_ballot(original: Original, proposer: Proposer, register: Register) -> Any:
-    is_first = proposer._replicas.site == "main" and proposer._preemption_count == 0
-    return Ballot(1, "main", b"") if is_first else original(proposer, register)
-
-
-def _skip_own_promise(
-    original: Original, proposer: Proposer, attempt: Any, request: VoteRequest, now: float
-) -> None:
-    if isinstance(request, Prepare):
-        attempt.enter_phase(Phase.REMOTE_PREPARE)
-    else:
-        original(proposer, attempt, request, now)
-
-
-def _count_incarnations(original: Original, catalog: Catalog, rng: random.Random) -> bytes:
-    incarnation = (int.from_bytes(catalog.list_state("starts").get("starts", b"")) + 1).to_bytes(16)
-    catalog.put_state("starts", incarnation)
-    return incarnation
-
-
-def _fence_by_incarnation(original: Original, voter: Voter, envelope: Envelope, now: float) -> Any:
-    incarnations, message = vars(voter).setdefault("last_incarnations", {}), envelope.message
-    if isinstance(message, RecoveryRequest):
-        incarnations[envelope.source] = message.incarnation
-    if isinstance(message, Prepare) and incarnations.get(envelope.source) not in (
-        None,
-        message.ballot.incarnation,
-    ):
-        return None
-    return original(voter, envelope, now)
-
-
-def _answer_only_recovered(original: Original, recovery: Recovery, *arguments: object) -> None:
-    """A voter without registers still answers, or a new cluster could not start."""
-    if recovery._acceptor.is_recovered or not recovery._acceptor.list_registers():
-        original(recovery, *arguments)
-
-
-def _merge_without_bytes(
-    original: Original, recovery: Recovery, source: str, reply: RecoveryReply, now: float
-) -> None:
-    registers = [replace(register, accepted=None) for register in reply.registers]
-    original(recovery, source, RecoveryReply(reply.incarnation, registers, EMPTY_SEQUENCES), now)
 
 
 def _continue_sequence(original: Original, allocator: SequenceAllocator, *, needs_batch: bool) -> object:
@@ -173,41 +104,43 @@ _WRAPPERS: tuple[tuple[SeededBug, object, str, Callable[..., object]], ...] = (
     (SeededBug.SIGNAL_BEFORE_SYNC, RelayProcess, "receive_chunk", _signal_before_sync),
     (SeededBug.STORE_RECEIPTS, ReceiptCalculator, "update_claims", _store_receipts),
     (SeededBug.PUBLISH_BEFORE_COMMIT, Publisher, "_create_value", _publish_before_commit),
-    (SeededBug.VOTE_BEFORE_RECOVERY, Acceptor, "may_vote", lambda *arguments: True),
-    (SeededBug.STAMP_WITHOUT_TOKEN, Publisher, "register_token", _stamp_without_token),
-    (SeededBug.STAMP_AFTER_RECOVERY, Publisher, "register_token", _stamp_after_recovery),
-    (SeededBug.FIXED_FIRST_BALLOT, Proposer, "_create_ballot", _use_fixed_first_ballot),
-    (SeededBug.OWN_PROMISE_LAST, Proposer, "_ask_own_site", _skip_own_promise),
-    (SeededBug.INCARNATION_COUNTER, commit_core, "create_incarnation", _count_incarnations),
-    (SeededBug.FENCE_BY_INCARNATION, Voter, "handle_message", _fence_by_incarnation),
-    (SeededBug.ANSWER_ONLY_RECOVERED, Recovery, "handle_request", _answer_only_recovered),
-    (SeededBug.MERGE_WITHOUT_BYTES, Recovery, "handle_reply", _merge_without_bytes),
     (SeededBug.CONTINUE_SEQUENCE, SequenceAllocator, "create_sequence", _continue_sequence),
     (SeededBug.LOCAL_SEQUENCE, Publisher, "__init__", _use_local_sequence),
-    (SeededBug.COORDINATOR_VOTES_LAST, Coordinator, "start_vote", replica_bugs.ask_siblings_first),
-    (SeededBug.COORDINATOR_VOTES_LAST, Coordinator, "handle_sibling_reply", replica_bugs.vote_after_sibling),
+    (SeededBug.NEW_PARTNER_ON_RETRY, SimulatedCamera, "_send_request", commit_bugs.take_new_token),
+    (SeededBug.NO_PARTNER_MEANS_BASE, proposer_module, "list_quorum_sites", commit_bugs.default_to_standby),
+    (SeededBug.NO_PARTNER_MEANS_BASE, voter_module, "list_quorum_sites", commit_bugs.default_to_standby),
+    (SeededBug.PARTNER_DURING_UPGRADE, Voter, "issue_token", commit_bugs.name_partner_while_upgrading),
+    (SeededBug.HEARTBEATS_CHOOSE_PARTNER, Voter, "issue_token", commit_bugs.choose_by_heartbeats),
+    (SeededBug.REGISTER_PER_PARTNER, Acceptor, "cast_vote", commit_bugs.keep_register_per_partner),
+    (SeededBug.DELETE_WITHOUT_BATCH, Voter, "_resolve_decisions", commit_bugs.delete_for_advertised_batch),
+    (SeededBug.FIXED_FIRST_BALLOT, Proposer, "_create_ballot", commit_bugs.use_fixed_first_ballot),
+    (SeededBug.INCARNATION_COUNTER, commit_core, "create_incarnation", commit_bugs.count_incarnations),
+    (SeededBug.UNCONFIRMED_PREPARE, Proposer, "_count_promise", commit_bugs.count_first_reply),
+    (SeededBug.UNCONFIRMED_ACCEPT, Proposer, "_count_acceptance", commit_bugs.count_first_reply),
+    (SeededBug.UNCONFIRMED_CATCH_UP, CatchUp, "_merge_replies", commit_bugs.count_first_answer),
+    (SeededBug.ANY_INCARNATION_CONFIRMS, Poll, "record_reply", commit_bugs.confirm_with_any_incarnation),
+    (SeededBug.MAJORITY_OF_ALL_LEDGERS, Proposer, "_create_poll", commit_bugs.count_all_ledgers),
+    (SeededBug.CATCH_UP_ONLY_WITH_SUMMIT, CatchUp, "__init__", commit_bugs.catch_up_only_with_summit),
+    (SeededBug.MERGE_WITHOUT_BYTES, CatchUp, "handle_reply", commit_bugs.merge_without_bytes),
+    (SeededBug.MERGE_ONE_PARTNER, CatchUp, "handle_reply", commit_bugs.merge_one_partner),
+    (SeededBug.LOSS_ENDS_BEFORE_BATCHES, CatchUp, "handle_reply", commit_bugs.end_loss_before_batches),
+    (SeededBug.WAIT_FOR_JOINING_SIBLING, CatchUp, "handle_reply", commit_bugs.wait_for_joining_sibling),
+    (SeededBug.JOIN_WITHOUT_SIBLINGS, CatchUp, "_is_quorum", commit_bugs.join_without_siblings),
+    (SeededBug.JOIN_BOTH_SITES_AT_ONCE, Membership, "finish_joining", commit_bugs.join_both_sites),
+    (SeededBug.IGNORE_GENERATIONS, Membership, "is_current", lambda *arguments: True),
     (
-        SeededBug.SIBLING_REPLIES_DIRECTLY,
-        Coordinator,
-        "handle_sibling_request",
-        replica_bugs.reply_to_proposer,
+        SeededBug.ANSWER_ONLY_AFTER_CATCH_UP,
+        Voter,
+        "_handle_catch_up_request",
+        commit_bugs.answer_only_after_catch_up,
     ),
-    (SeededBug.SITES_IN_PARALLEL, Proposer, "_ask_own_site", replica_bugs.ask_both_sites),
-    (SeededBug.SITES_IN_PARALLEL, Proposer, "handle_vote", replica_bugs.count_sites_in_any_order),
-    (SeededBug.SKIP_SILENT_SIBLING, Recovery, "_has_sibling_answers", replica_bugs.skip_silent_sibling),
-    (SeededBug.ASK_SITES_EARLY, Recovery, "_list_needed_peers", replica_bugs.ask_other_sites_early),
-    (SeededBug.ANY_MAJORITY_ANSWERS, Recovery, "_has_site_answers", replica_bugs.accept_any_majority),
-    (SeededBug.SIMULTANEOUS_BUDGET, LossBudget, "permits_loss", replica_bugs.count_simultaneous_losses),
-    (SeededBug.EXTEND_ALONE, ManifestReleaser, "_advance_release", replica_bugs.extend_without_witness),
-    (SeededBug.EXTEND_WITH_ONE_RELAY, ManifestReleaser, "_may_extend", replica_bugs.extend_with_one_relay),
-    (SeededBug.DELETE_FOR_SIBLING, Voter, "_resolve_decisions", replica_bugs.delete_for_advertised_batch),
+    (SeededBug.OVERLAPPING_LOSSES, LossBudget, "permits_loss", lambda *arguments: True),
     (
-        SeededBug.EXEMPT_RESUBMISSION,
-        proposer_module,
-        "requires_summit_vote",
-        replica_bugs.exempt_resubmission,
+        SeededBug.IMPAIRED_ONLY_DURING_LOSS,
+        LossBudget,
+        "is_summit_impaired",
+        commit_bugs.ignore_joins_at_summit,
     ),
-    (SeededBug.EXEMPT_RESUBMISSION, voter_module, "requires_summit_vote", replica_bugs.exempt_resubmission),
 )
 
 

@@ -1,0 +1,52 @@
+"""Delivers this site's result for one image to the site that proposes it.
+
+The bytes go to that site's active ledger once. They go again only if another ledger has become active, or if
+the recipient reports that it lacks them after the transfer has timed out.
+"""
+
+import math
+from collections.abc import Callable
+
+from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.network import Priority
+from polaris_relay.model.publication_messages import Candidate, CandidateQuery
+from polaris_relay.publication.context import VoterContext
+from polaris_relay.publication.peers import double_timeout, estimate_size_bytes
+from polaris_relay.publication.poll import RetryTimer
+from polaris_relay.publication.proposer import Value
+
+
+class CandidateSender:
+    def __init__(self, context: VoterContext, site: str, create_batch: Callable[[], CommittedBatch]) -> None:
+        self.value: Value | None = None
+        """Created for the first transfer, and kept so that the commit notice needs no bytes."""
+        self._replicas, self._outbox = context.replicas, context.outbox
+        self._site = site
+        self._create_batch = create_batch
+        self._timer = RetryTimer()
+        self._recipient: str | None = None
+        self._deadline = math.inf
+        self._transfer_count = 0
+
+    def handle_request(self, source: str, now: float) -> None:
+        """Handle the answer of a ledger that has no value to propose."""
+        if source == self._recipient and now >= self._deadline:
+            self._recipient = None
+
+    def advance_transfer(self, age_s: float | None, priority: Priority, now: float) -> None:
+        replicas = self._replicas
+        if not replicas.is_active or not replicas.has_majority(self._site):
+            return
+        ledger = replicas.get_active_ledger(self._site)
+        if replicas.runs_older_protocol(ledger):
+            return
+        self.value = value = self.value or Value.from_batch(self._create_batch())
+        if ledger != self._recipient:
+            timeout_s = replicas.peers.get_transfer_timeout_s(ledger, estimate_size_bytes(value.batch))
+            self._recipient, self._deadline = ledger, now + double_timeout(timeout_s, self._transfer_count)
+            self._transfer_count += 1
+            self._timer.record_request(now)
+            self._outbox.send(ledger, Candidate(value.batch, age_s), priority)
+        elif self._timer.is_due(replicas.peers.get_reply_timeout_s(ledger), now):
+            self._timer.record_request(now)
+            self._outbox.send(ledger, CandidateQuery(value.header.image_id))

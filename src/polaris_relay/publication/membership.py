@@ -1,0 +1,80 @@
+"""What a voter knows about replaced hosts, and whether it is a replacement that still has to join a site.
+
+Invariants:
+- A request or reply is handled only after the generations in it are durable here.
+- Generations and joins are recorded outside the data directory, so a lost disk does not undo them.
+"""
+
+import itertools
+from collections.abc import Collection
+
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.generations import GenerationTable
+from polaris_relay.model.publication_messages import Origin
+from polaris_relay.publication.peers import list_voters, list_voting_sites
+
+
+def is_majority(site_sizes: Collection[int]) -> bool:
+    """Return whether ledgers of one site, which have each reported one of `site_sizes`, are its majority.
+
+    While a site grows, the local configuration may be newer or older than that of the site.
+    """
+    return 2 * len(site_sizes) > max(site_sizes, default=0)
+
+
+class Membership:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        node_name: str,
+        incarnation: bytes,
+        generations: GenerationTable,
+        *,
+        has_run_before: bool,
+    ) -> None:
+        """`has_run_before` is true for a ledger of release 0.4, which recorded no joins."""
+        node = config.nodes[node_name]
+        self.voters = list_voters(config)
+        self.other_sites = [site for site in list_voting_sites(config) if site != node.site]
+        self.request_numbers = itertools.count(1)
+        self._config = config
+        self._generations = generations
+        self._origin = node_name, incarnation, node.generation, len(config.list_ledgers(node.site))
+        self._node_name = node_name
+        self._join_facts = {
+            site: f"joined-{config.sites[site].role}-{node.generation}" for site in self.other_sites
+        }
+        facts = generations.records.list_facts(node_name)
+        self.joining_sites = {
+            site for site, fact in self._join_facts.items() if node.generation and fact not in facts
+        }
+        if has_run_before or len(config.list_ledgers(node.site)) == 1:
+            for site in sorted(self.joining_sites):
+                self.finish_joining(site)
+
+    def create_origin(self) -> Origin:
+        known = {name: self._generations.get_generation(name) for name in self.voters}
+        return Origin(*self._origin, {name: generation for name, generation in known.items() if generation})
+
+    def accept_origin(self, origin: Origin) -> bool:
+        """Record the generations in `origin`, and return whether its message may be handled."""
+        generations = {name: value for name, value in origin.generations.items() if name in self.voters}
+        self._generations.merge_generations(generations)
+        return (
+            origin.ledger in self.voters
+            and self.is_current(origin)
+            and self._generations.store_generations(generations)
+        )
+
+    def is_current(self, origin: Origin) -> bool:
+        return origin.generation >= self._generations.get_generation(origin.ledger)
+
+    def has_majority(self, origins: Collection[Origin], site: str) -> bool:
+        nodes = self._config.nodes
+        return is_majority([origin.site_size for origin in origins if nodes[origin.ledger].site == site])
+
+    def finish_joining(self, site: str) -> None:
+        """If the record cannot be stored, the next process joins `site` again."""
+        if site in self.joining_sites:
+            self._generations.records.store_fact(self._node_name, self._join_facts[site])
+            self.joining_sites.remove(site)

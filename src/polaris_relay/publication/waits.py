@@ -1,0 +1,46 @@
+"""Tells an operator what keeps a quorum from voting, and how to end the wait."""
+
+from collections.abc import Mapping
+
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.partner import Partner
+from polaris_relay.publication.catch_up import CatchUp
+from polaris_relay.publication.peers import get_proposing_site, list_quorum_sites
+from polaris_relay.publication.replicas import ReplicaMonitor
+
+
+def describe_partner(config: ClusterConfig, partner: Partner | None) -> str:
+    if partner is None:
+        return "it has no partner, and needs the votes of all three sites"
+    return f"its partner is {get_proposing_site(config, partner)}"
+
+
+def explain_quorum_wait(
+    config: ClusterConfig, replicas: ReplicaMonitor, catch_ups: Mapping[str, CatchUp], partner: Partner | None
+) -> str | None:
+    """Return why the quorum of `partner` cannot vote, or None if this ledger knows no reason."""
+    sites = list_quorum_sites(config, partner)
+    if reasons := list(filter(None, (_explain_site_wait(config, replicas, site) for site in sites))):
+        return "; and ".join(reasons)
+    for site in sites if replicas.site in sites else ():
+        if site in catch_ups and not catch_ups[site].is_caught_up:
+            action = "joins" if catch_ups[site].is_joining else "catches up with"
+            return f"it may wait until {replicas.node_name} {action} {site}, which needs no command"
+    return None
+
+
+def _explain_site_wait(config: ClusterConfig, replicas: ReplicaMonitor, site: str) -> str | None:
+    ledgers, live = config.list_ledgers(site), replicas.list_live_ledgers(site)
+    if replicas.has_majority(site):
+        if replicas.runs_older_protocol(live[0]):
+            return f"it waits for the upgrade of {site}: install this release there and restart its ledgers"
+        return None
+    absent = [ledger for ledger in ledgers if ledger not in live]
+    hosts = " ".join(dict.fromkeys(config.nodes[ledger].host for ledger in absent))
+    remedy = (
+        f"start {', '.join(absent)} with `polaris node NAME`, even on an empty disk, "
+        f"or run `polaris hosts replace {hosts}`"
+    )
+    if replicas.peers.estimate_transfer_s(ledgers[0], 0) is None:
+        return f"it waits for a route to {site}: repair its links or relays; if the site is down, {remedy}"
+    return f"it waits for a majority of the ledgers of {site}: {remedy}"
