@@ -8,7 +8,6 @@ frames that its file declares without naming a column.
 import contextlib
 import csv
 import io
-import itertools
 import re
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -30,7 +29,7 @@ HeaderTest = Callable[[Sequence[str]], bool]
 
 _DELIMITERS = ",;\t| "
 _MAX_HEADER_LINE = 2000
-_RULE = re.compile(r"[-=+|,;\s]*[-=][-=+|,;\s]*")
+_RULE = re.compile(r"[+|,;\s]*[-=][-=+|,;\s]*")
 _UNIT_ROW = re.compile(r"(?i)\b(deg|degrees?|rad|d+:m+:s+)\b")
 _VIZIER_COLUMN = re.compile(r"#Column\t(.*?)\t.*?\t(.*)\t\[ucd=(.*)\]")
 
@@ -174,19 +173,20 @@ def _read_delimited(lines: list[str], header_index: int, delimiter: str) -> Tabl
     reader = _split_lines(
         ["" if line[:1] == "#" or _RULE.fullmatch(line) else line for line in body], delimiter
     )
-    rows = []
+    cells: list[str] = []  # One list for each row would cost more in garbage collection than in parsing.
+    padding = [""] * len(names)
     for row in filter(any, reader):
         if len(row) != len(names) and (delimiter == " " or any(row[len(names) :])):
             raise InvalidInputError(
                 f"line {header_index + 1 + reader.line_num} has {len(row)} values, and the header has "
                 f"{len(names)}: put a value that contains {delimiter!r} in double quotes"
             )
-        rows.append(row)
+        cells += row if len(row) == len(names) else (row + padding)[: len(names)]
     table = Table(meta={"comments": preamble})
     annotations = {match[1]: match for match in map(_VIZIER_COLUMN.match, preamble) if match}
-    columns = itertools.zip_longest(names, units, *rows, fillvalue="")
-    for number, (name, unit, *values) in enumerate(itertools.islice(columns, len(names)), 1):
-        column = Column(np.array(values, object), meta={UNIT_KEY: unit})
+    columns = np.array(cells, object).reshape(-1, len(names)).T
+    for number, (name, unit, values) in enumerate(zip(names, units + padding, columns, strict=False), 1):
+        column = Column(values, meta={UNIT_KEY: unit}, copy=False)
         if match := annotations.get(name):
             column.description, column.meta["ucd"] = match[2], match[3]
         table.add_column(column, name=name or f"col{number}", rename_duplicate=True, copy=False)

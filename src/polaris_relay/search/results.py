@@ -80,10 +80,20 @@ class ResultSet:
             raise RetryableError(f"the searches in progress hold {_MAX_TOTAL_BYTES >> 20} MiB of results")
 
     def discard_surplus(self) -> None:
-        if self._limit is not None and self._row_count > self._limit:
-            self._tables = [table := self.join_tables()]
-            self._row_count, self.size_bytes = len(table), table.nbytes
-            self.earliest_time = table[READOUT_TIME][0].as_py() if len(table) else math.inf
+        """Drop the alerts that are older than the newest `limit`."""
+        if not self._limit or self._row_count <= self._limit:
+            return
+        times = [table[READOUT_TIME].to_numpy() for table in self._tables]
+        self.earliest_time = np.partition(np.concatenate(times), -self._limit)[-self._limit]
+        self.is_truncated = True
+        self._tables = [
+            table.filter(part >= self.earliest_time) for table, part in zip(self._tables, times, strict=True)
+        ]
+        if sum(map(len, self._tables)) > 1.25 * self._limit:
+            self.join_tables()  # It also orders the alerts of the oldest readout, and drops the first ones.
+        self._tables = list(filter(len, self._tables))
+        self._row_count = sum(map(len, self._tables))
+        self.size_bytes = sum(table.nbytes for table in self._tables)
 
     def join_tables(self) -> pa.Table:
         """Return the newest `limit` alerts, in the order of their readout times and then of their batch."""
