@@ -47,6 +47,8 @@ tests:
       - {series: 'polaris_problems{site="good", kind="disk_full"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="bad", kind="second_copies_missing"}', values: "1x40"}
       - {series: 'polaris_problems{site="good", kind="second_copies_missing"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="object_store_failing"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="object_store_failing"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="bad", kind="images_partial"}', values: "1x40"}
       - {series: 'polaris_problems{site="good", kind="images_partial"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="bad", kind="detectors_lost"}', values: "1x40"}
@@ -61,6 +63,7 @@ tests:
           - {labels: '{alertname="PolarisBatchesLate"}', value: 1}
           - {labels: '{alertname="PolarisPublicationStalled"}', value: 1}
           - {labels: '{alertname="PolarisSitePartitioned"}', value: 1}
+          - {labels: '{alertname="PolarisObjectStoreFailing"}', value: 1}
           - {labels: '{alertname="PolarisSecondCopiesMissing"}', value: 1}
           - {labels: '{alertname="PolarisLedgerNotRecovered"}', value: 1}
           - {labels: '{alertname="PolarisNodeDown"}', value: 1}

@@ -14,14 +14,17 @@ async def start_survey(start_cluster, tmp_path):
     """`await start_survey(**settings)` returns a cluster that holds the reference "first"."""
     async with contextlib.AsyncExitStack() as clients:
 
-        async def start(ledgers_per_site=1, relays_per_site=2, **settings):
+        async def start(ledgers_per_site=1, relays_per_site=2, cluster_options=None, **settings):
             def edit_config(config):
                 return msgspec.structs.replace(
                     config, cluster=msgspec.structs.replace(config.cluster, **settings)
                 )
 
             cluster = await start_cluster(
-                edit_config=edit_config, ledgers_per_site=ledgers_per_site, relays_per_site=relays_per_site
+                edit_config=edit_config,
+                ledgers_per_site=ledgers_per_site,
+                relays_per_site=relays_per_site,
+                **cluster_options or {},
             )
             camera = AsyncIngestClient(cluster.config, tmp_path / "journal")
             subscriber = AsyncSubscriber(

@@ -99,10 +99,13 @@ def _rank_status(status: ObjectStatus) -> tuple[int, int, bool]:
 async def _download_file(
     client: AsyncOperatorClient, relay_names: list[str], file: FileKey, path: Path
 ) -> None:
-    """Try each of `relay_names`, and move one that is unreachable to the end of that shared list."""
-    query = {"size": file.size, "digest": file.digest.hex()}
-    request = Request("GET", f"/v1/files/{file.object_key}/{quote(file.name, safe='')}", query)
-    for relay_name in list(relay_names):
+    """Try the disks of `relay_names`, then their object stores. An unreachable relay moves to the end."""
+    config = client.config
+    attempts = [(name, {"local": "1"}) for name in relay_names]
+    attempts += [(name, {}) for name in relay_names if config.sites[config.nodes[name].site].object_store]
+    for relay_name, options in attempts:
+        query = {"size": file.size, "digest": file.digest.hex(), **options}
+        request = Request("GET", f"/v1/files/{file.object_key}/{quote(file.name, safe='')}", query)
         try:
             await client.connections.stream_reply(
                 relay_name, request, lambda reply: _save_reply(reply, file, path)

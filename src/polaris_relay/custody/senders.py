@@ -11,6 +11,7 @@ from collections.abc import Callable
 from polaris_relay.model import custody_messages as custody
 from polaris_relay.model import gateway_messages as gateway
 from polaris_relay.model import ingest_messages as ingest
+from polaris_relay.model import object_store_messages as object_store
 from polaris_relay.model import publication_messages as publication
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.network import Envelope, Message
@@ -48,6 +49,9 @@ PERMITTED_SENDERS: dict[type[Message], Sender] = {
     custody.ManifestDelivery: Sender.LEDGER | Sender.LOCAL_RELAY,
     custody.VerificationRequest: Sender.REMOTE_LEDGER,
     custody.VerificationReply: Sender.REMOTE_LEDGER,
+    object_store.BucketRequest: Sender.LOCAL_LEDGER,
+    object_store.BucketReply: Sender.LOCAL_RELAY,
+    object_store.BucketFault: Sender.LOCAL_RELAY,
     ingest.UploadQuery: Sender.LOCAL_LEDGER,
     ingest.ObjectClosed: Sender.LOCAL_LEDGER,
     ingest.DeclarationQuery: Sender.LOCAL_LEDGER,

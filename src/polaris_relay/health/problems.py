@@ -27,6 +27,7 @@ class ProblemKind(enum.StrEnum):
     LEDGER_NOT_RECOVERED = "ledger_not_recovered"
     NODE_DOWN = "node_down"
     LINK_DOWN = "link_down"
+    OBJECT_STORE_FAILING = "object_store_failing"
     DISK_FULL = "disk_full"
     SECOND_COPIES_MISSING = "second_copies_missing"
     IMAGES_PARTIAL = "images_partial"
@@ -72,6 +73,10 @@ PROBLEM_DEFINITIONS = {
     ProblemKind.NODE_DOWN: ProblemDefinition(Severity.WARNING, "Read the node's log, and start it."),
     ProblemKind.LINK_DOWN: ProblemDefinition(
         Severity.WARNING, "Repair the link. Transfers resume by themselves."
+    ),
+    ProblemKind.OBJECT_STORE_FAILING: ProblemDefinition(
+        Severity.WARNING,
+        "Check the bucket, the network and the nodes' credentials. Uploads resume by themselves.",
     ),
     ProblemKind.DISK_FULL: ProblemDefinition(Severity.WARNING, "Add space or a relay."),
     ProblemKind.SECOND_COPIES_MISSING: ProblemDefinition(

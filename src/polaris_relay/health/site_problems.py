@@ -29,6 +29,9 @@ def find_site_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[He
             f"A ledger of {site} has restarted and has not yet copied the votes and batches of {sources}"
         )
         yield create_problem(ProblemKind.LEDGER_NOT_RECOVERED, site, message)
+    if status.object_store_error:
+        message = f"The object store of {site} is failing: {status.object_store_error}"
+        yield create_problem(ProblemKind.OBJECT_STORE_FAILING, site, message)
     if status.is_full:
         yield create_problem(ProblemKind.DISK_FULL, site, f"Site {site} has no space for its backlog")
     if count := status.second_copies_lacking_space:

@@ -10,7 +10,7 @@ Invariants:
 """
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from functools import partial, reduce
 from operator import and_
@@ -26,6 +26,7 @@ from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.losses import LossDetector
 from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.ledger.source_selection import SourceSelector
 from polaris_relay.ledger.timeline import Timeline
@@ -33,6 +34,7 @@ from polaris_relay.model.custody_messages import FileRequest, Urgency
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
 from polaris_relay.model.network import NetworkView
+from polaris_relay.model.object_store_messages import RestoreRequest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import group_by_count, join_sequences
 
@@ -84,6 +86,7 @@ class Acquirer:
         inventories: InventoryExchange,
         timeline: Timeline,
         losses: LossDetector,
+        bucket: BucketContents,
     ) -> None:
         self._context = context
         self._manifests = manifests
@@ -93,6 +96,7 @@ class Acquirer:
         self._inventories = inventories
         self._timeline = timeline
         self._losses = losses
+        self._bucket = bucket
         self._sources = SourceSelector(context, inventories)
         self._is_active = False
         self.acquisitions: dict[SequenceNumber, Acquisition] = {}
@@ -203,7 +207,12 @@ class Acquirer:
             (inventories, self._inventories.reachable_sites, self._topology, refills, holdings.receipts),
             (images.without_local_batch, images.without_known_batch, images.required),
             (list(images.fresh_manifests), self._incomplete, self._exhausted, self._deferred),
-            (holdings.unavailable, holdings.evicted, self._manifests.sequences),
+            (
+                holdings.unavailable,
+                holdings.evicted,
+                holdings.awaiting_object_store,
+                self._manifests.sequences,
+            ),
         )
         if inputs == self._window_inputs:
             return
@@ -243,6 +252,7 @@ class Acquirer:
         needed = self._manifests.sequences - self._holdings.receipts
         self._incomplete &= needed
         needed -= self._holdings.evicted - self._images.required - refills
+        needed -= self._holdings.awaiting_object_store  # The disks could not hold what the bucket does.
         return needed and needed - self._find_postponed()
 
     def _split_by_alert_urgency(self, sequences: SequenceSet) -> dict[Urgency, SequenceSet]:
@@ -349,22 +359,33 @@ class Acquirer:
         context, holdings, sequence = self._context, self._holdings, acquisition.manifest.sequence
         acquisition.source = self._sources.choose_source(sequence, acquisition.failure_count)
         has_space = acquisition.urgency <= Urgency.REFERENCE or holdings.has_free_space(BULK_SPACE_MULTIPLE)
-        if acquisition.source is None or not has_space:
+        if not has_space:
             return
-        sources: list[str | None] = [acquisition.source]
-        if acquisition.urgency is Urgency.FRESH:
+        urgency, age_s = acquisition.urgency, self._estimate_age(acquisition, now)
+        missing = acquisition.missing.values()
+
+        def create_request(entries: Collection[FileEntry]) -> FileRequest:
+            targets = context.placement.assign_files(context.site, entries, holdings.reports)
+            return FileRequest(targets, urgency, age_s)
+
+        if self._bucket.may_have_files(sequence):
+            for relay, files in create_request(missing).files_by_target.items():
+                context.outbox.send(relay, RestoreRequest(FileRequest({relay: files}, urgency, age_s)))
+            if not acquisition.failure_count:
+                return
+        sources = [acquisition.source]
+        if urgency is Urgency.FRESH:
             # The first choice may only have been reconnecting, and alerts cannot wait for its next turn.
             sources.append(self._sources.choose_source(sequence, 0))
-        urgency, age_s = acquisition.urgency, self._estimate_age(acquisition, now)
         # Only the first object of a window shows that its source is stalled. The others are queued behind it.
         is_stalled = acquisition.is_first_in_window and acquisition.failure_count >= MAX_FAILURE_COUNT - 1
+        is_broadcast = is_stalled or urgency is Urgency.FRESH
         for site in filter(None, dict.fromkeys(sources)):
-            entries_by_relay = self._sources.address_requests(
-                site,
-                sequence,
-                acquisition.missing.values(),
-                is_broadcast=is_stalled or urgency is Urgency.FRESH,
+            requests = self._sources.address_requests(site, sequence, missing, is_broadcast=is_broadcast)
+            for relay, entries in requests.items():
+                context.outbox.send(relay, create_request(entries), urgency.request_priority)
+            restores = (
+                {} if urgency is Urgency.FRESH else self._sources.address_restores(site, sequence, missing)
             )
-            for relay, entries in entries_by_relay.items():
-                targets = context.placement.assign_files(context.site, entries, holdings.reports)
-                context.outbox.send(relay, FileRequest(targets, urgency, age_s), urgency.request_priority)
+            for relay, entries in restores.items():
+                context.outbox.send(relay, RestoreRequest(create_request(entries)), urgency.request_priority)

@@ -9,6 +9,7 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import cached_property
+from typing import NamedTuple
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.durable_sets import DurableSets
@@ -45,6 +46,14 @@ class _Absence:
     """The objects that were complete when the relay stopped answering."""
 
 
+class _BucketShare(NamedTuple):
+    """The objects for which the site's object store may stand in."""
+
+    held: SequenceSet = EMPTY_SEQUENCES
+    awaited: SequenceSet = EMPTY_SEQUENCES
+    """The object store is not answering."""
+
+
 @dataclass(frozen=True)
 class _Derived:
     """The sets that follow from one state of the reports, each computed when it is first read."""
@@ -56,32 +65,41 @@ class _Derived:
     manifests: SequenceSet
     migrated_evictions: SequenceSet
     absences: dict[str, _Absence]
+    bucket: _BucketShare
+
+    @cached_property
+    def local_receipts(self) -> SequenceSet:
+        return self.complete & self.manifests
+
+    @cached_property
+    def offloaded(self) -> SequenceSet:
+        return (self.bucket.held & self.manifests) - self.complete
 
     @cached_property
     def receipts(self) -> SequenceSet:
-        return self.complete & self.manifests
+        return self.local_receipts | self.offloaded
 
     @cached_property
     def evicted(self) -> SequenceSet:
         evicted = join_sequences([self.migrated_evictions, *(c.evicted for c in self.claims.values())])
-        return (evicted & self.manifests) - self.complete
+        return (evicted & self.manifests) - self.receipts
 
     @cached_property
     def unavailable(self) -> SequenceSet:
         awaited = join_sequences([self.unevaluated, *(a.sequences for a in self.absences.values())])
-        return (awaited & self.manifests) - self.complete - self.evicted
+        return ((awaited | self.bucket.awaited) & self.manifests) - self.receipts - self.evicted
 
     @cached_property
     def misplaced(self) -> SequenceSet:
-        return self.receipts - self.calculator.find_placed()
+        return self.local_receipts - self.calculator.find_placed()
 
     @cached_property
     def duplicated(self) -> SequenceSet:
-        return self.receipts & self.calculator.find_duplicated()
+        return self.receipts & (self.calculator.find_duplicated() | self.bucket.held)
 
     @cached_property
     def with_second_copies(self) -> SequenceSet:
-        return self.receipts & self.calculator.find_with_second_copies()
+        return self.local_receipts & self.calculator.find_with_second_copies()
 
 
 class SiteHoldings:
@@ -107,12 +125,27 @@ class SiteHoldings:
         """Evictions that this ledger has sent to each relay since that relay last echoed a nonce."""
         self._abandoned: dict[str, SequenceSet] = {}
         self._derived: _Derived | None = None
+        self._bucket = _BucketShare()
         self._next_notice_time = context.start_time
 
     @property
     def receipts(self) -> SequenceSet:
-        """The objects of which answering relays hold the manifest and every file."""
+        """The objects of which answering relays, or the object store, hold the manifest and every file."""
         return self._get_derived().receipts
+
+    @property
+    def local_receipts(self) -> SequenceSet:
+        """Those of `receipts` that do not rely on the object store."""
+        return self._get_derived().local_receipts
+
+    @property
+    def offloaded(self) -> SequenceSet:
+        """Those of `receipts` that rely on the object store."""
+        return self._get_derived().offloaded
+
+    @property
+    def awaiting_object_store(self) -> SequenceSet:
+        return self._bucket.awaited
 
     @property
     def evicted(self) -> SequenceSet:
@@ -129,7 +162,7 @@ class SiteHoldings:
 
     @property
     def duplicated(self) -> SequenceSet:
-        """The objects of which answering relays hold each file on two hosts."""
+        """The objects of which answering relays hold each file on two hosts, or that the bucket holds."""
         return self._get_derived().duplicated
 
     @property
@@ -213,6 +246,12 @@ class SiteHoldings:
         ]
         return len(spare_sizes) * min(spare_sizes) - self.expected_bytes if spare_sizes else math.inf
 
+    def update_object_store(self, sequences: SequenceSet, is_reachable: bool) -> None:
+        """`sequences` are the objects in the bucket that need no local copy. Only a relay can serve them."""
+        bucket = _BucketShare(sequences) if is_reachable and self.reports else _BucketShare(awaited=sequences)
+        if bucket != self._bucket:
+            self._bucket, self._derived = bucket, None
+
     def handle_report(self, relay: str, report: RelayReport, now: float) -> None:
         if relay not in self._live_peers:
             return
@@ -247,7 +286,7 @@ class SiteHoldings:
         connected, self._live_peers = view.live_peers - self._live_peers, view.live_peers
         for relay in [relay for relay in self.reports if relay not in view.live_peers]:
             self._absences[relay] = _Absence(
-                now + self._replacement_timeout_s, self.receipts | self.unavailable
+                now + self._replacement_timeout_s, self.local_receipts | self.unavailable
             )
             del self.reports[relay]
             self._derived = None
@@ -318,5 +357,6 @@ class SiteHoldings:
             self._manifests.sequences,
             self._sets[_MIGRATED_EVICTIONS],
             self._absences.copy(),
+            self._bucket,
         )
         return self._derived

@@ -5,7 +5,8 @@ is reachable and has the object, two hosts and space. No message assigns it: eac
 current inventories. See journal/second-copy.md.
 
 Invariants:
-- A site releases a second copy only for lack of space, or while a preceding site reports one.
+- A site releases a second copy only for lack of space, or while a preceding site reports one, or any
+  site reports the object in its object store.
 - Second copies never take the space that any other file needs, and go before any object is evicted.
 """
 
@@ -26,7 +27,7 @@ PLAN_INTERVAL_S = 0.5
 ALERT_DELAY_S = 5.0
 """No site copies a new object sooner, so that its alerts have the disks and the network to themselves."""
 DELAY_PER_SITE_S = 10.0
-"""Time for each preceding site to make the copy, up to MAX_PRECEDING_SITES of them."""
+"""Time for the object stores, and for each preceding site, to make the copy: MAX_PRECEDING_SITES at most."""
 MAX_PRECEDING_SITES = 3
 RESTART_DELAY_S = 10.0
 """A second copy that is no longer reported is replaced this much later than a new one is made."""
@@ -121,10 +122,11 @@ class SecondCopyPlanner:
 
     def _update_candidates(self, now: float) -> None:
         context, inventories, holdings = self._context, self._inventories, self._holdings
-        self._superseded = protected = EMPTY_SEQUENCES
+        self._superseded = protected = inventories.get_inventory(context.site).in_object_store
         for site in inventories.reachable_sites:
             inventory = inventories.get_inventory(site)
-            protected |= inventory.duplicated
+            protected |= inventory.duplicated | inventory.in_object_store
+            self._superseded |= inventory.in_object_store
             if site in self._preceding_sites:
                 self._superseded |= inventory.duplicated
             elif site in context.config.processing_sites:
@@ -138,6 +140,9 @@ class SecondCopyPlanner:
             context.placement.count_hosts(site, inventories.get_inventory(site).absent_relays) > 1
             for site in self._preceding_sites
             if site in inventories.reachable_sites
+        )
+        capable_count += any(
+            context.config.sites[site].object_store for site in (context.site, *inventories.reachable_sites)
         )
         due_time = now + ALERT_DELAY_S + DELAY_PER_SITE_S * min(capable_count, MAX_PRECEDING_SITES)
         added, self._candidates = candidates - self._candidates, candidates

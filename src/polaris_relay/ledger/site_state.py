@@ -11,6 +11,7 @@ from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.losses import LossDetector
 from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.share_queries import ShareQueryTracker
 from polaris_relay.ledger.timeline import Timeline
@@ -59,6 +60,7 @@ class SiteState:
         self.sets = DurableSets(catalog)
         self.manifests = ManifestIndex(catalog, self.sets)
         self.context = LedgerContext(config, site, self.placement, outbox, rng, now)
+        self.bucket = BucketContents(self.sets, now)
         self.holdings = SiteHoldings(self.context, self.manifests, self.sets)
         self.share_queries = ShareQueryTracker(self.context, self.holdings)
         self.inventories = InventoryExchange(config, node_name, incarnation, outbox)
@@ -123,6 +125,8 @@ class SiteState:
             duplicated=self.holdings.duplicated,
             duplicating=self.second_copies.planned,
             absent_relays=self.holdings.absent_relays,
+            in_object_store=self.bucket.held,
+            offloaded=self.holdings.offloaded,
         )
         self.inventories.publish_inventory(inventory, self._list_inventory_recipients(), now)
 

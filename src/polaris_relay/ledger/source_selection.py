@@ -1,6 +1,6 @@
 """Chooses the neighboring site from which a ledger requests the files of an object."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.inventories import InventoryExchange
@@ -53,19 +53,31 @@ class SourceSelector:
 
     def address_requests(
         self, site: str, sequence: SequenceNumber, entries: Collection[FileEntry], *, is_broadcast: bool
-    ) -> dict[str, Collection[FileEntry]]:
+    ) -> Mapping[str, Collection[FileEntry]]:
         """Return the relays of `site` to ask for `entries`. Both holders of a file would send all of it."""
-        relays = self._config.list_nodes(site, NodeRole.RELAY)
         inventory = self._inventories.get_inventory(site)
         has_second_copy = sequence in inventory.duplicated or sequence in inventory.duplicating
         if is_broadcast or not has_second_copy or site not in self._inventories.reachable_sites:
-            return dict.fromkeys(relays, entries)
-        live_relays = set(relays).difference(inventory.absent_relays)
+            return dict.fromkeys(self._config.list_nodes(site, NodeRole.RELAY), entries)
+        return self._assign_entries(site, entries)
+
+    def address_restores(
+        self, site: str, sequence: SequenceNumber, entries: Collection[FileEntry]
+    ) -> Mapping[str, Collection[FileEntry]]:
+        """Return the relays of `site` to ask for `entries` from their object store, if it may have them."""
+        is_offloaded = sequence in self._inventories.get_inventory(site).offloaded
+        if self._config.sites[site].object_store and (is_offloaded or not self.list_holders(sequence)):
+            return self._assign_entries(site, entries)
+        return {}
+
+    def _assign_entries(self, site: str, entries: Collection[FileEntry]) -> dict[str, list[FileEntry]]:
+        absent_relays = self._inventories.get_inventory(site).absent_relays
+        live_relays = set(self._placement.list_relays(site)).difference(absent_relays)
         entries_by_relay: dict[str, list[FileEntry]] = {}
         for entry in entries:
             if relay := self._placement.choose_relay(site, entry.placement_index, live_relays):
                 entries_by_relay.setdefault(relay, []).append(entry)
-        return {**entries_by_relay}
+        return entries_by_relay
 
     def _will_forward(self, site: str, sequence: SequenceNumber) -> bool:
         inventory = self._inventories.get_inventory(site)

@@ -193,6 +193,10 @@ def get_site_status(core: LedgerCore) -> SiteStatus:
         is_full=inventory.is_full,
         lost_files=_list_lost_files(state),
         second_copy_count=len((inventory.duplicated & state.manifests.images) - state.images.superseded),
+        object_store_count=len((state.bucket.stored & state.manifests.images) - state.images.superseded)
+        if state.config.sites[state.site].object_store
+        else None,
+        object_store_error=state.bucket.error,
         single_host_count=len(state.second_copies.unprotected),
         second_copies_lacking_space=len(state.second_copies.lacking_space),
         has_live_gateway=core.deliveries.has_live_gateway,
@@ -357,6 +361,8 @@ def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
             return f"{progress}, and no link is up"
         source = acquisition.source or "upstream"
         return f"{progress}, queued as {acquisition.urgency.name.lower()} from {source}"
+    if sequence in inventory.unavailable and sequence in state.holdings.awaiting_object_store:
+        return "it is in the object store, which is not answering"
     if sequence in inventory.unavailable:
         return "a relay that holds some of its files is not answering"
     if sequence in inventory.evicted:

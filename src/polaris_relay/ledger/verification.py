@@ -12,9 +12,12 @@ from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.object_store.contents import BucketContents
+from polaris_relay.ledger.object_store.requests import BucketRequestTracker
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.model.api import VerifyProblem, VerifyReport
 from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.object_store_messages import BucketReply, RecordKind
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 
 CONCURRENT_OBJECTS = 4
@@ -38,6 +41,8 @@ class Verification:
     remaining: Iterator[SequenceNumber]
     callback: Callable[["Verification", float], None]
     report: VerifyReport
+    needs_one_copy: bool = False
+    """Whether the object store is read only for files that the relays lack."""
     verified: SequenceSet = field(default_factory=SequenceSet)
     running_count: int = 0
     file_count: int = 0
@@ -57,6 +62,20 @@ def _list_storage_problems(result: ShareQueryResult) -> list[VerifyProblem]:
     ]
 
 
+def _list_bucket_problems(manifest: Manifest, reply: BucketReply) -> Iterator[VerifyProblem]:
+    subject, cause = str(manifest.object_key), "the object store"
+    for problem, names in (("missing", reply.missing_names), ("corrupt", reply.corrupt_names)):
+        if names:
+            yield VerifyProblem(subject, problem, names, cause)
+    for kind in reply.damaged_records:
+        record = (
+            f"batch/{manifest.object_id}" if kind is RecordKind.BATCH else f"manifest/{manifest.sequence}"
+        )
+        yield VerifyProblem(record, "corrupt", cause=cause)
+    if reply.error:
+        yield VerifyProblem(subject, "storage_error", cause=reply.error)
+
+
 class Verifier:
     def __init__(
         self,
@@ -64,19 +83,30 @@ class Verifier:
         manifests: ManifestIndex,
         holdings: SiteHoldings,
         share_queries: ShareQueryTracker,
+        bucket: BucketContents,
+        bucket_requests: BucketRequestTracker,
         check_batch: BatchCheck,
     ) -> None:
         self._site = site
         self._manifests = manifests
         self._holdings = holdings
         self._share_queries = share_queries
+        self._bucket = bucket
+        self._bucket_requests = bucket_requests
         self._check_batch = check_batch
         self._batch_verifications: list[Verification] = []
 
     def start_verification(
-        self, sequences: Iterable[SequenceNumber], callback: Callable[[Verification, float], None], now: float
+        self,
+        sequences: Iterable[SequenceNumber],
+        callback: Callable[[Verification, float], None],
+        now: float,
+        *,
+        needs_one_copy: bool = False,
     ) -> None:
-        self._start_queries(Verification(iter(sequences), callback, VerifyReport(self._site)), now)
+        self._start_queries(
+            Verification(iter(sequences), callback, VerifyReport(self._site), needs_one_copy), now
+        )
 
     def start_batch_verification(
         self, sequences: Iterable[SequenceNumber], callback: Callable[[Verification, float], None]
@@ -104,13 +134,28 @@ class Verifier:
             else:
                 verification.running_count += 1
                 self._share_queries.start_query(
-                    manifest, partial(self._record_shares, verification), verify=True
+                    manifest, partial(self._check_bucket, verification), verify=True
                 )
             del verification.report.problems[MAX_REPORTED_PROBLEMS:]
         if verification.running_count == 0:
             verification.callback(verification, now)
 
-    def _record_shares(self, verification: Verification, result: ShareQueryResult, now: float) -> None:
+    def _check_bucket(self, verification: Verification, result: ShareQueryResult, now: float) -> None:
+        manifest, callback = result.manifest, partial(self._record_outcome, verification, result)
+        if manifest.sequence in self._bucket.stored and (
+            result.missing_entries or not verification.needs_one_copy
+        ):
+            self._bucket_requests.start_check(manifest, manifest.entries, callback)
+        else:
+            callback(None, now)
+
+    def _record_outcome(
+        self,
+        verification: Verification,
+        result: ShareQueryResult,
+        bucket_reply: BucketReply | None,
+        now: float,
+    ) -> None:
         manifest, report = result.manifest, verification.report
         replies = result.replies.values()
         corrupt_names = sorted({manifest.entries[i].file.name for reply in replies for i in reply.corrupt})
@@ -121,7 +166,10 @@ class Verifier:
         verification.file_count += len(manifest.entries)
         if corrupt_names:
             report.problems.append(VerifyProblem(str(manifest.object_key), "corrupt", corrupt_names))
-        if not result.missing_entries:
+        if bucket_reply:
+            report.problems += _list_bucket_problems(manifest, bucket_reply)
+            missing_names = []
+        if not result.missing_entries or (bucket_reply and bucket_reply.is_success):
             verification.verified = verification.verified.with_number(manifest.sequence)
             report.verified_bytes += manifest.total_bytes
         elif manifest.sequence in self._holdings.evicted:

@@ -283,7 +283,10 @@ class SiteStatus(msgspec.Struct):
     active_ledger: str | None = None
     """The site's active replica, as the answering ledger sees it."""
     second_copy_count: int = 0
-    """Images of which this site holds each file on two hosts."""
+    """Images of which this site holds each file on two hosts, or in its object store."""
+    object_store_count: int | None = None
+    """Images in the site's object store, when it last answered. None if the site has none."""
+    object_store_error: str | None = None
     single_host_count: int = 0
     """Saved objects held here that no reachable site holds on two hosts."""
     second_copies_lacking_space: int = 0

@@ -55,8 +55,33 @@ class Settings(_Table, frozen=True):
     credentials_directory: str = "credentials"
 
 
+class ObjectStoreConfig(_Table, frozen=True):
+    """An S3 bucket. Credentials come from the AWS credential chain of each node's process."""
+
+    bucket: str
+    prefix: str = ""
+    endpoint_url: str | None = None
+    """Defaults to Amazon S3."""
+    region: str | None = None
+    profile: str | None = None
+    """A profile of the AWS configuration and credential files."""
+    local_retention_days: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 30.0
+    """Time after readout for which an image also stays on the relays' disks."""
+    min_free_fraction: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.2
+    """Local copies are released earlier, oldest first, while a relay has less free space."""
+
+    @property
+    def key_prefix(self) -> str:
+        return f"{self.prefix.strip('/')}/".removeprefix("/")
+
+    @property
+    def url(self) -> str:
+        return f"s3://{self.bucket}/{self.key_prefix}"
+
+
 class SiteConfig(_Table, frozen=True):
     role: SiteRole
+    object_store: ObjectStoreConfig | None = None
 
 
 class NodeConfig(_Table, frozen=True):

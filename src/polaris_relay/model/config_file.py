@@ -22,6 +22,8 @@ _LABEL = r"[A-Za-z0-9]([A-Za-z0-9-]{0,61}[A-Za-z0-9])?"
 _NAME_PATTERN = re.compile(_LABEL)
 """A name is a DNS label, because a node's certificate lists the node's name as a host name."""
 _HOST_PATTERN = re.compile(rf"(?![0-9.]+$){_LABEL}(\.{_LABEL})*")
+_BUCKET_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{2,254}")
+_KEY_PREFIX_PATTERN = re.compile(r"([A-Za-z0-9_][A-Za-z0-9._-]{0,63}/){0,6}")
 _RESERVED_NODE_NAMES = (CA_NAME, "token-signing", *CLIENT_NAMES)
 
 
@@ -101,6 +103,7 @@ def validate_config(config: ClusterConfig) -> None:
         _validate_node(config, node_name)
         _validate_link_addresses(config, node_name)
     _validate_sites(config)
+    _validate_object_stores(config)
     _validate_exclusive_resources(config)
     _validate_connectivity(config)
     validate_keyword_map(config.keywords)
@@ -181,6 +184,44 @@ def _validate_sites(config: ClusterConfig) -> None:
             raise ConfigError(f'nodes: expected one or three ledgers with site = "{site}", found {ledgers}')
         if all(config.nodes[relay].draining for relay in config.list_nodes(site, NodeRole.RELAY)):
             raise ConfigError(f'nodes: expected a relay with site = "{site}" that is not draining; add one')
+
+
+def _validate_object_stores(config: ClusterConfig) -> None:
+    stores = {name: site.object_store for name, site in config.sites.items() if site.object_store}
+    for site, store in stores.items():
+        key = f"sites.{site}.object_store"
+        if not _BUCKET_PATTERN.fullmatch(store.bucket):
+            raise ConfigError(
+                f"{key}.bucket: invalid value {store.bucket!r}; expected a name without s3:// or a path"
+            )
+        if not _KEY_PREFIX_PATTERN.fullmatch(store.key_prefix):
+            raise ConfigError(
+                f"{key}.prefix: invalid value {store.prefix!r}; "
+                "expected names of letters, digits, '.', '_' and '-', separated by '/'"
+            )
+        if store.endpoint_url is not None and not _is_valid_endpoint(store.endpoint_url):
+            raise ConfigError(f"{key}.endpoint_url: expected https://HOST[:PORT] or http://HOST[:PORT]")
+        if store.region is not None and not _NAME_PATTERN.fullmatch(store.region):
+            raise ConfigError(f"{key}.region: invalid value {store.region!r}; expected a name like us-east-1")
+        for other_site, other in stores.items():
+            if (
+                other_site != site
+                and other.endpoint_url == store.endpoint_url
+                and store.url.startswith(other.url)
+            ):
+                raise ConfigError(
+                    f"{key}: {store.url} is within that of site {other_site!r}, and would count as two "
+                    "sites' copies; use another bucket"
+                )
+
+
+def _is_valid_endpoint(url: str) -> bool:
+    scheme, _, address = url.removesuffix("/").partition("://")
+    try:
+        parse_address(address, 1)
+    except ValueError:
+        return False
+    return scheme in ("http", "https")
 
 
 def _validate_exclusive_resources(config: ClusterConfig) -> None:

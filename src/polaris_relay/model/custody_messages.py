@@ -271,10 +271,13 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     lost: SequenceSet = EMPTY_SEQUENCES
     """Objects that lack a file which the site has searched for at every neighbor."""
     duplicated: SequenceSet = EMPTY_SEQUENCES
-    """Each file is on two hosts of the site."""
+    """Each file is on two hosts of the site, or in its object store."""
     duplicating: SequenceSet = EMPTY_SEQUENCES
     """Objects of which the site is about to make a second copy."""
     absent_relays: tuple[str, ...] = ()
+    in_object_store: SequenceSet = EMPTY_SEQUENCES
+    offloaded: SequenceSet = EMPTY_SEQUENCES
+    """Objects with a receipt, of which some file is only in the object store."""
 
 
 class InventoryUpdate(Message, frozen=True):

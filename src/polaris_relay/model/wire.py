@@ -11,6 +11,7 @@ from polaris_relay.model import (
     gateway_messages,
     ingest_messages,
     membership_messages,
+    object_store_messages,
     publication_messages,
 )
 from polaris_relay.model.errors import ProtocolError
@@ -25,6 +26,7 @@ _MESSAGE_MODULES = (
     gateway_messages,
     ingest_messages,
     membership_messages,
+    object_store_messages,
     publication_messages,
 )
 

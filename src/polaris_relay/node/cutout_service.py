@@ -1,12 +1,15 @@
 """Answers gateways' cutout requests at the relay that stores the science file.
 
-Placement need not put the reference on the same relay, so the relay fetches it from a sibling on demand.
+Placement need not put the reference on the same relay, so the relay fetches it from a sibling on demand. A
+science file that no relay has is restored from the site's object store.
 """
 
 import asyncio
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.custody_messages import FileRequest, Urgency
@@ -19,10 +22,15 @@ from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.file_store import FileStore
 
+if TYPE_CHECKING:
+    from polaris_relay.node.object_store_service import ObjectStoreService
+
 MAX_ACTIVE_REQUESTS = 256
+MAX_ACTIVE_LOOKUPS = 8192
+"""Requests without positions. They go to every relay, and may wait for a slow object store."""
 FETCH_TIMEOUT_S = 10.0
-LOCATE_DELAY_S = 0.5
-"""A relay that lacks the reference answers a request without positions after one that has both files."""
+LOCATE_DELAY_S = 0.2
+"""For a request without positions, a relay with both files answers first, then one without the reference."""
 _POLL_INTERVAL_S = 0.05
 _REQUEST_INTERVAL_S = 2.0
 
@@ -35,6 +43,7 @@ class CutoutService:
         store: FileStore,
         pool: WorkerPool,
         send: Callable[[str, Message, Priority], None],
+        object_store: "ObjectStoreService | None",
     ) -> None:
         self._node_name = node_name
         relays = config.list_nodes(config.nodes[node_name].site, NodeRole.RELAY)
@@ -42,16 +51,18 @@ class CutoutService:
         self._store = store
         self._pool = pool
         self._send = send
-        self._tasks = TaskSet()
+        self._object_store = object_store
+        self._computations, self._lookups = TaskSet(), TaskSet()
 
     def handle_message(self, envelope: Envelope) -> None:
         request = envelope.message
         if not isinstance(request, CutoutRequest):
             return
-        if len(self._tasks) >= MAX_ACTIVE_REQUESTS:
+        tasks = self._computations if request.positions else self._lookups
+        if len(tasks) >= (MAX_ACTIVE_REQUESTS if request.positions else MAX_ACTIVE_LOOKUPS):
             self._send(envelope.source, CutoutReply(request.request_id, None), Priority.CONTROL)
         else:
-            self._tasks.start_task(self._answer_request(envelope.source, request))
+            tasks.start_task(self._answer_request(envelope.source, request))
 
     async def _answer_request(self, gateway: str, request: CutoutRequest) -> None:
         try:
@@ -62,25 +73,41 @@ class CutoutService:
             reply = CutoutReply(request.request_id, None)
         self._send(gateway, reply, Priority.BULK if reply.cutouts else Priority.CONTROL)
 
-    async def _fetch_reference(self, file: FileKey, timeout_s: float) -> Path | None:
-        """Return the path of `file`, or None if no sibling has sent it within `timeout_s`."""
+    async def _wait_for_file(
+        self, file: FileKey, request_file: Callable[[], None], timeout_s: float
+    ) -> Path | None:
+        """Return the path of `file`, or None if `request_file` does not bring it within `timeout_s`."""
         request_time = start_time = time.monotonic()
-        while (path := await self._store.get_path(file)) is None and self._siblings:
-            if time.monotonic() >= start_time + timeout_s:
-                break
+        while (
+            path := await self._store.get_path(file)
+        ) is None and time.monotonic() < start_time + timeout_s:
             if time.monotonic() >= request_time:
                 request_time += _REQUEST_INTERVAL_S
-                request = FileRequest({self._node_name: [file]}, Urgency.REFERENCE, 0.0)
-                for sibling in self._siblings:
-                    self._send(sibling, request, Priority.CONTROL)
+                request_file()
             await asyncio.sleep(_POLL_INTERVAL_S)
         return path
 
+    def _request_from_siblings(self, file: FileKey) -> None:
+        for sibling in self._siblings:
+            self._send(
+                sibling, FileRequest({self._node_name: [file]}, Urgency.REFERENCE, 0.0), Priority.CONTROL
+            )
+
     async def _compute_cutouts(self, request: CutoutRequest) -> list[CutoutFiles] | None:
-        if (science_path := await self._store.get_path(request.task.science)) is None:
+        science, reference = request.task.science, request.task.reference
+        science_path = await self._store.get_path(science)
+        if science_path is None and self._object_store is not None:
+            if not request.positions:
+                await asyncio.sleep(2 * LOCATE_DELAY_S)
+                return [] if await self._object_store.has_file(science) else None
+            restore_file = partial(self._object_store.request_restore, science, Urgency.REFERENCE)
+            science_path = await self._wait_for_file(science, restore_file, FETCH_TIMEOUT_S)
+        if science_path is None:
             return None
-        timeout_s = FETCH_TIMEOUT_S if request.positions else LOCATE_DELAY_S
-        reference_path = await self._fetch_reference(request.task.reference, timeout_s)
+        timeout_s = (FETCH_TIMEOUT_S if request.positions else LOCATE_DELAY_S) if self._siblings else 0.0
+        reference_path = await self._wait_for_file(
+            reference, partial(self._request_from_siblings, reference), timeout_s
+        )
         if not request.positions and (reference_path or self._siblings):
             return []
         if reference_path is None:

@@ -143,4 +143,9 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
         stack.push_async_callback(ledger.driver.close)
         await stack.enter_async_context(serve_application(app, config, node_name, ledger.mesh.generations))
         await ledger.wait_for_admission()
+        if object_store := config.sites[config.nodes[node_name].site].object_store:
+            # Only a site with an object store pays for the import of botocore.
+            from polaris_relay.node.object_store_sync import ObjectStoreSync
+
+            await ObjectStoreSync(object_store, ledger.driver).run_forever()
         await asyncio.Event().wait()

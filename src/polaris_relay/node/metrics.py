@@ -109,6 +109,7 @@ def _collect_site(site: SiteStatus) -> Iterator[Metric]:
             ("held_images", "Images that this site holds completely.", site.held_count),
             ("evicted_images", "Images that this site evicted.", site.evicted_count),
             ("misplaced_objects", "Objects with files to move between relays.", site.misplaced_count),
+            ("object_store_images", "Images in the object store of this site.", site.object_store_count or 0),
             ("single_host_objects", "Objects that no site has on two hosts.", site.single_host_count),
             ("backlog_objects", "Images and references that this site lacks.", site.backlog_count),
             ("backlog_bytes", "Size of the images and references that this site lacks.", site.backlog_bytes),

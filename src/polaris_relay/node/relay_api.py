@@ -87,11 +87,13 @@ class RelayApi:
         self._driver.handle_file_ingested(file, ticket.create_forwarding(file), ticket.urgency, readout)
         await asyncio.shield(log_write)
 
-    async def _get_file(self, request: web.Request) -> web.Response:
+    async def _get_file(self, request: web.Request) -> web.StreamResponse:
         size = int(get_query_number(request, "size", MAX_FILE_BYTES) or 0)
         digest = parse_digest(request.query.get("digest", ""))
         file = FileKey(get_object_key(request), request.match_info["name"], size, digest)
         if (path := await self._store.get_path(file)) is None:
+            if self._driver.object_store is not None and "local" not in request.query:
+                return await self._driver.object_store.send_file(request, file)
             raise NotFoundError(f"this relay does not hold {file}")
         # web.FileResponse is unsuitable: it serves a sibling NAME.gz in place of NAME.
         return web.Response(body=path.open("rb"), content_type="application/octet-stream")

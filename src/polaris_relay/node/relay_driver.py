@@ -6,6 +6,7 @@ import random
 import time
 from collections import Counter, defaultdict
 from collections.abc import Hashable
+from typing import TYPE_CHECKING
 
 from polaris_relay.custody.relay.core import RelayCore
 from polaris_relay.custody.relay.instructions import (
@@ -42,6 +43,9 @@ from polaris_relay.runtime.tasks import exit_on_error
 from polaris_relay.storage.file_store import FileStore
 from polaris_relay.transport.mesh import Mesh
 
+if TYPE_CHECKING:
+    from polaris_relay.node.object_store_service import ObjectStoreService
+
 logger = logging.getLogger(__name__)
 
 TICK_INTERVAL_S = 0.1
@@ -76,7 +80,17 @@ class RelayDriver:
             chunk_handler=self,
             memory=store.memory,
         )
-        self._cutouts = CutoutService(config, node_name, store, pool, self.mesh.send) if pool else None
+        self.object_store: ObjectStoreService | None = None
+        if bucket := config.sites[config.nodes[node_name].site].object_store:
+            # Only a site with an object store pays for the import of botocore.
+            from polaris_relay.node import object_store_service
+
+            self.object_store = object_store_service.ObjectStoreService(
+                config, node_name, bucket, store, self.mesh.send, self._handle_message
+            )
+        self._cutouts = (
+            CutoutService(config, node_name, store, pool, self.mesh.send, self.object_store) if pool else None
+        )
         is_source = config.sites[config.nodes[node_name].site].role is SiteRole.SOURCE
         self.uploads = UploadService(config, node_name, store, self.mesh.send) if is_source else None
         self.revocations = RevocationSet(config, node_name, self.mesh.send)
@@ -151,6 +165,8 @@ class RelayDriver:
         self.revocations.handle_message(envelope)
         if self.uploads is not None:
             self.uploads.handle_message(envelope)
+        if self.object_store is not None:
+            self.object_store.handle_message(envelope)
         if self._cutouts is not None:
             self._cutouts.handle_message(envelope)
 

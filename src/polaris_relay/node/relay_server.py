@@ -22,6 +22,8 @@ async def serve_relay(
         stack.push_async_callback(driver.mesh.close)
         if driver.uploads is not None:
             stack.push_async_callback(driver.uploads.close)
+        if driver.object_store is not None:
+            stack.push_async_callback(driver.object_store.close)
         driver.start()
         app = create_application()
         refuse_revoked_readers(app, driver.revocations)

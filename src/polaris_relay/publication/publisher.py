@@ -207,11 +207,11 @@ class Publisher:
         """Return the results collected so far, or None unless this site is working on the image."""
         return self._images[image_id].results if image_id in self._images else None
 
-    def restore_batch(self, batch: CommittedBatch, now: float) -> None:
-        """Store `batch`, which must be the value that a quarantined batch's header identifies."""
-        summary = self._batches.get_summary(batch.manifest.object_id)
-        failover_reason = summary.failover_reason if summary else None
-        self._replicator.add_batch(replace(batch, failover_reason=failover_reason), None, now)
+    def restore_batch(self, batch: CommittedBatch, now: float, commit_time: float | None = None) -> None:
+        """Store a committed `batch` that was recomputed, or that the site's object store has kept."""
+        if summary := self._batches.get_summary(batch.manifest.object_id):
+            batch = replace(batch, failover_reason=summary.failover_reason)
+        self._replicator.add_batch(batch, None, now, commit_time)
 
     def take_events(self) -> list[PublicationEvent]:
         events, self._events = self._events, []

@@ -14,6 +14,7 @@ from polaris_relay.model.config import (
     LinkConfig,
     NodeConfig,
     NodeRole,
+    ObjectStoreConfig,
     PositiveFloat,
     PositiveInt,
     Settings,
@@ -74,6 +75,7 @@ class TopologySite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     gateway_count: Annotated[int, msgspec.Meta(ge=0)] | None = None
     capacity_gb: PositiveFloat | None = None
     """Capacity of each relay."""
+    object_store: ObjectStoreConfig | None = None
 
 
 class TopologyLink(LinkChange, frozen=True):
@@ -114,7 +116,10 @@ def plan_cluster(options: ClusterOptions) -> ClusterPlan:
     profile = CLUSTER_PROFILES[options.profile]
     topology = _load_topology(options.topology)
     config = ClusterConfig(
-        sites={name: SiteConfig(_get_site_role(name, site)) for name, site in topology.sites.items()},
+        sites={
+            name: SiteConfig(_get_site_role(name, site), site.object_store)
+            for name, site in topology.sites.items()
+        },
         nodes=topology.nodes or _plan_nodes(topology, options),
         links={name: _plan_link(name, link) for name, link in topology.links.items()},
         cluster=_plan_settings(topology, profile),

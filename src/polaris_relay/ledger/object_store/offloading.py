@@ -1,0 +1,216 @@
+"""Copies every complete object to the site's bucket, and releases local files by age or under pressure.
+
+Invariants:
+- A relay releases a file only after the file has been read back from the bucket and has matched its digest.
+- No image is uploaded while it waits for a batch within its deadline, and no input of a batch is released.
+"""
+
+import itertools
+import logging
+from collections.abc import Iterator
+from functools import partial
+
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.images import ImageTracker
+from polaris_relay.ledger.inventories import InventoryExchange
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.object_store.contents import BucketContents
+from polaris_relay.ledger.object_store.requests import BucketRequestTracker
+from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
+from polaris_relay.ledger.timeline import Timeline
+from polaris_relay.model.config import ObjectStoreConfig
+from polaris_relay.model.custody_messages import ReleaseFiles
+from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.object_store_messages import BucketReply, RecordKind
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.shares import join_sequences
+from polaris_relay.publication.replicas import ReplicaMonitor
+
+logger = logging.getLogger(__name__)
+
+PLAN_INTERVAL_S = 0.25
+UPLOAD_WINDOW_OBJECTS = 3
+"""At each end of the sequence numbers, so that a new image does not wait for ten years of old ones."""
+RELEASE_WINDOW_OBJECTS = 4
+RETRY_INTERVAL_S = 10.0
+RELEASE_TIMEOUT_S = 60.0
+"""A read-back is valid for this long, so a ledger that resumes after a pause releases nothing."""
+RESTORED_RETENTION_S = 20.0
+"""Unless space is short, a file that was restored for a cutout or for another site stays for this long."""
+PRESSURE_SPACE_MULTIPLE = 3.5
+_SECONDS_PER_DAY = 86_400
+
+
+class Offloader:
+    def __init__(
+        self,
+        context: LedgerContext,
+        manifests: ManifestIndex,
+        images: ImageTracker,
+        holdings: SiteHoldings,
+        share_queries: ShareQueryTracker,
+        inventories: InventoryExchange,
+        timeline: Timeline,
+        config: ObjectStoreConfig,
+        contents: BucketContents,
+        requests: BucketRequestTracker,
+    ) -> None:
+        self._context = context
+        self._manifests = manifests
+        self._images = images
+        self._holdings = holdings
+        self._share_queries = share_queries
+        self._inventories = inventories
+        self._timeline = timeline
+        self._config = config
+        self._contents = contents
+        self._requests = requests
+        self._is_processing_site = context.site in context.config.processing_sites
+        self._uploads: set[SequenceNumber] = set()
+        self._releases: dict[SequenceNumber, int] = {}
+        """The size of each object that is being released."""
+        self._checks: set[SequenceNumber] = set()
+        self._restore_times: dict[SequenceNumber, float] = {}
+        self._unclaimed: dict[ObjectKey, None] = {}
+        self._failed = EMPTY_SEQUENCES
+        self._next_plan_time = self._next_retry_time = context.start_time
+
+    def handle_file_stored(self, key: ObjectKey) -> None:
+        self._unclaimed[key] = None
+
+    def handle_fault(self, key: ObjectKey) -> None:
+        """Read back an object of which a relay could not read a file."""
+        for manifest in self._manifests.list_manifests(key):
+            if (sequence := manifest.sequence) in self._contents.held and sequence not in self._checks:
+                self._checks.add(sequence)
+                self._requests.start_check(manifest, manifest.entries, partial(self._finish_check, sequence))
+
+    def handle_tick(self, replicas: ReplicaMonitor, now: float) -> None:
+        self._contents.handle_tick(now)
+        is_active = replicas.is_active
+        if active := self._inventories.sibling_inventories.get(
+            replicas.get_active_ledger(self._context.site)
+        ):
+            # This replica's own listing would find the active one's uploads much later.
+            self._contents.update_records(RecordKind.MANIFEST, active.in_object_store, EMPTY_SEQUENCES)
+        pinned = EMPTY_SEQUENCES
+        if self._is_processing_site:
+            pinned = self._manifests.references | self._images.required | self._images.without_known_batch
+        self._holdings.update_object_store(self._contents.stored - pinned, self._contents.is_reachable)
+        if now < self._next_plan_time:
+            return
+        self._next_plan_time = now + PLAN_INTERVAL_S
+        self._claim_restored_files(now, is_active=is_active)
+        if now >= self._next_retry_time:
+            self._failed, self._next_retry_time = EMPTY_SEQUENCES, now + RETRY_INTERVAL_S
+        if is_active and self._contents.is_reachable and self._holdings.reports:
+            self._start_uploads()
+            self._start_releases(now)
+
+    def _claim_restored_files(self, now: float, *, is_active: bool) -> None:
+        """No acquisition queries an object that has a receipt, and only claimed files are released."""
+        keys, self._unclaimed = self._unclaimed, {}
+        self._restore_times = {s: t for s, t in self._restore_times.items() if now < t + RESTORED_RETENTION_S}
+        stored = self._contents.stored if keys and is_active else EMPTY_SEQUENCES
+        for sequence in (s for key in keys if stored for s in self._manifests.list_sequences(key)):
+            if sequence in stored and (manifest := self._manifests.get_manifest(sequence)):
+                self._restore_times[sequence] = now
+                self._share_queries.start_query(manifest, lambda result, now: None)
+
+    def _start_uploads(self) -> None:
+        contents, fresh = self._contents, SequenceSet.from_numbers(self._images.fresh_manifests)
+        candidates = (
+            self._holdings.local_receipts - contents.stored - contents.uploaded - self._failed - fresh
+        )
+        for ordered in (reversed(candidates), iter(candidates)):
+            for sequence in itertools.islice(ordered, UPLOAD_WINDOW_OBJECTS):
+                is_startable = (
+                    sequence not in self._uploads and len(self._uploads) < 4 * UPLOAD_WINDOW_OBJECTS
+                )
+                if is_startable and (manifest := self._manifests.get_manifest(sequence)):
+                    self._uploads.add(sequence)
+                    self._share_queries.start_query(manifest, self._upload_shares)
+
+    def _upload_shares(self, result: ShareQueryResult, now: float) -> None:
+        callback = partial(self._finish_upload, result.manifest.sequence)
+        if result.missing_entries:
+            callback(BucketReply(0, error="the site no longer holds every file"), now)
+        else:
+            self._requests.start_upload(result.manifest, result.shares, callback)
+
+    def _finish_upload(self, sequence: SequenceNumber, reply: BucketReply, now: float) -> None:
+        self._uploads.remove(sequence)
+        if reply.is_success:
+            self._contents.record_upload(sequence)
+        else:
+            logger.warning("cannot upload to the object store: sequence=%s: %s", sequence, reply.error)
+            self._failed = self._failed.with_number(sequence)
+
+    def _finish_check(self, sequence: SequenceNumber, reply: BucketReply, now: float) -> None:
+        self._checks.remove(sequence)
+
+    def _find_releasable(self) -> SequenceSet:
+        images = self._images
+        needed = self._manifests.references | images.required | images.without_local_batch
+        return self._contents.held - needed if self._is_processing_site else self._contents.held
+
+    def _start_releases(self, now: float) -> None:
+        running = SequenceSet.from_numbers(self._releases)
+        candidates = (self._holdings.stored & self._find_releasable()) - self._failed - running
+        due = self._list_due_manifests(candidates, now)
+        for manifest in itertools.islice(due, RELEASE_WINDOW_OBJECTS - len(self._releases)):
+            self._releases[manifest.sequence] = manifest.total_bytes
+            self._share_queries.start_query(manifest, self._check_shares)
+
+    def _list_due_manifests(self, candidates: SequenceSet, now: float) -> Iterator[Manifest]:
+        """Yield the objects to release, oldest first. Those that another site is about to fetch go last."""
+        peers = self._inventories.list_reachable_inventories()
+        lacking = (candidates - p.receipts - p.evicted - p.unavailable for p in peers if not p.is_full)
+        in_use = join_sequences([*lacking, candidates & SequenceSet.from_numbers(self._restore_times)])
+        idle = candidates - in_use
+        spare_bytes = self._holdings.compute_spare_bytes(
+            PRESSURE_SPACE_MULTIPLE, self._config.min_free_fraction
+        )
+        if spare_bytes < 0:
+            for manifest in filter(None, map(self._manifests.get_manifest, itertools.chain(idle, in_use))):
+                if spare_bytes + sum(self._releases.values()) >= 0:
+                    return
+                yield manifest
+            return
+        retention_s = self._config.local_retention_days * _SECONDS_PER_DAY
+        for epoch in sorted(idle.epochs):
+            manifests = filter(None, map(self._manifests.get_manifest, idle.select_epochs([epoch])))
+            yield from itertools.takewhile(
+                lambda manifest: self._timeline.estimate_manifest_age(manifest, now) >= retention_s, manifests
+            )
+
+    def _check_shares(self, result: ShareQueryResult, now: float) -> None:
+        manifest, indexes = result.manifest, set[int]().union(*result.shares.values())
+        entries = [manifest.entries[index] for index in sorted(indexes)]
+        self._requests.start_check(manifest, entries, partial(self._confirm_release, manifest, indexes))
+
+    def _confirm_release(self, manifest: Manifest, indexes: set[int], reply: BucketReply, now: float) -> None:
+        """Query again, because a relay obeys a release only if it names a recent query."""
+        if reply.is_success:
+            callback = partial(self._release_files, indexes, now + RELEASE_TIMEOUT_S)
+            self._share_queries.start_query(manifest, callback)
+        else:
+            del self._releases[manifest.sequence]
+            self._failed = self._failed.with_number(manifest.sequence)
+
+    def _release_files(
+        self, verified: set[int], deadline: float, result: ShareQueryResult, now: float
+    ) -> None:
+        manifest = result.manifest
+        del self._releases[manifest.sequence]
+        # Several manifests of one object can list the same file.
+        sequences = SequenceSet.from_numbers(self._manifests.list_sequences(manifest.object_key))
+        dependents = (sequences & self._holdings.local_receipts).with_number(manifest.sequence)
+        if now > deadline or dependents - self._find_releasable():
+            self._failed = self._failed.with_number(manifest.sequence)
+            return
+        for relay, indexes in result.shares.items():
+            if files := [manifest.entries[index].file for index in indexes if index in verified]:
+                self._context.outbox.send(relay, ReleaseFiles(files, result.query_id))

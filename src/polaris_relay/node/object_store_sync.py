@@ -1,0 +1,202 @@
+"""Keeps a ledger's manifests and batches equal to those in its site's bucket, and lists the bucket.
+
+One coroutine makes every request, so no listing overlaps a write of this ledger. Requests run in threads of
+their own, and the ledger's state machine only exchanges values with them.
+"""
+
+import asyncio
+import itertools
+import logging
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import NamedTuple, TypeVar
+
+from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.config import ObjectStoreConfig
+from polaris_relay.model.errors import CorruptDataError, NotFoundError, RetryableError
+from polaris_relay.model.object_store_messages import RecordKind
+from polaris_relay.model.ranges import RangeSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.shares import join_sequences
+from polaris_relay.node.ledger_driver import LedgerDriver
+from polaris_relay.storage.bucket import RECORDS_PER_GROUP, Bucket, Group, Record
+
+logger = logging.getLogger(__name__)
+
+LISTING_INTERVAL_S = 2.0
+"""Between listings of one group. The next follows at once while they differ from the ledger's sets."""
+GROUP_LISTING_INTERVAL_S = 60.0
+IDLE_INTERVAL_S = 0.2
+RETRY_INTERVAL_S = 1.0
+MAX_MANIFESTS_PER_STEP = 16
+MAX_BATCHES_PER_STEP = 4
+_THREAD_COUNT = 4
+_LISTED_KINDS = (RecordKind.BATCH, RecordKind.MANIFEST)
+
+T = TypeVar("T")
+
+
+class _Transfer(NamedTuple):
+    kind: RecordKind
+    sequence: SequenceNumber
+    is_write: bool
+    record: Record | None = None
+    commit_time: float | None = None
+    ends_damage: bool = False
+    """The object's files have just been uploaded, so its damage marker is deleted."""
+
+
+def _expand_group(group: Group) -> SequenceSet:
+    start = group[1] * RECORDS_PER_GROUP
+    return SequenceSet({group[0]: RangeSet.from_range(start, start + RECORDS_PER_GROUP)})
+
+
+def _plan_transfers(core: LedgerCore, now: float) -> list[_Transfer]:
+    state, batches, contents = core.state, core.batches, core.state.bucket
+    transfers = [
+        _Transfer(RecordKind.DAMAGE, sequence, True)
+        for sequence in itertools.islice(contents.unmarked, MAX_MANIFESTS_PER_STEP)
+    ]
+    for sequence in itertools.islice(reversed(contents.uploaded), MAX_MANIFESTS_PER_STEP):
+        if manifest := state.manifests.get_manifest(sequence):
+            ends_damage = sequence in contents.get_records(RecordKind.DAMAGE)
+            transfers.append(_Transfer(RecordKind.MANIFEST, sequence, True, manifest, None, ends_damage))
+    if not state.replicas.is_active:
+        return transfers
+    listed_batches = contents.get_records(RecordKind.BATCH) - contents.unreadable[RecordKind.BATCH]
+    for sequence in itertools.islice(reversed(batches.durable - listed_batches), MAX_BATCHES_PER_STEP):
+        if batch := batches.get_batch(sequence):
+            commit_time = batches.get_commit_time(batch.manifest.object_id)
+            transfers.append(_Transfer(RecordKind.BATCH, sequence, True, batch, commit_time))
+    # A manifest waits for its batch, because a processing site would otherwise process the image again.
+    absent_batches = listed_batches - batches.sequences
+    absent_manifests = contents.get_records(RecordKind.MANIFEST) - state.manifests.sequences
+    absent_manifests -= contents.unreadable[RecordKind.MANIFEST]
+    for kind, absent, limit in (
+        (RecordKind.BATCH, absent_batches, MAX_BATCHES_PER_STEP * batches.is_writable),
+        (RecordKind.MANIFEST, absent_manifests - absent_batches, MAX_MANIFESTS_PER_STEP),
+    ):
+        transfers += [
+            _Transfer(kind, sequence, False) for sequence in itertools.islice(reversed(absent), limit)
+        ]
+    return transfers
+
+
+def _finish_transfer(transfer: _Transfer, core: LedgerCore, now: float) -> None:
+    kind, sequence, record, contents = transfer.kind, transfer.sequence, transfer.record, core.state.bucket
+    if transfer.is_write:
+        contents.record_write(kind, sequence)
+        if kind is RecordKind.MANIFEST:
+            contents.uploaded = contents.uploaded.without_number(sequence)
+        if transfer.ends_damage:
+            contents.update_records(RecordKind.DAMAGE, EMPTY_SEQUENCES, SequenceSet.from_numbers([sequence]))
+    elif isinstance(record, CommittedBatch):
+        core.publisher.restore_batch(record, now, transfer.commit_time)
+        if sequence not in core.batches.sequences:  # It contradicts a stored batch.
+            contents.record_unreadable(kind, sequence)
+    elif record is None:
+        contents.record_unreadable(kind, sequence)
+    else:
+        core.state.manifests.add_manifest(record)
+
+
+def _record_listing(
+    kind: RecordKind, listed: SequenceSet, scope: SequenceSet | None, core: LedgerCore, now: float
+) -> bool:
+    """Replace what is known of `scope`, or of everything, by `listed`. Returns whether they differed."""
+    known = core.state.bucket.get_records(kind)
+    if scope is not None:
+        known, listed = known & scope, listed & scope
+    core.state.bucket.update_records(kind, listed, known - listed)
+    return known != listed
+
+
+def _remove_absent_groups(kind: RecordKind, present: SequenceSet, core: LedgerCore, now: float) -> None:
+    contents = core.state.bucket
+    contents.update_records(kind, EMPTY_SEQUENCES, contents.get_records(kind) - present)
+
+
+class ObjectStoreSync:
+    def __init__(self, config: ObjectStoreConfig, driver: LedgerDriver) -> None:
+        self._bucket = Bucket(config)
+        self._driver = driver
+        self._threads = ThreadPoolExecutor(_THREAD_COUNT, "bucket")
+        self._unlisted_groups: list[Group] = []
+        """The rest of the current pass, which takes the newest group first."""
+        self._next_listing_time = self._next_group_listing_time = 0.0
+        self._last_error: str | None = None
+
+    async def run_forever(self) -> None:
+        try:
+            while True:
+                await asyncio.sleep(await self._run_step())
+        finally:
+            self._threads.shutdown(wait=False, cancel_futures=True)
+
+    async def _run_step(self) -> float:
+        """Return the delay until the next step."""
+        try:
+            if time.monotonic() >= self._next_listing_time:
+                await self._list_next_group()
+            transfers = await self._driver.call_core(_plan_transfers)
+            for outcome in await asyncio.gather(*map(self._run_transfer, transfers), return_exceptions=True):
+                if outcome is not None:
+                    raise outcome
+        except (RetryableError, NotFoundError) as error:
+            if (message := str(error)) != self._last_error:
+                logger.warning("a request to the object store failed: %s", message)
+            self._last_error, self._next_group_listing_time = message, 0.0
+            self._driver.post_event(lambda core, now: core.state.bucket.record_error(message, now))
+            return RETRY_INTERVAL_S
+        self._last_error = None
+        return 0.0 if transfers or time.monotonic() >= self._next_listing_time else IDLE_INTERVAL_S
+
+    async def _call_bucket(self, function: Callable[..., T], *arguments: object) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._threads, function, *arguments)
+
+    async def _list_next_group(self) -> None:
+        bucket, call_core = self._bucket, self._driver.call_core
+        if not self._unlisted_groups or time.monotonic() >= self._next_group_listing_time:
+            await self._list_groups()
+        damaged = await self._call_bucket(bucket.list_records, RecordKind.DAMAGE)
+        await call_core(partial(_record_listing, RecordKind.DAMAGE, damaged, None))
+        has_differed = False
+        if self._unlisted_groups:
+            # The batches of a group must be known before its manifests are restored.
+            for kind in _LISTED_KINDS:
+                group = self._unlisted_groups[-1]
+                listed = await self._call_bucket(bucket.list_records, kind, group)
+                has_differed |= await call_core(partial(_record_listing, kind, listed, _expand_group(group)))
+            self._unlisted_groups.pop()
+        await call_core(lambda core, now: core.state.bucket.record_contact(now))
+        self._next_listing_time = 0.0 if has_differed else time.monotonic() + LISTING_INTERVAL_S
+
+    async def _list_groups(self) -> None:
+        """Forget the groups that the bucket lacks, and start the next pass if the last has ended."""
+        all_groups = set()
+        for kind in _LISTED_KINDS:
+            groups = await self._call_bucket(self._bucket.list_groups, kind)
+            all_groups.update(groups)
+            present = await self._call_bucket(join_sequences, map(_expand_group, groups))
+            await self._driver.call_core(partial(_remove_absent_groups, kind, present))
+        self._unlisted_groups = self._unlisted_groups or sorted(all_groups)
+        self._next_group_listing_time = time.monotonic() + GROUP_LISTING_INTERVAL_S
+
+    async def _run_transfer(self, transfer: _Transfer) -> None:
+        bucket, kind, sequence = self._bucket, transfer.kind, transfer.sequence
+        if transfer.is_write:
+            await self._call_bucket(
+                bucket.write_record, kind, sequence, transfer.record, transfer.commit_time
+            )
+            if transfer.ends_damage:
+                await self._call_bucket(bucket.delete_record, RecordKind.DAMAGE, sequence)
+        else:
+            try:
+                record, commit_time = await self._call_bucket(bucket.read_record, kind, sequence)
+                transfer = transfer._replace(record=record, commit_time=commit_time)
+            except (NotFoundError, CorruptDataError) as error:
+                logger.error("cannot restore a record: kind=%s sequence=%s: %s", kind, sequence, error)
+        await self._driver.call_core(partial(_finish_transfer, transfer))
