@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from polaris_relay.deployment.topology import STANDARD_SITES
 from polaris_relay.ledger import acquisition, second_copies
-from polaris_relay.ledger.status import get_site_status
+from polaris_relay.ledger.status import get_site_status, has_reached
+from polaris_relay.model.api import Milestone
 from polaris_relay.model.custody_messages import FileRequest, Urgency
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.testbed.simulation import cluster as simulation
@@ -242,3 +243,14 @@ def test_image_with_two_manifests_is_evicted_once(create_cluster):
     cluster.relays["summit-relay-0"].disk.capacity_bytes = int(2.4 * OBJECT_BYTES)
     cluster.scheduler.advance_clock(20.0)
     assert cluster.checker.eviction_count == len(files)
+
+
+def test_image_is_not_reported_saved_because_of_a_site_that_is_gone(create_cluster):
+    cluster = create_cluster(relay_count=1)
+    cut_links(cluster, OCEAN_LINKS)
+    key, core = save_images(cluster)[0].object_key, cluster.ledgers["summit-ledger"].machine
+    cluster.wait_until(lambda: has_reached(core, key, Milestone.SAVED), "the saved state")
+    for process in cluster.list_site_processes("base"):
+        process.crash_process()
+    cluster.wait_until(lambda: not has_reached(core, key, Milestone.SAVED), "the withdrawal", 5.0)
+    assert has_reached(core, key, Milestone.HELD)

@@ -12,6 +12,7 @@ import functools
 import itertools
 import math
 import operator
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from msgspec.structs import asdict, replace
@@ -96,9 +97,15 @@ class InventoryExchange:
         )
 
     def is_saved(self, sequence: SequenceNumber) -> bool:
+        """Whether two sites report a receipt for `sequence` now. An unreachable site may be destroyed."""
+        return self._count_receipts(sequence, self.reachable_sites) >= SAVED_COPY_COUNT
+
+    def was_saved(self, sequence: SequenceNumber) -> bool:
         """Whether the last inventories of two sites have a receipt for `sequence`."""
-        inventories = map(self.get_inventory, (self._site, *self._sources))
-        return sum(sequence in inventory.receipts for inventory in inventories) >= SAVED_COPY_COUNT
+        return self._count_receipts(sequence, self._sources) >= SAVED_COPY_COUNT
+
+    def _count_receipts(self, sequence: SequenceNumber, other_sites: Iterable[str]) -> int:
+        return sum(sequence in self.get_inventory(site).receipts for site in (self._site, *other_sites))
 
     def find_saved(self) -> SequenceSet:
         """Return every sequence number for which `is_saved` is true."""

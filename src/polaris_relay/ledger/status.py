@@ -47,7 +47,9 @@ _RECENT_BATCH_COUNT = 10
 
 def list_milestones(state: SiteState, sequences: list[SequenceNumber]) -> list[Milestone]:
     conditions: dict[Milestone, Callable[[SequenceNumber], bool]] = {
-        Milestone.HELD: lambda sequence: sequence in state.holdings.receipts or state.is_saved(sequence),
+        Milestone.HELD: lambda sequence: (
+            sequence in state.holdings.receipts or state.inventories.was_saved(sequence)
+        ),
         Milestone.SAVED: state.is_saved,
         Milestone.DISTRIBUTED: lambda sequence: _is_distributed(state, sequence),
     }
