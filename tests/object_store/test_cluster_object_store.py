@@ -63,7 +63,7 @@ def read_objects(minio, site, image_id):
 
 
 async def test_lost_and_altered_objects_are_repaired_and_the_bucket_alone_rebuilds_a_site(start_sites, minio):
-    survey = await start_sites(["archive"], ledgers_per_site=3)
+    survey = await start_sites(["archive"], ledgers_per_site=3, scrub_mb_per_s=1e-6)
     digests = [(await survey.publish_image(image_id)).batch_digest for image_id in ("first", "second")]
     await wait_for_offload(survey, "archive", 2)
     assert read_objects(minio, "archive", "first") == read_files(survey)

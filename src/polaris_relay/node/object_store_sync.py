@@ -64,13 +64,16 @@ def _plan_transfers(core: LedgerCore, now: float) -> list[_Transfer]:
         if manifest := state.manifests.get_manifest(sequence):
             ends_damage = sequence in contents.get_records(RecordKind.DAMAGE)
             transfers.append(_Transfer(RecordKind.MANIFEST, sequence, True, manifest, None, ends_damage))
-    if not state.replicas.is_active:
-        return transfers
     listed_batches = contents.get_records(RecordKind.BATCH) - contents.unreadable[RecordKind.BATCH]
-    for sequence in itertools.islice(reversed(batches.durable - listed_batches), MAX_BATCHES_PER_STEP):
+    unwritten_batches = batches.durable - listed_batches
+    if not state.replicas.is_active:  # Any replica can be asked to verify, and so find a damaged batch.
+        unwritten_batches &= contents.unreadable[RecordKind.BATCH]
+    for sequence in itertools.islice(reversed(unwritten_batches), MAX_BATCHES_PER_STEP):
         if batch := batches.get_batch(sequence):
             commit_time = batches.get_commit_time(batch.manifest.object_id)
             transfers.append(_Transfer(RecordKind.BATCH, sequence, True, batch, commit_time))
+    if not state.replicas.is_active:
+        return transfers
     # A manifest waits for its batch, because a processing site would otherwise process the image again.
     absent_batches = listed_batches - batches.sequences
     absent_manifests = contents.get_records(RecordKind.MANIFEST) - state.manifests.sequences
