@@ -120,8 +120,15 @@ class ReceiptCalculator:
             if not rule.owners
             or (rule.layout == layout and not rule.absent and self._has_current_hosts(rule))
         ]
+        return join_sequences(
+            self._find_exclusive([rule for rule in rules if rule.is_replicated == is_replicated])
+            for is_replicated in (False, True)
+        )
+
+    def _find_exclusive(self, rules: list[ShareRule]) -> SequenceSet:
+        """Return the objects that all owners claim under one of `rules`, and no other relay does."""
         placed = self._join_unanimous(rules.__contains__)
-        for claims in self._claims.values():
+        for claims in self._claims.values() if placed else ():
             assigned = join_sequences(claims.by_rule.get(rule, EMPTY_SEQUENCES) for rule in rules)
             placed -= claims.stored - assigned
         return placed
