@@ -15,7 +15,7 @@ from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import DETECTION_BYTES, Batch, CommittedBatch, DetectorResult, DetectorStatus
 from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, Manifest
+from polaris_relay.model.manifest import Exposure, ImageManifest
 from polaris_relay.model.network import Envelope, LinkEstimate, NetworkView, Outbox
 from polaris_relay.model.partner import Partner
 from polaris_relay.model.publication_messages import Ballot, BatchHeader, BatchTransfer, Register
@@ -73,7 +73,7 @@ def write_history(directory: Path, batch_count: int) -> SequenceSet:
 
 def create_batch(index: int) -> CommittedBatch:
     key = ObjectKey(ObjectKind.IMAGE, f"new-{index}")
-    manifest = Manifest(
+    manifest = ImageManifest(
         sequence=SequenceNumber(EPOCH_COUNT, index), object_key=key, exposure=Exposure(1e9), entries=()
     )
     result = DetectorResult(

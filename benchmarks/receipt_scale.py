@@ -15,7 +15,7 @@ from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.custody_messages import RelayReport, ReportRequest
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, FileEntry, Manifest
+from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest
 from polaris_relay.model.network import NetworkView, Outbox
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -30,11 +30,11 @@ FIRST_EPOCH = 2**60
 REPETITION_COUNT = 50
 
 
-def create_manifest(counter: int) -> Manifest:
+def create_manifest(counter: int) -> ImageManifest:
     key = ObjectKey(ObjectKind.IMAGE, f"image-{counter}")
     entries = tuple(FileEntry(FileKey(key, str(index), 1, bytes(32)), index) for index in range(FILE_COUNT))
     sequence = SequenceNumber(FIRST_EPOCH, IMAGES_PER_EPOCH + counter)
-    return Manifest(sequence=sequence, object_key=key, exposure=Exposure(1.0), entries=entries)
+    return ImageManifest(sequence=sequence, object_key=key, exposure=Exposure(1.0), entries=entries)
 
 
 def measure_ms(function: Callable[[], object]) -> float:
@@ -93,7 +93,7 @@ class Site:
 
         return measure_ms(run_step)
 
-    def measure_image_ms(self, manifest: Manifest, *, is_itemized: bool) -> float:
+    def measure_image_ms(self, manifest: ImageManifest, *, is_itemized: bool) -> float:
         self.manifests.add_manifest(manifest)
         for relay, share in self.shares.items():
             candidates = {} if is_itemized else {self.rule: share}

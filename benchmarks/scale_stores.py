@@ -24,7 +24,7 @@ from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.model.batch import Batch, CommittedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, FileEntry, Manifest
+from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest
 from polaris_relay.model.publication_messages import BatchHeader
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.records import encode_record
@@ -70,7 +70,7 @@ class Dataset:
     def get_paths(self, sequence: SequenceNumber) -> list[Path]:
         return self.backlog_paths if sequence in self.backlog else self.history_paths
 
-    def create_manifests(self, sequences: SequenceSet) -> Iterable[Manifest]:
+    def create_manifests(self, sequences: SequenceSet) -> Iterable[ImageManifest]:
         template_key = ObjectKey(ObjectKind.IMAGE, "template")
         files = {
             path: compute_file_key(template_key, path) for path in self.history_paths + self.backlog_paths
@@ -82,7 +82,7 @@ class Dataset:
                 for index, file in enumerate(files[path] for path in self.get_paths(sequence))
             )
             exposure = Exposure(_get_epoch_time(sequence.epoch) + sequence.counter, is_calibration=True)
-            yield Manifest(sequence=sequence, object_key=key, exposure=exposure, entries=entries)
+            yield ImageManifest(sequence=sequence, object_key=key, exposure=exposure, entries=entries)
 
 
 def create_sequences(image_count: int, epoch_indexes: range) -> SequenceSet:
@@ -125,12 +125,12 @@ def _insert_filler(database: sqlite3.Connection, statement: str, dataset: Datase
             database.execute(_COUNTERS + statement, parameters | {"record": record})
 
 
-def _create_batch(manifest: Manifest) -> CommittedBatch:
+def _create_batch(manifest: ImageManifest) -> CommittedBatch:
     batch = Batch(image_id=manifest.object_id, results=(), empty_reason="calibration frame")
     return CommittedBatch(manifest, encode_record(batch), "base", manifest.exposure.readout_time)
 
 
-def _create_first_manifest(dataset: Dataset) -> Manifest:
+def _create_first_manifest(dataset: Dataset) -> ImageManifest:
     return next(iter(dataset.create_manifests(dataset.history | dataset.backlog)))
 
 
@@ -173,7 +173,7 @@ def _write_files(config: ClusterConfig, name: str, directory: Path, dataset: Dat
     site, layout, placement = config.nodes[name].site, StoreLayout(directory), Placement(config)
     mtimes = {path.name: path.stat().st_mtime_ns for path in dataset.history_paths + dataset.backlog_paths}
 
-    def create_row(manifest: Manifest) -> ObjectRow:
+    def create_row(manifest: ImageManifest) -> ObjectRow:
         files = [entry.file for entry in manifest.entries if name in placement.list_owners(site, entry)]
         entries = {f.name: IndexEntry(f.name, f.size, f.digest, False, mtimes[f.name]) for f in files}
         return ObjectRow(manifest.object_key, entries, SequenceSet.from_numbers([manifest.sequence]))

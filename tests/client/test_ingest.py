@@ -28,7 +28,7 @@ from polaris_relay.model.errors import (
     RetryableError,
 )
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import FileEntry, Manifest
+from polaris_relay.model.manifest import FileEntry, ImageManifest
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.runtime.http import create_json_response
 from tests.client.fits_files import write_fits
@@ -85,7 +85,9 @@ class ScriptedSummit:
         if len(self.contents) < len(files):
             return create_json_response(api.ErrorBody("unknown image"), 404)
         entries = tuple(FileEntry(file, 0) for file in self.get_file_keys().values())
-        manifest = Manifest(sequence=SequenceNumber(1, 0), object_key=KEY, exposure=exposure, entries=entries)
+        manifest = ImageManifest(
+            sequence=SequenceNumber(1, 0), object_key=KEY, exposure=exposure, entries=entries
+        )
         summary = api.ObjectSummary(KEY, exposure, manifest.total_bytes, {}, False, None)
         status = api.ObjectStatus("summit", summary, [api.Milestone.HELD], [manifest], [], "no link is up")
         return create_json_response(status)

@@ -5,7 +5,7 @@ from polaris_relay.client.declaration import create_declaration
 from polaris_relay.ledger.ingest.pairing import assign_files, pair_entries
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, Manifest
+from polaris_relay.model.manifest import Exposure, ImageManifest
 from polaris_relay.model.sequence import SequenceNumber
 from tests.client.fits_files import write_fits
 
@@ -32,7 +32,7 @@ def test_science_files_pair_with_reference_files_on_the_same_relay(science, refe
         name: assignment.create_entry(FileKey(key, name, 1, bytes(32)))
         for name, assignment in assign_files(declaration, None).items()
     }
-    manifest = Manifest(
+    manifest = ImageManifest(
         sequence=SequenceNumber(1, 0), object_key=key, exposure=Exposure(0), entries=tuple(entries.values())
     )
     assignments = assign_files(declare_files(ObjectKind.IMAGE, science), manifest)
@@ -49,7 +49,7 @@ def seal_files(declaration, reference=None):
         assignment.create_entry(FileKey(key, name, 1, bytes(32)))
         for name, assignment in assign_files(declaration, reference).items()
     )
-    return Manifest(sequence=SequenceNumber(1, 0), object_key=key, exposure=Exposure(0), entries=entries)
+    return ImageManifest(sequence=SequenceNumber(1, 0), object_key=key, exposure=Exposure(0), entries=entries)
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,7 @@ from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.receipts import ReceiptCalculator
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, FileEntry, Manifest
+from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.shares import NO_CLAIMS, ShareClaims
@@ -27,7 +27,7 @@ DIVISIONS += [(*division, True) for division in DIVISIONS]
 def create_manifest(counter, file_count, kind=ObjectKind.IMAGE):
     key = ObjectKey(kind, f"object-{counter}")
     entries = tuple(FileEntry(FileKey(key, str(index), 1, bytes(32)), index) for index in range(file_count))
-    return Manifest(
+    return ImageManifest(
         sequence=SequenceNumber(1, counter), object_key=key, exposure=Exposure(1.0), entries=entries
     )
 

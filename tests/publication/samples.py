@@ -2,7 +2,7 @@
 
 from polaris_relay.model.batch import DETECTION_BYTES, Batch, CommittedBatch, DetectorResult, DetectorStatus
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, FileEntry, Manifest
+from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import SequenceNumber
 
@@ -14,7 +14,7 @@ def create_manifest(index=0, detector_count=2):
         FileEntry(FileKey(key, name, 1, bytes(32)), 0, name, FileKey(reference_key, name, 1, bytes(32)))
         for name in names
     )
-    return Manifest(
+    return ImageManifest(
         sequence=SequenceNumber(1, index),
         object_key=key,
         exposure=Exposure(100.0 + index),

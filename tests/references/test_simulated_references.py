@@ -245,5 +245,6 @@ def test_main_knows_the_references_after_a_restart_while_the_base_ledger_is_dead
     cluster.ledgers[restarted_ledger].start_process()
     cluster.scheduler.advance_clock(10.0)
     manifest = seal_image(cluster)
-    resolved = cluster.ledgers[MAIN].machine.pins.resolve_manifest(manifest, cluster.scheduler.now)
-    assert resolved.reference_id == FIRST_ID
+    open_images = cluster.ledgers[MAIN].machine.state.images.open_images
+    cluster.wait_until(lambda: manifest.sequence in open_images, "the manifest at main")
+    assert open_images[manifest.sequence].resolved.reference_id == FIRST_ID

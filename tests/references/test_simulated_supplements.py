@@ -10,6 +10,7 @@ from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.custody_messages import ManifestDelivery
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.model.manifest import ImageManifest
 from polaris_relay.model.publication_messages import BatchTransfer
 from polaris_relay.model.supplements import ReprocessRequest, ReprocessState
 from polaris_relay.testbed.simulation import relay_process
@@ -89,7 +90,7 @@ def test_resubmission_to_an_empty_summit_completes_a_partial_batch():
         process.start_process()
     cluster.scheduler.advance_clock(10.0)
     manifests = cluster.ledgers[SUMMIT].machine.state.manifests.list_manifests(submission.key)
-    assert [(len(manifest.entries), manifest.is_supplement) for manifest in manifests] == [(2, False)]
+    assert [(len(manifest.entries), type(manifest)) for manifest in manifests] == [(2, ImageManifest)]
     cluster.cut_links()
     image_id = submission.key.object_id
     assert wait_for_alerts(cluster, image_id) == [image_id, f"{image_id}+supp1"]

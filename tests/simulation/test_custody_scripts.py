@@ -5,6 +5,7 @@ import pytest
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.config import Settings
 from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
+from polaris_relay.model.manifest import LateFilesManifest
 from polaris_relay.model.publication_messages import AcceptRequest
 from polaris_relay.testbed.simulation import camera
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
@@ -66,7 +67,9 @@ def test_image_gets_a_batch_when_only_the_manifest_of_its_stragglers_survives():
     for process in cluster.list_site_processes("summit"):
         process.replace_disk(None)
         process.start_process()
-    manifests.withheld = [entry for entry in manifests.withheld if entry[1].message.manifest.is_supplement]
+    manifests.withheld = [
+        entry for entry in manifests.withheld if isinstance(entry[1].message.manifest, LateFilesManifest)
+    ]
     assert manifests.withheld
     cluster.network.release_filter(manifests)
     cluster.wait_for_convergence()

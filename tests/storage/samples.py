@@ -10,7 +10,7 @@ from blake3 import blake3
 from polaris_relay.model.block_digests import compute_block_digests
 from polaris_relay.model.custody_messages import Chunk, ChunkData, Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, FileEntry, Manifest
+from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.storage.file_store import FileStore
 
@@ -34,14 +34,14 @@ class SampleFile:
             yield self.content[offset : offset + 100_000]
 
 
-def create_manifest(samples: list[SampleFile], counter: int = 0) -> Manifest:
+def create_manifest(samples: list[SampleFile], counter: int = 0) -> ImageManifest:
     entries = tuple(FileEntry(sample.key, index) for index, sample in enumerate(samples))
-    return Manifest(
+    return ImageManifest(
         sequence=SequenceNumber(1, counter), object_key=IMAGE_KEY, exposure=Exposure(1.0), entries=entries
     )
 
 
-async def store_image(store: FileStore) -> tuple[list[SampleFile], Manifest]:
+async def store_image(store: FileStore) -> tuple[list[SampleFile], ImageManifest]:
     """Store and confirm an image of three files."""
     samples = [SampleFile(f"{index}.fits") for index in range(3)]
     for sample in samples:
@@ -52,7 +52,7 @@ async def store_image(store: FileStore) -> tuple[list[SampleFile], Manifest]:
     return samples, manifest
 
 
-def list_claimed_indexes(store: FileStore, manifest: Manifest) -> list[int]:
+def list_claimed_indexes(store: FileStore, manifest: ImageManifest) -> list[int]:
     return list(store.claims.itemized.get(manifest.sequence, ()))
 
 

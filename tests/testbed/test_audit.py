@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from polaris_relay.model.batch import Batch, CommittedBatch, DetectorResult, DetectorStatus
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, Manifest
+from polaris_relay.model.manifest import Exposure, ImageManifest
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.stream import BatchEnvelope, DetectorProblem
 from polaris_relay.testbed.audit.alerts import create_batch_records
@@ -250,7 +250,7 @@ ALERT = {"detector": "A", "x": 1.5, "y": 2.5, "psfFluxErr": 3.0, "psfFlux": 100.
     ],
 )
 async def test_delivered_alerts_are_compared_with_the_pipeline(alerts, expected_correct, expected_wrong):
-    manifest = Manifest(
+    manifest = ImageManifest(
         sequence=None, object_key=PLAN.key, exposure=Exposure(0), entries=(), reference_id="old"
     )
     results = DetectorResult("A", DetectorStatus.OK), DetectorResult("B", MISSING)

@@ -17,6 +17,7 @@ from polaris_relay.client.watch.watcher import DirectoryWatcher
 from polaris_relay.model.api import Milestone, ObjectStatus
 from polaris_relay.model.config_file import load_config
 from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.model.manifest import ImageManifest
 from polaris_relay.model.times import parse_time
 
 app = create_app()
@@ -41,7 +42,8 @@ JournalDirectoryOption = Annotated[
 
 
 def print_submission(status: ObjectStatus, as_json: bool) -> None:
-    summary, manifest = status.summary, min(status.manifests, key=lambda manifest: manifest.is_supplement)
+    summary, manifest = status.summary, status.manifests[0]
+    reference_id = manifest.reference_id if isinstance(manifest, ImageManifest) else None
     file_count = len({entry.file.name for manifest in status.manifests for entry in manifest.entries})
     object_key, exposure = summary.object_key, summary.exposure
     if as_json:
@@ -55,7 +57,7 @@ def print_submission(status: ObjectStatus, as_json: bool) -> None:
                 "saved": summary.saved,
                 "partial": summary.partial,
                 "abandoned_files": status.abandoned_files,
-                "pinned_reference_id": manifest.reference_id,
+                "pinned_reference_id": reference_id,
             }
         )
         return
@@ -67,8 +69,8 @@ def print_submission(status: ObjectStatus, as_json: bool) -> None:
     details += [
         f"{name} {value}" for name, value in (("field", exposure.field), ("band", exposure.band)) if value
     ]
-    if manifest.reference_id is not None:
-        details.append(f"reference {manifest.reference_id}")
+    if reference_id is not None:
+        details.append(f"reference {reference_id}")
     elif not any(entry.detector for entry in manifest.entries):
         details.append("only archived")
     elif object_key.kind is ObjectKind.IMAGE:

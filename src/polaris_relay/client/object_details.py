@@ -11,6 +11,7 @@ from polaris_relay.model.batch_outcome import format_problem_counts, get_status_
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.outages import LinkOutage
 from polaris_relay.model.times import format_time
 
@@ -65,7 +66,10 @@ async def fetch_object_details(
         (image,) = evaluate_images(config, [summary], outages, unreachable_sites, wall_time)
         if summary.batch is None:
             pipeline_ids = {
-                manifest.pipeline_id for status in statuses.values() for manifest in status.manifests
+                manifest.pipeline_id
+                for status in statuses.values()
+                for manifest in status.manifests
+                if isinstance(manifest, BatchManifest)
             }
             waiting_reasons |= await _explain_broken_pipelines(client, pipeline_ids)
     problems = max((status.detector_problems for status in statuses.values()), key=len)
@@ -117,7 +121,7 @@ def _collect_properties(
         m for status in statuses.values() for m in status.manifests if m.sequence == status.committed_sequence
     ]
     first_manifest = next(
-        (manifest for manifest in committed + manifests if not manifest.is_supplement), None
+        (manifest for manifest in committed + manifests if isinstance(manifest, BatchManifest)), None
     )
     # The summit is the first to learn that a missing file has arrived.
     newest = statuses.get(config.get_site(SiteRole.SOURCE)) or max(

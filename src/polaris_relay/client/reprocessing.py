@@ -15,6 +15,7 @@ from polaris_relay.model.batch_outcome import ProblemCount
 from polaris_relay.model.config import SiteRole
 from polaris_relay.model.errors import NotFoundError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import LateFilesManifest, SupplementaryManifest
 from polaris_relay.model.supplements import RETRIED_STATUSES, ReprocessReply, ReprocessRequest, ReprocessState
 
 DEFAULT_TIMEOUT_S = 300.0
@@ -119,14 +120,16 @@ class _Reprocessor:
         self._created = None
         # If another ledger's manifest has won the register, the request is repeated for what remains.
         committed = next((m for m in status.manifests if m.sequence == status.committed_sequence), None)
-        if committed is None or self._request.reference_id not in (None, committed.reference_id):
+        if not isinstance(committed, SupplementaryManifest) or self._request.reference_id not in (
+            None,
+            committed.reference_id,
+        ):
             return None
         detectors = sorted(entry.detector for entry in committed.parent_entries if entry.detector)
         if not set(reply.detectors) <= set(detectors):
             return None
-        parent_id = committed.parent_image_id or self._key.object_id
         return Reprocessing(
-            parent_id, reply.image_id, committed.reference_id, detectors, status.summary.batch
+            committed.parent_image_id, reply.image_id, committed.reference_id, detectors, status.summary.batch
         )
 
     async def _prepare_request(self) -> str:
@@ -158,7 +161,8 @@ class _Reprocessor:
         names = {
             entry.file.name
             for manifest in status.manifests
-            if manifest.is_supplement and not any(entry.detector for entry in manifest.entries)
+            if isinstance(manifest, LateFilesManifest)
+            and not any(entry.detector for entry in manifest.entries)
             for entry in manifest.entries
         }
         if not names:

@@ -14,7 +14,7 @@ from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.config import NodeRole, SiteRole
 from polaris_relay.model.custody_messages import FileRequest, Urgency
-from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
+from polaris_relay.model.manifest import BatchManifest, FileEntry, scale_retry_interval
 from polaris_relay.model.network import NetworkView
 from polaris_relay.model.scheduling import StragglerDetector
 from polaris_relay.model.sequence import SequenceNumber
@@ -65,7 +65,7 @@ class BackupScheduler:
             if now >= progress.check_time:
                 self._check_image(manifests[sequence], progress, now)
 
-    def _check_image(self, manifest: Manifest, progress: _ImageProgress, now: float) -> None:
+    def _check_image(self, manifest: BatchManifest, progress: _ImageProgress, now: float) -> None:
         progress.check_time = now + scale_retry_interval(_CHECK_INTERVAL_S, len(manifest.batch_entries))
         results = self._publisher.get_results(manifest.object_id)
         if results is None or not results.missing_tasks:
@@ -101,7 +101,7 @@ class BackupScheduler:
         }
 
     def _request_files(
-        self, manifest: Manifest, entries: list[FileEntry], targets: set[str], now: float
+        self, manifest: BatchManifest, entries: list[FileEntry], targets: set[str], now: float
     ) -> None:
         """Have the summit send `entries` to `targets`. The next ProcessRequest starts the tasks."""
         context = self._context

@@ -13,7 +13,7 @@ from polaris_relay.custody.senders import SenderFilter
 from polaris_relay.ledger.backup_tasks import BackupScheduler
 from polaris_relay.ledger.custodian import CUSTODIAN_MESSAGES, Custodian
 from polaris_relay.ledger.delivery_monitor import DeliveryMonitor
-from polaris_relay.ledger.images import ImageState
+from polaris_relay.ledger.images import ImageState, OpenImage
 from polaris_relay.ledger.ingest.contents import ContentsIndex
 from polaris_relay.ledger.ingest.core import INGEST_MESSAGES, IngestCore
 from polaris_relay.ledger.manifest_sync import ManifestSync
@@ -39,7 +39,7 @@ from polaris_relay.model.custody_messages import (
 from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.ingest_messages import UploadReport
-from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.manifest import BatchManifest, Manifest
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
 from polaris_relay.model.supplements import is_supplement_id
 from polaris_relay.publication.publisher import Publisher
@@ -143,7 +143,6 @@ class LedgerCore:
         self._update_state(now)
         self.state.images.record_known_batches(self.publisher.known_sequences)
         self._open_queued_images(now)
-        self.state.images.required = self.pins.find_required_objects()
         for machine in (self.ingest, self._migration, self.supplements, self._manifest_sync, self._custodian):
             if machine is not None:
                 machine.handle_tick(now)
@@ -173,8 +172,8 @@ class LedgerCore:
         self._restorer.handle_message(envelope.message, now)
         if self.publisher.camera_clock.is_known and not was_clock_known:
             # The ages of the images opened so far may come from this host's wall clock.
-            for manifest in self.state.images.list_open_manifests():
-                self._open_image(manifest, now)
+            for image in self.state.images.open_images.values():
+                self._publish_image(image, now)
 
     def _fail_lost_detectors(self, loss: FilesLost, shares: ShareQueryResult, now: float) -> None:
         if not self.state.holdings.is_settled:
@@ -182,8 +181,8 @@ class LedgerCore:
         lost_files = {entry.file for entry in shares.missing_entries}.intersection(loss.files)
         results = [
             (task, DetectorResult(task.detector, DetectorStatus.FAILED, "the only copy of the file was lost"))
-            for manifest in self.state.images.list_open_manifests()
-            if (collected := self.publisher.get_results(manifest.object_id))
+            for image in self.state.images.open_images.values()
+            if (collected := self.publisher.get_results(image.manifest.object_id))
             for task in collected.missing_tasks
             if task.science in lost_files
         ]
@@ -206,8 +205,8 @@ class LedgerCore:
         state.images.update_states(now)
         self._references.update_state(now)
         state.publish_inventory(self._references.has_history, now)
-        for manifest in self.pins.take_changed_manifests(now):
-            self._open_image(manifest, now)
+        for image in self.pins.list_outdated_images(now):
+            self._resolve_image(image, now)
         state.timeline.record_pending_stage("saved", state.is_saved, now)
 
     def _record_committed_manifest(self, key: ObjectKey) -> None:
@@ -233,11 +232,11 @@ class LedgerCore:
         self.contents.examine_object(manifest.object_key)
         if self.ingest is not None:
             self.ingest.handle_manifest(manifest)
-        if not manifest.needs_batch:
+        if not isinstance(manifest, BatchManifest):
             return
         match self.state.images.admit_manifest(manifest, now):
             case ImageState.FRESH:
-                self._open_image(manifest, now)
+                self._resolve_image(self.state.images.open_images[manifest.sequence], now)
             case ImageState.COMMITTED | ImageState.SUPERSEDED:
                 self._announce_batch(manifest.object_key)
 
@@ -245,17 +244,24 @@ class LedgerCore:
         for relay in self.state.holdings.reports:
             self.state.outbox.send(relay, ImageResolved(key))
 
-    def _open_image(self, manifest: Manifest, now: float) -> None:
-        """Give an open image to the publisher, or update its age there."""
-        if self._is_processing_site and (resolved := self.pins.resolve_manifest(manifest, now)):
-            self.publisher.add_image(resolved, now - self.state.estimate_age(manifest, now), now)
+    def _resolve_image(self, image: OpenImage, now: float) -> None:
+        if self._is_processing_site:
+            previous = image.resolved
+            self.pins.resolve_image(image, now)
+            if image.resolved != previous:
+                self._publish_image(image, now)
+
+    def _publish_image(self, image: OpenImage, now: float) -> None:
+        """Give a resolved image to the publisher, or update its manifest and its age there."""
+        if image.resolved is not None:
+            self.publisher.add_image(image.resolved, now - self.state.estimate_age(image.manifest, now), now)
 
     def _open_queued_images(self, now: float) -> None:
         # Only an image whose files are here or on their way is worth a ProcessRequest.
         images = self.state.images
         held = images.without_local_batch & self.state.holdings.receipts
-        for manifest in images.open_queued_images(itertools.chain(held, self.acquirer.acquisitions), now):
-            self._open_image(manifest, now)
+        for image in images.open_queued_images(itertools.chain(held, self.acquirer.acquisitions), now):
+            self._resolve_image(image, now)
 
     def _check_batch(self, manifest: Manifest, report: VerifyReport) -> None:
         sequence = self.batches.find_sequence(manifest.object_id)

@@ -15,8 +15,9 @@ from dataclasses import dataclass
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.identifiers import ObjectKey
-from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.manifest import BatchManifest, Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.shares import join_sequences
 from polaris_relay.storage.batch_store import BatchStore
 
 MAX_OPEN_IMAGES = 64
@@ -41,12 +42,19 @@ class ImageState(enum.StrEnum):
 
 
 @dataclass
-class _OpenImage:
-    """An image that a processing site gives to its publisher."""
+class OpenImage:
+    """An image without a batch, from its admission until its batch is stored."""
 
-    manifest: Manifest
+    manifest: BatchManifest
+    """As it was sealed."""
     state: ImageState
     open_time: float
+    resolved: BatchManifest | None = None
+    """At a processing site, the manifest with the checked reference. Only this one is published."""
+    waiting_reason: str | None = None
+    """Why the reference cannot be checked now."""
+    inputs: SequenceSet = EMPTY_SEQUENCES
+    """The manifests of the other objects whose files the batch needs."""
 
 
 class ImageTracker:
@@ -64,21 +72,24 @@ class ImageTracker:
         self._batches = batches
         self._is_fresh = is_fresh
         self._is_processing_site = is_processing_site
-        self._open_images: dict[SequenceNumber, _OpenImage] = {}
+        self.open_images: dict[SequenceNumber, OpenImage] = {}
         self.without_local_batch = EMPTY_SEQUENCES
         """The FRESH, LATE and QUEUED images."""
         self.without_known_batch = EMPTY_SEQUENCES
         """Those of `without_local_batch` for which no peer has advertised a batch either."""
-        self.required = EMPTY_SEQUENCES
+
+    @property
+    def required(self) -> SequenceSet:
         """Other objects that open images are computed from. They are fetched even if evicted, and stay."""
+        return join_sequences([image.inputs for image in self.open_images.values()])
 
     @property
     def superseded(self) -> SequenceSet:
         return self._sets[_SUPERSEDED]
 
     @property
-    def fresh_manifests(self) -> dict[SequenceNumber, Manifest]:
-        images = self._open_images.items()
+    def fresh_manifests(self) -> dict[SequenceNumber, BatchManifest]:
+        images = self.open_images.items()
         return {sequence: image.manifest for sequence, image in images if image.state is ImageState.FRESH}
 
     def get_state(self, sequence: SequenceNumber) -> ImageState:
@@ -87,7 +98,7 @@ class ImageTracker:
             return ImageState.COMMITTED
         if sequence in self.superseded:
             return ImageState.SUPERSEDED
-        return self._open_images[sequence].state if sequence in self._open_images else ImageState.QUEUED
+        return self.open_images[sequence].state if sequence in self.open_images else ImageState.QUEUED
 
     def is_awaited(self, sequence: SequenceNumber) -> bool:
         """Whether a batch waits for the manifest's files: its own, or that of a supplementary image."""
@@ -100,18 +111,15 @@ class ImageTracker:
         )
 
     def is_open(self, sequence: SequenceNumber) -> bool:
-        return sequence in self._open_images
+        return sequence in self.open_images
 
-    def list_open_manifests(self) -> list[Manifest]:
-        return [image.manifest for image in self._open_images.values()]
-
-    def admit_manifest(self, manifest: Manifest, now: float) -> ImageState:
+    def admit_manifest(self, manifest: BatchManifest, now: float) -> ImageState:
         """Give a new manifest, which needs a batch, its first state."""
         if (committed := self._batches.find_sequence(manifest.object_id)) is not None:
             self.record_batch(manifest.object_key)
             return ImageState.COMMITTED if committed == manifest.sequence else ImageState.SUPERSEDED
         if self._is_fresh(manifest, now):
-            self._open_images.setdefault(manifest.sequence, _OpenImage(manifest, ImageState.FRESH, now))
+            self.open_images.setdefault(manifest.sequence, OpenImage(manifest, ImageState.FRESH, now))
         return self.get_state(manifest.sequence)
 
     def record_batch(self, key: ObjectKey) -> None:
@@ -124,29 +132,29 @@ class ImageTracker:
     def update_states(self, now: float) -> None:
         """Close the images that have a batch, and move those that have passed their deadline."""
         self.without_local_batch = self._manifests.images - self._batches.decided - self.superseded
-        for sequence, image in list(self._open_images.items()):
+        for sequence, image in list(self.open_images.items()):
             if image.state is ImageState.FRESH and not self._is_fresh(image.manifest, now):
                 image.state = ImageState.LATE
             is_useful = image.state is ImageState.FRESH or self._is_processing_site
             if sequence not in self.without_local_batch or not is_useful:
-                del self._open_images[sequence]
+                del self.open_images[sequence]
 
     def record_known_batches(self, known: SequenceSet) -> None:
         self.without_known_batch = self.without_local_batch and self.without_local_batch - known
 
-    def open_queued_images(self, candidates: Iterable[SequenceNumber], now: float) -> list[Manifest]:
-        """Move the first QUEUED `candidates` to LATE, up to MAX_OPEN_IMAGES, and return their manifests."""
+    def open_queued_images(self, candidates: Iterable[SequenceNumber], now: float) -> list[OpenImage]:
+        """Move the first QUEUED `candidates` to LATE, up to MAX_OPEN_IMAGES, and return them."""
         if not self._is_processing_site:
             return []
-        open_count = sum(now < image.open_time + OPEN_IMAGE_TIMEOUT_S for image in self._open_images.values())
+        open_count = sum(now < image.open_time + OPEN_IMAGE_TIMEOUT_S for image in self.open_images.values())
         queued = (
             sequence
             for sequence in candidates
-            if sequence in self.without_local_batch and sequence not in self._open_images
+            if sequence in self.without_local_batch and sequence not in self.open_images
         )
         opened = []
         for sequence in itertools.islice(queued, max(0, MAX_OPEN_IMAGES - open_count)):
-            if (manifest := self._manifests.get_manifest(sequence)) is not None:
-                self._open_images[sequence] = _OpenImage(manifest, ImageState.LATE, now)
-                opened.append(manifest)
+            if isinstance(manifest := self._manifests.get_manifest(sequence), BatchManifest):
+                self.open_images[sequence] = OpenImage(manifest, ImageState.LATE, now)
+                opened.append(self.open_images[sequence])
         return opened

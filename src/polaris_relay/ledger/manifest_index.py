@@ -6,7 +6,7 @@ from cachetools import LRUCache
 
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.manifest import BatchManifest, Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.supplements import format_supplement_id
 from polaris_relay.storage.catalog import Catalog
@@ -45,7 +45,7 @@ class ManifestIndex:
         if sequence not in self.sequences:
             self._catalog.put_manifest(manifest)
             self._sets.set_membership("manifests", sequence, True)
-            self._sets.set_membership("images", sequence, manifest.needs_batch)
+            self._sets.set_membership("images", sequence, isinstance(manifest, BatchManifest))
             self._sets.set_membership(
                 "references", sequence, manifest.object_key.kind is ObjectKind.REFERENCE
             )

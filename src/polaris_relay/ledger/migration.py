@@ -8,7 +8,7 @@ from polaris_relay.ledger.ingest.core import IngestCore
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.ingest_messages import UploadQuery, UploadReport
-from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.manifest import ImageManifest, ReferenceManifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber
 from polaris_relay.storage.catalog import Catalog
 
@@ -27,7 +27,7 @@ def delete_obsolete_state(catalog: Catalog) -> None:
             catalog.delete_state(key)
 
 
-def infer_detectors(committed: Manifest, reference: Manifest) -> dict[str, str]:
+def infer_detectors(committed: ImageManifest, reference: ReferenceManifest) -> dict[str, str]:
     """Return the reference's detector names by file name, if the image's files are named like its files.
 
     Release 0.3.0 stored late files without a detector name, and a ledger cannot read their headers.

@@ -18,7 +18,7 @@ from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import NodeRole
 from polaris_relay.model.custody_messages import ProcessRequest, ProcessResults
-from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.network import Message
 from polaris_relay.model.publication_messages import BatchHeader, BatchRequest, BatchTransfer
 from polaris_relay.model.records import encode_record
@@ -37,7 +37,7 @@ _WINDOW_TIMEOUT_S = 120.0
 
 class _Restoration(NamedTuple):
     header: BatchHeader
-    manifest: Manifest
+    manifest: BatchManifest
     results: ImageResults
 
 
@@ -98,7 +98,7 @@ class BatchRestorer:
                 self._batches.get_header(sequence),
                 self._manifests.get_manifest(sequence),
             )
-            if header and manifest:
+            if header and isinstance(manifest, BatchManifest):
                 self._window[sequence] = _Restoration(header, manifest, results := ImageResults(now))
                 if header.summary.processing_site == self._context.site:
                     results.expect_tasks(manifest.list_tasks())

@@ -32,7 +32,7 @@ from polaris_relay.model.batch_outcome import list_detector_problems
 from polaris_relay.model.config import NodeRole, SiteRole
 from polaris_relay.model.errors import NotFoundError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, Manifest
+from polaris_relay.model.manifest import BatchManifest, Exposure, Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.publication.waits import describe_partner
 from polaris_relay.storage.catalog import CatalogRow
@@ -378,14 +378,17 @@ def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
         return None
     if reason := core.pins.explain_wait(sequence):
         return f"no batch yet; {reason}"
-    if (manifest := state.manifests.get_manifest(sequence)) is None:
+    if not isinstance(manifest := state.manifests.get_manifest(sequence), BatchManifest):
         return "no batch yet"
     partner = describe_partner(state.config, manifest.partner)
     return f"no batch yet; {partner}; it waits for processing, or for the votes"
 
 
 def _explain_commit_wait(core: LedgerCore, manifest: Manifest) -> str | None:
-    if manifest.sequence not in core.state.images.without_known_batch:
+    if (
+        not isinstance(manifest, BatchManifest)
+        or manifest.sequence not in core.state.images.without_known_batch
+    ):
         return None
     reason = core.publisher.explain_quorum_wait(manifest.partner)
     return reason and f"{describe_partner(core.state.config, manifest.partner)}; {reason}"

@@ -16,7 +16,7 @@ from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.object_store.requests import BucketRequestTracker
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.model.api import VerifyProblem, VerifyReport
-from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.manifest import BatchManifest, Manifest
 from polaris_relay.model.object_store_messages import BucketReply, RecordKind
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 
@@ -118,7 +118,7 @@ class Verifier:
         for verification in list(self._batch_verifications):
             sequences = list(itertools.islice(verification.remaining, BATCHES_PER_TICK))
             for manifest in map(self._manifests.get_manifest, sequences):
-                if manifest and manifest.needs_batch:
+                if isinstance(manifest, BatchManifest):
                     self._check_batch(manifest, verification.report)
             del verification.report.problems[MAX_REPORTED_PROBLEMS:]
             if len(sequences) < BATCHES_PER_TICK:
@@ -176,7 +176,7 @@ class Verifier:
             report.evicted_count += 1
         elif missing_names:
             report.problems.append(VerifyProblem(str(manifest.object_key), "missing", missing_names))
-        if manifest.needs_batch:
+        if isinstance(manifest, BatchManifest):
             self._check_batch(manifest, report)
         verification.running_count -= 1
         self._start_queries(verification, now)

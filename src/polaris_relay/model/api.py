@@ -12,11 +12,12 @@ from polaris_relay.model.config import NodeRole
 from polaris_relay.model.identifiers import FileKey, ObjectKey, validate_file_name
 from polaris_relay.model.manifest import (
     MAX_FILES_PER_OBJECT,
+    DecodedManifest,
     Exposure,
     Fingerprint,
     HeaderNames,
     Label,
-    Manifest,
+    convert_record,
 )
 from polaris_relay.model.sequence import SequenceNumber
 
@@ -122,7 +123,7 @@ class CopyState(enum.StrEnum):
 
 
 class BatchInputs(msgspec.Struct, frozen=True, omit_defaults=True):
-    """What a batch was computed from. The names are those of Manifest."""
+    """What a batch was computed from. The names are those of a BatchManifest."""
 
     reference_id: str | None = None
     pipeline_id: str | None = None
@@ -195,7 +196,7 @@ class ObjectStatus(msgspec.Struct):
     site: str
     summary: ObjectSummary
     milestones: list[Milestone]
-    manifests: list[Manifest]
+    manifests: list[DecodedManifest]
     """Empty until the object is sealed."""
     events: list[StageEvent]
     """At this site. Kept in memory, for recent objects."""
@@ -211,6 +212,9 @@ class ObjectStatus(msgspec.Struct):
     """The supplementary images, which hold alerts that the batch of this image lacks."""
     rival_files: list[str] = []
     """Science files of another exposure with this ID. They are archived, and get no alerts under this ID."""
+
+    def __post_init__(self) -> None:
+        self.manifests = list(map(convert_record, self.manifests))
 
 
 class LinkStatus(msgspec.Struct):

@@ -10,7 +10,7 @@ from typing import Literal
 import msgspec
 from blake3 import blake3
 
-from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.manifest import BatchManifest, DecodedBatchManifest, convert_record
 from polaris_relay.model.records import decode_record
 
 DETECTION_FIELDS = [
@@ -112,7 +112,7 @@ class Batch(msgspec.Struct, frozen=True, kw_only=True):
     empty_reason: str | None = None
     """Why nothing was subtracted: a calibration frame, or no matching reference."""
     parent_image_id: str | None = None
-    """`Manifest.parent_image_id`: the image whose batch lacks the alerts of this supplementary image."""
+    """The image whose batch lacks the alerts of this supplementary image."""
 
     @property
     def alert_count(self) -> int:
@@ -122,13 +122,18 @@ class Batch(msgspec.Struct, frozen=True, kw_only=True):
 class CommittedBatch(msgspec.Struct, frozen=True):
     """The value of an image's register, with the envelope fields of the site that proposed it."""
 
-    manifest: Manifest
+    manifest: DecodedBatchManifest
     data: bytes
     """`encode_record(Batch)`, passed on unchanged."""
     processing_site: str
     publication_time: float
     failover_reason: str | None = None
     """Why the standby site proposed the batch. It is only reported, and no part of the value's identity."""
+
+    def __post_init__(self) -> None:
+        if not isinstance(manifest := convert_record(self.manifest), BatchManifest):
+            raise ValueError(f"manifest {manifest.sequence} of {manifest.object_key} yields no batch")
+        msgspec.structs.force_setattr(self, "manifest", manifest)
 
     @property
     def digest(self) -> str:

@@ -5,11 +5,11 @@ from msgspec.structs import replace
 from polaris_relay.model.api import BatchInputs, BatchSummary
 from polaris_relay.model.batch import CommittedBatch, TimeSource
 from polaris_relay.model.batch_outcome import summarize_outcome
-from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.publication_messages import BatchHeader
 
 
-def get_batch_inputs(manifest: Manifest) -> BatchInputs:
+def get_batch_inputs(manifest: BatchManifest) -> BatchInputs:
     """The reference and the pipeline are None if nothing was subtracted."""
     if any(entry.reference for entry in manifest.batch_entries):
         return BatchInputs(manifest.reference_id, manifest.pipeline_id, manifest.parent_image_id)

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import msgspec
 
 from polaris_relay.model.batch import Batch, DetectorStatus, Problem
-from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.manifest import BatchManifest
 
 LOSS_LABELS = {
     DetectorStatus.FAILED: "failed",
@@ -50,7 +50,7 @@ class BatchOutcome(msgspec.Struct, frozen=True):
         return tuple(problem for problem in self.problems if problem.status in LOSS_LABELS)
 
 
-def list_detector_problems(manifest: Manifest, batch: Batch) -> dict[str, list[Problem]]:
+def list_detector_problems(manifest: BatchManifest, batch: Batch) -> dict[str, list[Problem]]:
     """Return the problems of every detector, including those skipped because the image has no reference."""
     problems = {result.detector: result.list_problems() for result in batch.results}
     if not manifest.exposure.is_calibration:
@@ -61,7 +61,7 @@ def list_detector_problems(manifest: Manifest, batch: Batch) -> dict[str, list[P
     return problems
 
 
-def summarize_outcome(manifest: Manifest, batch: Batch) -> BatchOutcome:
+def summarize_outcome(manifest: BatchManifest, batch: Batch) -> BatchOutcome:
     problems_by_detector = list_detector_problems(manifest, batch)
     counts = (
         ProblemCount(status, 1, detector, reason)

@@ -10,7 +10,7 @@ from polaris_relay.model.api import LinkStatus
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey
-from polaris_relay.model.manifest import DetectorTask, Manifest
+from polaris_relay.model.manifest import DecodedManifest, DetectorTask, convert_record
 from polaris_relay.model.network import Message, Priority
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
@@ -176,13 +176,16 @@ class ShareQuery(Message, frozen=True):
     """Ledger to relay: store `manifest`, and confirm which of its files you hold (your share)."""
 
     query_id: int
-    manifest: Manifest
+    manifest: DecodedManifest
     acknowledged: tuple[bytes, int]
     """Incarnation and version of the ledger's newest RelayReport. Another incarnation ignores the query."""
     verify: bool = False
     """Read the files from disk again, and quarantine those that fail their digest."""
     absent_relays: tuple[str, ...] = ()
     """Relays that are not answering. Their files may be a part of this relay's share."""
+
+    def __post_init__(self) -> None:
+        msgspec.structs.force_setattr(self, "manifest", convert_record(self.manifest))
 
 
 class ShareReply(Message, frozen=True):
@@ -308,9 +311,12 @@ class ManifestRequest(Message, frozen=True):
 
 
 class ManifestDelivery(Message, frozen=True):
-    manifest: Manifest
+    manifest: DecodedManifest
     age_s: float | None = None
     """None when the sender has no monotonic age, as after a restart."""
+
+    def __post_init__(self) -> None:
+        msgspec.structs.force_setattr(self, "manifest", convert_record(self.manifest))
 
 
 class FilesLost(Message, frozen=True):

@@ -1,13 +1,14 @@
-"""Manifests: the immutable description of an image or reference, sealed by the summit ledger."""
+"""Manifests: the immutable description of an image or reference, or of a later change to it."""
 
 import enum
-from typing import Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, ClassVar, Literal
 
 import msgspec
 
 from polaris_relay.model.camera_clock import UnixTime
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.partner import Partner
+from polaris_relay.model.records import decode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 
 MAX_FILES_PER_OBJECT = 20_000
@@ -100,67 +101,158 @@ class ReferenceSelection(enum.StrEnum):
     """The newest reference of the image's field and band."""
 
 
-class Manifest(msgspec.Struct, frozen=True, kw_only=True):
-    """One object can have several manifests: a resubmission after a lost summit disk, or stragglers."""
+Entries = Annotated[tuple[FileEntry, ...], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)]
 
+
+class _BaseManifest(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind"):
     format_version: Literal[1] = 1
     sequence: SequenceNumber
     object_key: ObjectKey
     exposure: Exposure
-    entries: Annotated[tuple[FileEntry, ...], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)]
-    missing_files: tuple[str, ...] = ()
-    """Declared files that had not arrived when this manifest was sealed. See also `model.unnamed_files`."""
-    abandoned_files: tuple[str, ...] = ()
-    """Missing files that the camera has given up. The image can be saved without them."""
-    reference_id: str | None = None
-    """None for a reference, a calibration frame, and an image that no reference matches."""
-    pipeline_id: str | None = None
-    is_supplement: bool = False
-    """True for stragglers of a partial image. They are archived and yield no batch.
-
-    A reference has no stragglers. Such a manifest of a reference has no entries, and retires it.
-    """
-    reference_selection: ReferenceSelection | None = None
-    """If set, `reference_id` and the pairing are a prediction, which the proposer checks and may replace."""
-    reference_problem: str | None = None
-    """Why the proposer could not use `reference_id` or, if files pair with it, a warning for each of them."""
-    preceding_images: SequenceSet = EMPTY_SEQUENCES
-    """For a reference, the images that had no batch yet when it was sealed. They keep their reference."""
-    parent_image_id: str | None = None
-    """Set for a supplementary image, whose batch holds alerts that the batch of this image lacks."""
-    parent_entries: Annotated[tuple[FileEntry, ...], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)] = ()
-    """The parent's files that a supplementary image processes. It has no `entries`, and stores no file."""
-    retried_extensions: dict[str, tuple[str, ...]] = {}
-    """By detector, the only extensions that a supplementary image publishes. The others have their alerts."""
-    partner: Partner | None = None
-    """The site that commits the image with the summit. It may be dropped, but never changed, for an image ID.
-
-    An image without a partner needs the votes of all three sites. See docs/commit.md.
-    """
-    provenance: Provenance | None = None
+    entries: Entries = ()
+    """The files that every site stores for this manifest."""
 
     @property
     def object_id(self) -> str:
         return self.object_key.object_id
 
     @property
-    def needs_batch(self) -> bool:
-        return self.object_key.kind is ObjectKind.IMAGE and not self.is_supplement
-
-    @property
-    def is_retirement(self) -> bool:
-        return self.object_key.kind is ObjectKind.REFERENCE and self.is_supplement
-
-    @property
-    def batch_entries(self) -> tuple[FileEntry, ...]:
-        """The files that the batch of this manifest is computed from."""
-        return self.parent_entries or self.entries
-
-    @property
     def total_bytes(self) -> int:
         return sum(entry.file.size for entry in self.entries)
 
+    @property
+    def batch_entries(self) -> tuple[FileEntry, ...]:
+        """The files that this manifest describes. A batch is computed from them."""
+        return self.entries
+
+
+class _BaseBatchManifest(_BaseManifest, frozen=True, kw_only=True):
+    reference_id: str | None = None
+    """None for a calibration frame, and for an image that no reference matches."""
+    pipeline_id: str | None = None
+    reference_selection: ReferenceSelection | None = None
+    """If set, `reference_id` and the pairing are a prediction, which the proposer checks and may replace."""
+    reference_problem: str | None = None
+    """Why the proposer could not use `reference_id` or, if files pair with it, a warning for each of them."""
+    partner: Partner | None = None
+    """The site that commits the image with the summit. It may be dropped, but never changed, for an image ID.
+
+    An image without a partner needs the votes of all three sites. See docs/commit.md.
+    """
+
     def list_tasks(self) -> list[DetectorTask]:
-        key = self.object_key if self.parent_image_id else None
+        key = self.object_key if isinstance(self, SupplementaryManifest) else None
         tasks = (create_task(entry, self.pipeline_id, self.exposure, key) for entry in self.batch_entries)
         return [task for task in tasks if task is not None]
+
+
+class ImageManifest(_BaseBatchManifest, frozen=True, kw_only=True, tag="image"):
+    """The files from which an image's batch is computed. A resubmission to an emptied summit is another."""
+
+    missing_files: tuple[str, ...] = ()
+    """Declared files that had not arrived when this manifest was sealed. See also `model.unnamed_files`."""
+    abandoned_files: tuple[str, ...] = ()
+    """Missing files that the camera has given up. The image can be saved without them."""
+    provenance: Provenance | None = None
+    parent_image_id: ClassVar[None] = None
+
+
+class LateFilesManifest(_BaseManifest, frozen=True, kw_only=True, tag="late_files"):
+    """Files that arrived or were abandoned after an ImageManifest. The fields mean the same as there."""
+
+    missing_files: tuple[str, ...] = ()
+    abandoned_files: tuple[str, ...] = ()
+    provenance: Provenance | None = None
+    is_supplement: bool = True
+    """Identifies this kind in the stored form."""
+
+
+class SupplementaryManifest(_BaseBatchManifest, frozen=True, kw_only=True, tag="supplementary_image"):
+    """An image whose batch holds alerts that the batch of its parent lacks. It has no `entries`."""
+
+    parent_image_id: str
+    parent_entries: Entries
+    """The parent's files that this image processes."""
+    retried_extensions: dict[str, tuple[str, ...]] = {}
+    """By detector, the only extensions that this image publishes. The others have their alerts."""
+
+    @property
+    def batch_entries(self) -> tuple[FileEntry, ...]:
+        return self.parent_entries
+
+
+class ReferenceManifest(_BaseManifest, frozen=True, kw_only=True, tag="reference"):
+    preceding_images: SequenceSet = EMPTY_SEQUENCES
+    """The images that had no batch yet when this reference was sealed. They keep their reference."""
+    provenance: Provenance | None = None
+
+
+class RetirementManifest(_BaseManifest, frozen=True, kw_only=True, tag="retirement"):
+    """Withdraws a reference. It has no `entries`."""
+
+    is_supplement: bool = True
+    """Identifies this kind in the stored form."""
+
+
+BatchManifest = ImageManifest | SupplementaryManifest
+"""The kinds that yield a batch."""
+SubmittedManifest = ImageManifest | LateFilesManifest | ReferenceManifest
+"""The kinds whose files a client has submitted."""
+AmendingManifest = LateFilesManifest | RetirementManifest
+"""The kinds that change an object which another manifest describes."""
+Manifest = BatchManifest | AmendingManifest | ReferenceManifest
+
+
+def get_parent_id(manifest: Manifest) -> str | None:
+    return manifest.parent_image_id if isinstance(manifest, SupplementaryManifest) else None
+
+
+class ManifestRecord(msgspec.Struct, frozen=True, kw_only=True):
+    """Reads a manifest of any kind and release. Before release 0.5 they had no tag, and these fields."""
+
+    format_version: Literal[1] = 1
+    sequence: SequenceNumber
+    object_key: ObjectKey
+    exposure: Exposure
+    entries: Entries
+    missing_files: tuple[str, ...] = ()
+    abandoned_files: tuple[str, ...] = ()
+    reference_id: str | None = None
+    pipeline_id: str | None = None
+    is_supplement: bool = False
+    reference_selection: ReferenceSelection | None = None
+    reference_problem: str | None = None
+    preceding_images: SequenceSet = EMPTY_SEQUENCES
+    parent_image_id: str | None = None
+    parent_entries: Entries = ()
+    retried_extensions: dict[str, tuple[str, ...]] = {}
+    partner: Partner | None = None
+    provenance: Provenance | None = None
+
+
+def convert_record(record: ManifestRecord | Manifest) -> Manifest:
+    """Return the manifest that `record` stands for. Every stored or received manifest passes through here."""
+    if not isinstance(record, ManifestRecord):
+        return record
+    kind: type[Manifest]
+    if record.object_key.kind is ObjectKind.REFERENCE:
+        kind = RetirementManifest if record.is_supplement else ReferenceManifest
+    elif record.parent_image_id is not None:
+        kind = SupplementaryManifest
+    else:
+        kind = LateFilesManifest if record.is_supplement else ImageManifest
+    return kind(**{name: getattr(record, name) for name in kind.__struct_fields__})
+
+
+def decode_manifest(data: bytes) -> Manifest:
+    """Decode the `encode_record` form of a manifest. Raises CorruptDataError."""
+    return convert_record(decode_record(data, ManifestRecord))
+
+
+# msgspec cannot decode a union without its tag. A struct therefore declares a manifest with one of these
+# types, which decode as a ManifestRecord, and its `__post_init__` applies `convert_record`.
+if TYPE_CHECKING:
+    DecodedManifest = Manifest
+    DecodedBatchManifest = BatchManifest
+else:
+    DecodedManifest = DecodedBatchManifest = ManifestRecord

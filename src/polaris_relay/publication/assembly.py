@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from polaris_relay.model.batch import Batch, DetectorResult, DetectorStatus, Problem
 from polaris_relay.model.extra_fields import PREFIX
-from polaris_relay.model.manifest import DetectorTask, Manifest
+from polaris_relay.model.manifest import BatchManifest, DetectorTask, ImageManifest, SupplementaryManifest
 
 MAX_ALERTS_PER_BATCH = 1_000_000
 """36 MB of detections, which fits in one message. A crowded field has 40,000 alerts."""
@@ -20,14 +20,14 @@ MAX_EARLY_BYTES = 128 * 1024**2
 _RESULT_OVERHEAD_BYTES = 1024
 
 
-def _get_empty_reason(manifest: Manifest, has_tasks: bool) -> str | None:
+def _get_empty_reason(manifest: BatchManifest, has_tasks: bool) -> str | None:
     if has_tasks:
         return None
     if manifest.exposure.is_calibration:
         return "calibration frame"
     if (
-        not manifest.missing_files
-        and not manifest.parent_image_id
+        isinstance(manifest, ImageManifest)
+        and not manifest.missing_files
         and not any(e.detector for e in manifest.entries)
     ):
         return "the files are only archived"
@@ -88,11 +88,11 @@ def _select_extensions(result: DetectorResult, names: tuple[str, ...]) -> Detect
     )
 
 
-def assemble_batch(manifest: Manifest, results_by_task: Mapping[DetectorTask, DetectorResult]) -> Batch:
+def assemble_batch(manifest: BatchManifest, results_by_task: Mapping[DetectorTask, DetectorResult]) -> Batch:
     """Return the batch of `manifest`. `results_by_task` must hold a result for each of its tasks."""
     tasks = manifest.list_tasks()
     results = [results_by_task[task] for task in tasks]
-    retried = manifest.retried_extensions
+    retried = manifest.retried_extensions if isinstance(manifest, SupplementaryManifest) else {}
     results = _limit_alerts(
         [_select_extensions(r, retried[r.detector]) if r.detector in retried else r for r in results]
     )
@@ -100,7 +100,7 @@ def assemble_batch(manifest: Manifest, results_by_task: Mapping[DetectorTask, De
     if manifest.reference_problem:
         warning = Problem(DetectorStatus.OK, manifest.reference_problem)
         results = [replace(result, problems=(*result.problems, warning)) for result in results]
-    for name in manifest.missing_files:
+    for name in manifest.missing_files if isinstance(manifest, ImageManifest) else ():
         results.append(DetectorResult(name, DetectorStatus.MISSING, f"{name} did not arrive before sealing"))
     for entry in manifest.batch_entries:
         if manifest.reference_id is not None and entry.detector is not None and entry.reference is None:

@@ -22,7 +22,7 @@ from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.custody_messages import ProcessRequest, ProcessResults, Urgency
 from polaris_relay.model.generations import GenerationTable
-from polaris_relay.model.manifest import Manifest, scale_retry_interval
+from polaris_relay.model.manifest import BatchManifest, scale_retry_interval
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
 from polaris_relay.model.partner import Partner
 from polaris_relay.model.records import encode_record
@@ -50,7 +50,7 @@ class PublicationEvent(NamedTuple):
 
 @dataclasses.dataclass
 class _PendingImage:
-    manifest: Manifest
+    manifest: BatchManifest
     image_bytes: int
     readout_monotonic: float
     results: ImageResults
@@ -159,13 +159,13 @@ class Publisher:
         self._replicator.monitor.update_view(view)
         self.handle_tick(now)
 
-    def add_image(self, manifest: Manifest, readout_monotonic: float, now: float) -> None:
+    def add_image(self, manifest: BatchManifest, readout_monotonic: float, now: float) -> None:
         """Work on `manifest` until its image has a committed batch.
 
         The first sequence number of an image stands. Its manifest may change, to pin another reference.
         """
         image_id = manifest.object_id
-        if not manifest.needs_batch or self._voter is None or self._role is SiteRole.SOURCE:
+        if self._voter is None or self._role is SiteRole.SOURCE:
             return
         if image_id not in self._images:
             if self._batches.find_header(image_id):

@@ -15,7 +15,7 @@ from collections.abc import Callable
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.generations import GenerationTable
-from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.network import Envelope, Outbox, Priority
 from polaris_relay.model.partner import Partner, encode_token
 from polaris_relay.model.publication_messages import (
@@ -110,7 +110,7 @@ class Voter:
             return self._replicas.incarnation
         return encode_token(self._replicas.incarnation, self._chooser.choose_partner(now))
 
-    def open_image(self, manifest: Manifest, readout_monotonic: float | None, now: float) -> None:
+    def open_image(self, manifest: BatchManifest, readout_monotonic: float | None, now: float) -> None:
         """Prepare a ballot for `manifest` if this site proposes it."""
         commit = self._open_commit(manifest)
         if readout_monotonic is not None:
@@ -118,7 +118,7 @@ class Voter:
         self._advance_commit(commit, now)
 
     def offer_result(
-        self, manifest: Manifest, create_batch: Callable[[], CommittedBatch] | None, now: float
+        self, manifest: BatchManifest, create_batch: Callable[[], CommittedBatch] | None, now: float
     ) -> None:
         """Propose this site's result, or send it to the proposing site. None withdraws the last offer."""
         commit, site = self._open_commit(manifest), get_proposing_site(self._config, manifest.partner)
@@ -198,7 +198,7 @@ class Voter:
         others = (self.catch_ups[site] for site in sites if site != self._replicas.site)
         return self._replicas.site in sites and all(catch_up.is_caught_up for catch_up in others)
 
-    def _open_commit(self, manifest: Manifest) -> _OpenCommit:
+    def _open_commit(self, manifest: BatchManifest) -> _OpenCommit:
         """A manifest that names this site replaces the proposer of one that names no partner."""
         commit = self._commits.setdefault(manifest.object_id, _OpenCommit())
         previous, partner = commit.proposer, manifest.partner

@@ -25,7 +25,7 @@ from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ObjectStoreConfig
 from polaris_relay.model.errors import CorruptDataError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.manifest import Manifest, decode_manifest
 from polaris_relay.model.object_store_messages import RecordKind
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -135,7 +135,7 @@ class Bucket:
         if kind is RecordKind.BATCH:
             record = decode_record(content, CommittedBatch)
         else:
-            record = decode_record(content, Manifest)
+            record = decode_manifest(content)
         if (record.manifest if isinstance(record, CommittedBatch) else record).sequence != sequence:
             raise CorruptDataError(f"the record has another sequence number: key={key}")
         commit_time = reply["Metadata"].get(_COMMIT_TIME_METADATA, "")

@@ -8,7 +8,12 @@ import msgspec
 
 from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, Manifest
+from polaris_relay.model.manifest import (
+    AmendingManifest,
+    Exposure,
+    Manifest,
+    decode_manifest,
+)
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.storage.database import Database
@@ -37,7 +42,6 @@ class CatalogRow(msgspec.Struct, frozen=True):
     object_key: ObjectKey
     exposure: Exposure
     total_bytes: int
-    is_supplement: bool
 
 
 class Catalog(Protocol):
@@ -82,12 +86,13 @@ class SqliteCatalog:
 
     def put_manifest(self, manifest: Manifest) -> None:
         sequence, exposure = manifest.sequence, manifest.exposure
+        is_amendment = isinstance(manifest, AmendingManifest)
         self._database.write(
             "INSERT OR REPLACE INTO manifests VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
             (
                 *(sequence.epoch, sequence.counter, manifest.object_key.kind.value, manifest.object_id),
                 *(exposure.readout_time, exposure.field, exposure.band, exposure.is_calibration),
-                *(manifest.total_bytes, manifest.is_supplement, encode_record(manifest)),
+                *(manifest.total_bytes, is_amendment, encode_record(manifest)),
             ),
         )
 
@@ -97,7 +102,7 @@ class SqliteCatalog:
             (sequence.epoch, sequence.counter),
         )
         try:
-            manifest = decode_record(rows[0][0], Manifest) if rows else None
+            manifest = decode_manifest(rows[0][0]) if rows else None
         except CorruptDataError as error:
             logger.error("corrupt catalog row: sequence=%s: %s", sequence, error)
             return None
@@ -157,8 +162,8 @@ class SqliteCatalog:
 
     def _select_rows(self, condition: str, *parameters: object) -> list[CatalogRow]:
         rows = self._database.query(
-            "SELECT epoch, counter, kind, object_id, readout_time, field, band, is_calibration, total_bytes,"
-            f" is_supplement FROM manifests WHERE {condition}",
+            "SELECT epoch, counter, kind, object_id, readout_time, field, band, is_calibration, total_bytes"
+            f" FROM manifests WHERE {condition}",
             parameters,
         )
         try:
@@ -168,9 +173,8 @@ class SqliteCatalog:
                     ObjectKey(ObjectKind(kind), object_id),
                     Exposure(time, field, band, bool(calibration)),
                     size,
-                    bool(supplement),
                 )
-                for epoch, counter, kind, object_id, time, field, band, calibration, size, supplement in rows
+                for epoch, counter, kind, object_id, time, field, band, calibration, size in rows
             ]
         except (TypeError, ValueError) as error:
             raise self._database.discard(str(error)) from error

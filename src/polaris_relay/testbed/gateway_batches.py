@@ -14,7 +14,7 @@ from polaris_relay.model.batch import (
     TimeSource,
 )
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, Manifest
+from polaris_relay.model.manifest import Exposure, ImageManifest
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.testbed.subscriber_load.mix import FIELD_CENTER, FIELD_SIDE_DEGREES, SNR_RANGE
@@ -52,5 +52,7 @@ def create_random_batch(image_id: str, alert_count: int, seed: int, detector_cou
 
 def create_committed_batch(batch: Batch, sequence: SequenceNumber, readout_time: float) -> CommittedBatch:
     object_key = ObjectKey(ObjectKind.IMAGE, batch.image_id)
-    manifest = Manifest(sequence=sequence, object_key=object_key, exposure=Exposure(readout_time), entries=())
+    manifest = ImageManifest(
+        sequence=sequence, object_key=object_key, exposure=Exposure(readout_time), entries=()
+    )
     return CommittedBatch(manifest, encode_record(batch), "main", time.time())

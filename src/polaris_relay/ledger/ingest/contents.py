@@ -5,15 +5,25 @@ from dataclasses import dataclass
 
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.manifest import FileEntry, Manifest, Provenance
+from polaris_relay.model.manifest import (
+    AmendingManifest,
+    FileEntry,
+    ImageManifest,
+    LateFilesManifest,
+    Manifest,
+    Provenance,
+    SubmittedManifest,
+)
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.unnamed_files import fit_placeholders
+
+_CameraManifest = ImageManifest | LateFilesManifest
 
 
 @dataclass(frozen=True)
 class ObjectContents:
     manifests: list[Manifest]
-    """The manifests of one exposure. The first describes the object, and is no supplement."""
+    """The manifests of one exposure. The first describes the object, and is no AmendingManifest."""
     entries: dict[str, FileEntry]
     """By file name."""
     missing_names: frozenset[str]
@@ -39,7 +49,8 @@ class ObjectContents:
 
     @property
     def provenance(self) -> Provenance | None:
-        return self.manifests[0].provenance if self.manifests else None
+        first = next(iter(self.manifests), None)
+        return first.provenance if isinstance(first, SubmittedManifest) else None
 
     @property
     def sequences(self) -> list[SequenceNumber]:
@@ -51,17 +62,15 @@ def find_conflict(entries: dict[str, FileEntry], files: Iterable[FileKey]) -> Fi
     return next((file for file in files if file.name in entries and entries[file.name].file != file), None)
 
 
-def _is_continuation(manifest: Manifest, earlier: Manifest) -> bool:
+def _is_continuation(manifest: _CameraManifest, earlier: _CameraManifest) -> bool:
     """Return whether `manifest`, which has no science file in common with `earlier`, adds files to it."""
-    provenance, names = manifest.provenance, {entry.file.name for entry in manifest.entries}
-    is_declared = not names.isdisjoint(earlier.missing_files)
+    provenance, is_late = manifest.provenance, isinstance(manifest, LateFilesManifest)
+    is_declared = not {entry.file.name for entry in manifest.entries}.isdisjoint(earlier.missing_files)
     if provenance is None:
         # Release 0.4 did not record `adds_files`. A file without a detector header may be a renamed copy.
         has_unnamed_detector = any(entry.detector == entry.file.name for entry in manifest.entries)
-        return (
-            is_declared or manifest.is_supplement or (earlier.provenance is None and not has_unnamed_detector)
-        )
-    if provenance.adds_files or (manifest.is_supplement and provenance == earlier.provenance):
+        return is_declared or is_late or (earlier.provenance is None and not has_unnamed_detector)
+    if provenance.adds_files or (is_late and provenance == earlier.provenance):
         return True
     return is_declared and provenance.continues(earlier.provenance)
 
@@ -70,14 +79,18 @@ def _is_same_exposure(manifest: Manifest, manifests: list[Manifest], entries: di
     """Return whether `manifest` belongs with `manifests`, whose files are `entries`."""
     if find_conflict(entries, (entry.file for entry in manifest.entries)):
         return False
-    if not manifests or any(entry.detector and entry.file.name in entries for entry in manifest.entries):
+    if not manifests or not isinstance(manifest, _CameraManifest):
+        return True
+    if any(entry.detector and entry.file.name in entries for entry in manifest.entries):
         return True
     detectors = {(entry.detector, entry.header_names) for entry in entries.values() if entry.detector}
     if any((entry.detector, entry.header_names) in detectors for entry in manifest.entries):
         return False  # An exposure has each detector once.
     return any(
-        _is_continuation(manifest, other) or (not other.is_supplement and _is_continuation(other, manifest))
+        _is_continuation(manifest, other)
+        or (isinstance(other, ImageManifest) and _is_continuation(other, manifest))
         for other in manifests
+        if isinstance(other, _CameraManifest)
     )
 
 
@@ -86,13 +99,16 @@ def get_object_contents(
 ) -> ObjectContents:
     """Combine the manifests of `key`. Of two exposures, the one with the batch is chosen, or else the older.
 
-    A lost disk can leave only supplements. They yield no batch, so the object then counts as unsealed.
+    A lost disk can leave only late files. They yield no batch, so the object then counts as unsealed.
     """
     candidates = sorted(
         state.manifests.list_manifests(key),
-        key=lambda manifest: (manifest.sequence != committed_sequence, manifest.is_supplement),
+        key=lambda manifest: (
+            manifest.sequence != committed_sequence,
+            isinstance(manifest, AmendingManifest),
+        ),
     )
-    if all(manifest.is_supplement for manifest in candidates):
+    if all(isinstance(manifest, AmendingManifest) for manifest in candidates):
         candidates = []
     manifests: list[Manifest] = []
     rivals: list[Manifest] = []
@@ -103,10 +119,11 @@ def get_object_contents(
             entries = {entry.file.name: entry for entry in manifest.entries} | entries
         else:
             rivals.append(manifest)
-    declared_names = fit_placeholders({name for m in manifests for name in m.missing_files} | entries.keys())
+    partial = [manifest for manifest in manifests if isinstance(manifest, _CameraManifest)]
+    declared_names = fit_placeholders({name for m in partial for name in m.missing_files} | entries.keys())
     absent_names = declared_names.difference(entries)
-    abandoned_names = absent_names & {name for m in manifests for name in m.abandoned_files}
-    is_contested = bool(rivals) and manifests[0].needs_batch and not committed_sequence
+    abandoned_names = absent_names & {name for m in partial for name in m.abandoned_files}
+    is_contested = bool(rivals) and isinstance(manifests[0], ImageManifest) and not committed_sequence
     return ObjectContents(
         manifests, entries, absent_names - abandoned_names, abandoned_names, rivals, is_contested
     )

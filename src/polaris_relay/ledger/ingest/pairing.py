@@ -15,7 +15,7 @@ import msgspec
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.keywords import DETECTOR_RANGE_SEPARATOR
-from polaris_relay.model.manifest import FileEntry, HeaderNames, Manifest
+from polaris_relay.model.manifest import FileEntry, HeaderNames, ReferenceManifest
 
 _PLACEMENT_OFFSET_COUNT = 1024
 _SMALL_OBJECT_FILES = 16
@@ -52,7 +52,7 @@ def _has_same_keyword_values(file: DeclaredFile, entry: FileEntry) -> bool:
 class _ReferenceIndex:
     """Pairs by detector header, else by file name; a lone image pairs with a lone reference image."""
 
-    def __init__(self, reference: Manifest | None, is_lone_image: bool) -> None:
+    def __init__(self, reference: ReferenceManifest | None, is_lone_image: bool) -> None:
         entries = [entry for entry in reference.entries if entry.detector is not None] if reference else []
         self.files = {entry.file for entry in entries}
         self._by_detector = {entry.detector: entry for entry in entries}
@@ -120,7 +120,9 @@ def _pair_files(
 
 
 def assign_files(
-    declaration: Declaration, reference: Manifest | None, earlier: Mapping[str, Assignment] | None = None
+    declaration: Declaration,
+    reference: ReferenceManifest | None,
+    earlier: Mapping[str, Assignment] | None = None,
 ) -> dict[str, Assignment]:
     """Return the `earlier` assignments of the object, and one for each further file of `declaration`."""
     assignments = dict(earlier or {})
@@ -142,7 +144,7 @@ def assign_files(
 
 def pair_entries(
     entries: Sequence[FileEntry],
-    reference: Manifest | None,
+    reference: ReferenceManifest | None,
     *,
     is_lone_image: bool,
     published: Sequence[FileEntry] = (),

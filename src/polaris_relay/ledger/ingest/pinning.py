@@ -18,7 +18,7 @@ from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.api import Declaration
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Manifest, ReferenceSelection
+from polaris_relay.model.manifest import BatchManifest, ReferenceManifest, ReferenceSelection
 from polaris_relay.model.supplements import is_supplement_id
 
 ACTIVE_PIPELINE_KEY = "active-pipeline"
@@ -26,7 +26,7 @@ _RECENT_IMAGE_COUNT = 100
 
 
 class Pin(NamedTuple):
-    reference: Manifest | None = None
+    reference: ReferenceManifest | None = None
     """None if the summit knows no suitable reference."""
     reference_id: str | None = None
     pipeline_id: str | None = None
@@ -82,7 +82,8 @@ def _find_active_pipeline(state: SiteState) -> str | None:
     if stored := state.catalog.list_state(ACTIVE_PIPELINE_KEY):
         return stored[ACTIVE_PIPELINE_KEY].decode()
     for row in state.catalog.list_objects(ObjectKind.IMAGE, None, None, _RECENT_IMAGE_COUNT):
-        if (manifest := state.manifests.get_manifest(row.sequence)) and manifest.pipeline_id:
+        manifest = state.manifests.get_manifest(row.sequence)
+        if isinstance(manifest, BatchManifest) and manifest.pipeline_id:
             return manifest.pipeline_id
     return None
 

@@ -14,9 +14,8 @@ from polaris_relay.ledger.ingest.submission import Submission, list_absent_names
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.identifiers import ObjectKind
-from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.manifest import ImageManifest, LateFilesManifest, Manifest, ReferenceManifest
 from polaris_relay.model.partner import decode_partner
-from polaris_relay.model.sequence import EMPTY_SEQUENCES
 
 logger = logging.getLogger(__name__)
 
@@ -126,23 +125,44 @@ class Sealer:
         state, key, contents = self._state, open_object.key, open_object.contents
         new_files = sorted(file for name, file in submission.files.items() if name not in contents.entries)
         missing_names, abandoned_names = list_absent_names(contents, submission)
-        absent_names = [*missing_names, *abandoned_names]
+        absent_names = tuple(sorted([*missing_names, *abandoned_names]))
+        entries = tuple(submission.assignments[file.name].create_entry(file) for file in new_files)
         is_image = key.kind is ObjectKind.IMAGE
-        manifest = Manifest(
-            sequence=self._sequences.create_sequence(needs_batch=is_image and not contents.is_sealed),
-            object_key=key,
-            exposure=submission.exposure,
-            entries=tuple(submission.assignments[file.name].create_entry(file) for file in new_files),
-            missing_files=tuple(sorted(absent_names)),
-            abandoned_files=tuple(abandoned_names),
-            reference_id=submission.reference_id,
-            pipeline_id=submission.pipeline_id,
-            is_supplement=contents.is_sealed,
-            reference_selection=submission.reference_selection,
-            preceding_images=EMPTY_SEQUENCES if is_image else state.images.without_local_batch,
-            partner=decode_partner(submission.token),
-            provenance=contents.provenance if contents.is_sealed else submission.provenance,
-        )
+        sequence = self._sequences.create_sequence(needs_batch=is_image and not contents.is_sealed)
+        manifest: Manifest
+        if not is_image:
+            manifest = ReferenceManifest(
+                sequence=sequence,
+                object_key=key,
+                exposure=submission.exposure,
+                entries=entries,
+                preceding_images=state.images.without_local_batch,
+                provenance=submission.provenance,
+            )
+        elif contents.is_sealed:
+            manifest = LateFilesManifest(
+                sequence=sequence,
+                object_key=key,
+                exposure=submission.exposure,
+                entries=entries,
+                missing_files=absent_names,
+                abandoned_files=tuple(abandoned_names),
+                provenance=contents.provenance,
+            )
+        else:
+            manifest = ImageManifest(
+                sequence=sequence,
+                object_key=key,
+                exposure=submission.exposure,
+                entries=entries,
+                missing_files=absent_names,
+                abandoned_files=tuple(abandoned_names),
+                provenance=submission.provenance,
+                reference_id=submission.reference_id,
+                reference_selection=submission.reference_selection,
+                pipeline_id=submission.pipeline_id,
+                partner=decode_partner(submission.token),
+            )
         if absent_names:
             extra = {"image_id": key.object_id}
             logger.warning("sealing %s without %d files", key, len(absent_names), extra=extra)

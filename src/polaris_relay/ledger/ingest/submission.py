@@ -18,7 +18,7 @@ from polaris_relay.ledger.ingest.pairing import Assignment
 from polaris_relay.model.api import Declaration
 from polaris_relay.model.errors import ConflictError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.manifest import Exposure, Provenance, ReferenceSelection
+from polaris_relay.model.manifest import Exposure, ImageManifest, Provenance, ReferenceSelection
 from polaris_relay.model.unnamed_files import fit_placeholders
 
 _ID_BYTES = 16
@@ -95,12 +95,12 @@ def convert_contents(contents: ObjectContents) -> Submission:
         object_key=manifest.object_key,
         exposure=manifest.exposure,
         assignments={name: Assignment.from_entry(entry) for name, entry in contents.entries.items()},
-        reference_id=manifest.reference_id,
-        pipeline_id=manifest.pipeline_id,
         files={name: entry.file for name, entry in contents.entries.items()},
-        reference_selection=manifest.reference_selection,
-        provenance=manifest.provenance,
+        provenance=contents.provenance,
     )
+    if isinstance(manifest, ImageManifest):
+        sealed.reference_id, sealed.reference_selection = manifest.reference_id, manifest.reference_selection
+        sealed.pipeline_id = manifest.pipeline_id
     return derive_submission(sealed, b"")
 
 

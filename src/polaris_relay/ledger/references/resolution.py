@@ -5,10 +5,9 @@ that knowledge may be incomplete, the batch waits. The committed value includes 
 has the sequence number, the files and the placement of the sealed one.
 """
 
-import dataclasses
-
 from msgspec.structs import replace
 
+from polaris_relay.ledger.images import OpenImage
 from polaris_relay.ledger.ingest.pairing import has_lone_image, pair_entries
 from polaris_relay.ledger.ingest.pinning import get_active_pipeline
 from polaris_relay.ledger.references.knowledge import ReferenceKnowledge, has_reached_all_voters
@@ -19,25 +18,31 @@ from polaris_relay.ledger.references.selection import (
 )
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.config import SiteRole
-from polaris_relay.model.manifest import Manifest, ReferenceSelection
-from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.manifest import (
+    BatchManifest,
+    ReferenceManifest,
+    ReferenceSelection,
+    SupplementaryManifest,
+)
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 
 UNKNOWN_REFERENCE_TIMEOUT_S = 600.0
 """An image waits this long for a reference that no voting site knows, which may still be uploading."""
 _RETRY_INTERVAL_S = 0.25
 
 
-def _apply_reference(manifest: Manifest, reference: Manifest | None) -> Manifest:
+def _apply_reference(manifest: BatchManifest, reference: ReferenceManifest | None) -> BatchManifest:
     """Return `manifest` with its files paired with those of `reference`."""
-    is_lone_image = has_lone_image(manifest.entries, manifest.missing_files)
-    entries = pair_entries(manifest.batch_entries, reference, is_lone_image=is_lone_image)
     manifest = replace(manifest, reference_id=reference.object_id if reference else None)
-    if manifest.parent_image_id is None:
-        return replace(manifest, entries=entries)
-    return replace(manifest, parent_entries=entries)
+    if isinstance(manifest, SupplementaryManifest):
+        return replace(
+            manifest, parent_entries=pair_entries(manifest.parent_entries, reference, is_lone_image=False)
+        )
+    is_lone_image = has_lone_image(manifest.entries, manifest.missing_files)
+    return replace(manifest, entries=pair_entries(manifest.entries, reference, is_lone_image=is_lone_image))
 
 
-def _check_band(manifest: Manifest, reference: Manifest | None) -> Manifest:
+def _check_band(manifest: BatchManifest, reference: ReferenceManifest | None) -> BatchManifest:
     """Set `reference_problem` if files of `manifest` pair with a `reference` of another band."""
     band, reference_band = manifest.exposure.band, reference and reference.exposure.band
     is_paired = any(entry.reference for entry in manifest.batch_entries)
@@ -50,75 +55,44 @@ def _check_band(manifest: Manifest, reference: Manifest | None) -> Manifest:
     return replace(manifest, reference_problem=problem)
 
 
-@dataclasses.dataclass
-class _OpenImage:
-    sealed: Manifest
-    start_time: float
-    resolved: Manifest | None = None
-    waiting_reason: str | None = None
-    inputs: SequenceSet = EMPTY_SEQUENCES
-    """The manifests of the other objects whose files the batch needs."""
-
-
 class PinResolver:
     def __init__(self, state: SiteState, knowledge: ReferenceKnowledge) -> None:
         self._state = state
         self._knowledge = knowledge
-        self._images: dict[SequenceNumber, _OpenImage] = {}
-        self._references: tuple[SequenceSet, SequenceSet] | None = None
+        self._checked_references: tuple[SequenceSet, SequenceSet] | None = None
         self._retry_time = 0.0
 
-    def resolve_manifest(self, manifest: Manifest, now: float) -> Manifest | None:
-        """Return the manifest to propose, or None if the image waits. It is tracked until it has a batch."""
-        if manifest.sequence not in self._images:
-            self._images[manifest.sequence] = _OpenImage(manifest, now)
-            self._resolve_image(self._images[manifest.sequence], now)
-        return self._images[manifest.sequence].resolved
+    def resolve_image(self, image: OpenImage, now: float) -> None:
+        """Set `image.resolved` to the manifest to propose, or else `image.waiting_reason`."""
+        image.waiting_reason = self._find_waiting_reason(image, now)
+        if image.waiting_reason is None:
+            image.resolved = self._select_inputs(image.manifest)
+            image.inputs = self._find_inputs(image.resolved)
 
-    def take_changed_manifests(self, now: float) -> list[Manifest]:
-        """Check the open images again, and return the sealed manifests whose resolution has changed."""
+    def list_outdated_images(self, now: float) -> list[OpenImage]:
+        """Return the open images that are due to be resolved again."""
         state = self._state
-        self._images = {
-            sequence: image
-            for sequence, image in self._images.items()
-            if sequence in state.images.without_local_batch
-        }
-        if not self._images:
-            return []
         references = state.manifests.references, state.distributed
-        has_changed, is_retry_due = references != self._references, now >= self._retry_time
-        self._references = references
+        has_changed, is_retry_due = references != self._checked_references, now >= self._retry_time
+        self._checked_references = references
         if is_retry_due:
             self._retry_time = now + _RETRY_INTERVAL_S
-        changed = []
-        for image in self._images.values():
-            if has_changed or (is_retry_due and (image.waiting_reason or image.sealed.parent_image_id)):
-                previous = image.resolved
-                self._resolve_image(image, now)
-                if image.resolved != previous:
-                    changed.append(image.sealed)
-        return changed
-
-    def find_required_objects(self) -> SequenceSet:
-        """Return the references and the parent images that this site must hold for its open images."""
-        return SequenceSet.from_numbers(number for image in self._images.values() for number in image.inputs)
+        return [
+            image
+            for image in state.images.open_images.values()
+            if has_changed or (is_retry_due and (image.waiting_reason or image.manifest.parent_image_id))
+        ]
 
     def explain_wait(self, sequence: SequenceNumber) -> str | None:
-        if (image := self._images.get(sequence)) is None:
+        if (image := self._state.images.open_images.get(sequence)) is None:
             return None
         if image.waiting_reason is None and (absent := image.inputs - self._state.holdings.receipts):
             manifest = self._state.manifests.get_manifest(next(iter(absent)))
             return f"this site does not hold {manifest.object_key} yet" if manifest else None
         return image.waiting_reason
 
-    def _resolve_image(self, image: _OpenImage, now: float) -> None:
-        image.waiting_reason = self._find_waiting_reason(image, now)
-        if image.waiting_reason is None:
-            image.resolved = self._select_inputs(image.sealed)
-            image.inputs = self._find_inputs(image.resolved)
-
-    def _find_waiting_reason(self, image: _OpenImage, now: float) -> str | None:
-        state, manifest = self._state, image.sealed
+    def _find_waiting_reason(self, image: OpenImage, now: float) -> str | None:
+        state, manifest = self._state, image.manifest
         if manifest.reference_selection is None:
             return None
         needs_history = manifest.reference_selection is ReferenceSelection.NEWEST
@@ -126,11 +100,11 @@ class PinResolver:
             return f"the reference cannot be checked: {reason}"
         if manifest.reference_id is None or list_reference_manifests(state, manifest.reference_id):
             return None
-        if has_reached_all_voters(state) and now > image.start_time + UNKNOWN_REFERENCE_TIMEOUT_S:
+        if has_reached_all_voters(state) and now > image.open_time + UNKNOWN_REFERENCE_TIMEOUT_S:
             return None
         return f"reference {manifest.reference_id} is not registered at any site that answers"
 
-    def _select_inputs(self, manifest: Manifest) -> Manifest:
+    def _select_inputs(self, manifest: BatchManifest) -> BatchManifest:
         state, reference_id = self._state, manifest.reference_id
         if manifest.reference_selection is None:
             return manifest
@@ -146,10 +120,10 @@ class PinResolver:
             manifest = replace(manifest, pipeline_id=get_active_pipeline(state))
         return _check_band(_apply_reference(manifest, reference), reference)
 
-    def _find_inputs(self, manifest: Manifest) -> SequenceSet:
+    def _find_inputs(self, manifest: BatchManifest) -> SequenceSet:
         state = self._state
         keys = {entry.reference.object_key for entry in manifest.batch_entries if entry.reference}
-        keys |= {entry.file.object_key for entry in manifest.parent_entries}
+        keys |= {entry.file.object_key for entry in manifest.batch_entries} - {manifest.object_key}
         inputs = SequenceSet.from_numbers(
             sequence for key in keys for sequence in state.catalog.list_sequences(key)
         )

@@ -4,7 +4,13 @@ from collections.abc import Iterator
 
 from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, Manifest
+from polaris_relay.model.manifest import (
+    BatchManifest,
+    Exposure,
+    Manifest,
+    ReferenceManifest,
+    RetirementManifest,
+)
 from polaris_relay.model.sequence import SequenceNumber
 
 RECOVERED_SET = "recovered-references"
@@ -16,7 +22,9 @@ def list_reference_manifests(state: SiteState, reference_id: str) -> list[Manife
 
 
 def is_retired(state: SiteState, reference_id: str) -> bool:
-    return any(manifest.is_retirement for manifest in list_reference_manifests(state, reference_id))
+    return any(
+        isinstance(manifest, RetirementManifest) for manifest in list_reference_manifests(state, reference_id)
+    )
 
 
 def is_delivered(state: SiteState, sequence: SequenceNumber) -> bool:
@@ -27,17 +35,18 @@ def is_delivered(state: SiteState, sequence: SequenceNumber) -> bool:
     return any(sequence in inventory.receipts for inventory in inventories)
 
 
-def find_named_reference(state: SiteState, reference_id: str) -> Manifest | None:
+def find_named_reference(state: SiteState, reference_id: str) -> ReferenceManifest | None:
     """Return the reference, or None if it is unknown or retired. A resubmitted one has several manifests."""
     manifests = list_reference_manifests(state, reference_id)
-    if any(manifest.is_retirement for manifest in manifests):
+    if any(isinstance(manifest, RetirementManifest) for manifest in manifests):
         return None
-    return max(manifests, key=lambda manifest: is_delivered(state, manifest.sequence), default=None)
+    references = (manifest for manifest in manifests if isinstance(manifest, ReferenceManifest))
+    return max(references, key=lambda manifest: is_delivered(state, manifest.sequence), default=None)
 
 
 def find_newest_reference(
-    state: SiteState, exposure: Exposure, image: Manifest | None = None
-) -> Manifest | None:
+    state: SiteState, exposure: Exposure, image: BatchManifest | None = None
+) -> ReferenceManifest | None:
     """Return the newest delivered reference of the field and band that was added before `image` was sealed.
 
     The reference that the summit predicted for `image` counts as such. If there is none, any other reference
@@ -54,10 +63,10 @@ def find_newest_reference(
     return fallback
 
 
-def _iterate_references(state: SiteState, exposure: Exposure) -> Iterator[Manifest]:
+def _iterate_references(state: SiteState, exposure: Exposure) -> Iterator[ReferenceManifest]:
     """Yield the references of the field and band that are not retired, newest first."""
     for row in state.catalog.find_references(exposure.field, exposure.band):
-        if not is_retired(state, row.object_key.object_id) and (
-            manifest := state.manifests.get_manifest(row.sequence)
+        if not is_retired(state, row.object_key.object_id) and isinstance(
+            manifest := state.manifests.get_manifest(row.sequence), ReferenceManifest
         ):
             yield manifest

@@ -28,7 +28,14 @@ from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import SiteRole
 from polaris_relay.model.errors import ConflictError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind, validate_identifier
-from polaris_relay.model.manifest import FileEntry, Manifest, ReferenceSelection
+from polaris_relay.model.manifest import (
+    FileEntry,
+    ImageManifest,
+    ReferenceManifest,
+    ReferenceSelection,
+    SupplementaryManifest,
+    get_parent_id,
+)
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.supplements import (
     ReprocessReply,
@@ -56,6 +63,12 @@ class SupplementChain(NamedTuple):
     """The first image without a batch."""
     is_pending: bool
     """Whether a manifest of `next_key` exists."""
+
+    @property
+    def parent(self) -> ImageManifest:
+        manifest = self.batches[0].manifest
+        assert isinstance(manifest, ImageManifest)
+        return manifest
 
 
 class SupplementSealer:
@@ -96,11 +109,11 @@ class SupplementSealer:
         state = self._state
         if not (manifests := state.manifests.list_manifests(ObjectKey(ObjectKind.IMAGE, image_id))):
             raise NotFoundError(f"site {state.site} knows no image {image_id!r}")
-        parent_id = manifests[0].parent_image_id or image_id
+        parent_id = get_parent_id(manifests[0]) or image_id
         chain = self._load_chain(parent_id)
         if chain.is_pending:
             return ReprocessReply(ReprocessState.PENDING, chain.next_key.object_id)
-        parent, coverage = chain.batches[0].manifest, Coverage(chain.batches)
+        parent, coverage = chain.parent, Coverage(chain.batches)
         if parent.exposure.is_calibration:
             raise ConflictError(f"image {parent_id} is a calibration frame, which yields no alerts")
         entries = [
@@ -128,7 +141,9 @@ class SupplementSealer:
         if (manifest := self._state.manifests.get_manifest(sequence)) is None:
             return
         with contextlib.suppress(RetryableError):
-            if manifest.parent_image_id is not None or self._publish_late_files(manifest.object_id, now):
+            if isinstance(manifest, SupplementaryManifest) or self._publish_late_files(
+                manifest.object_id, now
+            ):
                 self._state.sets.set_membership(_EXAMINED_SET, sequence, True)
 
     def _publish_late_files(self, image_id: str, now: float) -> bool:
@@ -136,7 +151,7 @@ class SupplementSealer:
         state = self._state
         if self._batches.find_sequence(image_id) is None or (chain := self._load_chain(image_id)).is_pending:
             return False
-        parent, coverage = chain.batches[0].manifest, Coverage(chain.batches)
+        parent, coverage = chain.parent, Coverage(chain.batches)
         self._check_preconditions(now)
         if parent.exposure.is_calibration or not (entries := self._list_late_entries(parent, coverage, {})):
             return True
@@ -155,14 +170,14 @@ class SupplementSealer:
             if (batch := self._batches.get_batch(sequence)) is None:
                 raise RetryableError(f"the batch of image {image_id} is being repaired")
             # A camera of release 0.3.0 may have used the ID for an image with files of its own.
-            if image_id == parent_id or not batch.manifest.entries:
+            if image_id == parent_id or isinstance(batch.manifest, SupplementaryManifest):
                 batches.append(batch)
             image_id = format_supplement_id(parent_id, next(numbers))
         key = ObjectKey(ObjectKind.IMAGE, image_id)
         return SupplementChain(batches, key, not batches or bool(self._state.manifests.list_manifests(key)))
 
     def _list_late_entries(
-        self, parent: Manifest, coverage: Coverage, detectors: dict[str, str]
+        self, parent: ImageManifest, coverage: Coverage, detectors: dict[str, str]
     ) -> list[FileEntry]:
         state = self._state
         if parent.reference_id and (reference := find_named_reference(state, parent.reference_id)):
@@ -180,7 +195,7 @@ class SupplementSealer:
         if reason := self._knowledge.explain_uncertainty(now):
             raise RetryableError(f"cannot select a reference: {reason}")
 
-    def _select_reference(self, parent: Manifest, reference_id: str | None) -> Manifest | None:
+    def _select_reference(self, parent: ImageManifest, reference_id: str | None) -> ReferenceManifest | None:
         state, exposure = self._state, parent.exposure
         if reference_id is not None:
             validate_identifier(reference_id, "reference ID")
@@ -197,19 +212,18 @@ class SupplementSealer:
         chain: SupplementChain,
         coverage: Coverage,
         entries: list[FileEntry],
-        reference: Manifest | None,
+        reference: ReferenceManifest | None,
         pipeline_id: str,
-    ) -> Manifest:
-        parent = chain.batches[0].manifest
+    ) -> SupplementaryManifest:
+        parent = chain.parent
         is_lone_image = has_lone_image([*coverage.attempted.values(), *entries], parent.missing_files)
         published = coverage.list_published_entries()
         paired = pair_entries(entries, reference, is_lone_image=is_lone_image, published=published)
         extensions = {e.detector: coverage.list_retried_extensions(e) for e in paired if e.detector}
-        manifest = Manifest(
+        manifest = SupplementaryManifest(
             sequence=self._sequences.create_sequence(needs_batch=True),
             object_key=chain.next_key,
             exposure=parent.exposure,
-            entries=(),
             reference_id=reference.object_id if reference else None,
             pipeline_id=pipeline_id,
             reference_selection=ReferenceSelection.NAMED if reference else ReferenceSelection.NEWEST,

@@ -5,8 +5,8 @@ from pathlib import Path
 
 from polaris_relay.model.durable import drop_cached_pages, quarantine_file, write_atomically
 from polaris_relay.model.errors import CorruptDataError
-from polaris_relay.model.manifest import Manifest
-from polaris_relay.model.records import decode_record, encode_record
+from polaris_relay.model.manifest import Manifest, decode_manifest
+from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.storage.files.layout import StoreLayout
 
@@ -33,7 +33,7 @@ def read_manifest(layout: StoreLayout, sequence: SequenceNumber) -> Manifest | N
     """Read a manifest from the device. Returns None if it is absent, or corrupt and now quarantined."""
     path = layout.get_manifest_path(sequence)
     try:
-        return decode_record(_read_from_device(path), Manifest)
+        return decode_manifest(_read_from_device(path))
     except FileNotFoundError:
         return None
     except CorruptDataError:

@@ -18,7 +18,7 @@ from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.custody_messages import CustodySignal
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.model.manifest import DetectorTask, Manifest
+from polaris_relay.model.manifest import BatchManifest, DetectorTask, ImageManifest, Manifest
 from polaris_relay.model.publication_messages import BatchHeader
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.sequence import SequenceNumber
@@ -34,12 +34,13 @@ class PromiseViolationError(Exception):
 
 
 def _remove_pin(manifest: Manifest) -> Manifest:
-    entries, parent_entries = (
-        tuple(replace(entry, reference=None) for entry in entries)
-        for entries in (manifest.entries, manifest.parent_entries)
-    )
+    if not isinstance(manifest, BatchManifest):
+        return manifest
+    entries = tuple(replace(entry, reference=None) for entry in manifest.batch_entries)
     manifest = replace(manifest, reference_id=None, reference_problem=None, pipeline_id=None)
-    return replace(manifest, entries=entries, parent_entries=parent_entries)
+    if isinstance(manifest, ImageManifest):
+        return replace(manifest, entries=entries)
+    return replace(manifest, parent_entries=entries)
 
 
 class SafetyChecker:

@@ -11,7 +11,7 @@ from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
 from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, FileEntry, Manifest
+from polaris_relay.model.manifest import BatchManifest, Exposure, FileEntry, ImageManifest
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
 from polaris_relay.model.partner import decode_partner
 from polaris_relay.model.sequence import SequenceNumber, create_epoch
@@ -54,15 +54,16 @@ class CommitCore:
         self._epoch = create_epoch(get_wall_time(), rng)
         self._counters = itertools.count()
         rows = catalog.list_objects(ObjectKind.IMAGE, None, None, None)
-        self._unresolved = list(filter(None, (catalog.get_manifest(row.sequence) for row in rows)))
-        self._unsent: list[Manifest] = []
+        manifests = (catalog.get_manifest(row.sequence) for row in rows)
+        self._unresolved = [manifest for manifest in manifests if isinstance(manifest, BatchManifest)]
+        self._unsent: list[BatchManifest] = []
 
     def seal_image(
         self, key: ObjectKey, exposure: Exposure, entries: list[FileEntry], token: bytes | None
     ) -> None:
         if self._catalog.list_sequences(key):
             return
-        manifest = Manifest(
+        manifest = ImageManifest(
             sequence=SequenceNumber(self._epoch, next(self._counters)),
             object_key=key,
             exposure=exposure,
@@ -79,6 +80,7 @@ class CommitCore:
         if not isinstance(delivery := envelope.message, ManifestDelivery):
             self.publisher.handle_message(envelope, now)
             return
+        assert isinstance(delivery.manifest, BatchManifest)
         self.publisher.add_image(delivery.manifest, envelope.sent_time - (delivery.age_s or 0), now)
         if delivery.manifest not in self._unresolved:
             self._unresolved.append(delivery.manifest)
@@ -103,13 +105,13 @@ class CommitCore:
         for manifest in unsent:
             self._send_manifest(manifest, now)
 
-    def _send_manifest(self, manifest: Manifest, now: float) -> None:
+    def _send_manifest(self, manifest: BatchManifest, now: float) -> None:
         sites = self._config.processing_sites
         age_s = max(0.0, self._get_wall_time() - manifest.exposure.readout_time)
         delivery = ManifestDelivery(manifest, age_s)
         for ledger in itertools.chain(*map(self._config.list_ledgers, sites)):
             self._outbox.send(ledger, delivery)
 
-    def _send_results(self, manifest: Manifest) -> None:
+    def _send_results(self, manifest: BatchManifest) -> None:
         results = [(task, create_result(task, self._rng)) for task in manifest.list_tasks()]
         self._outbox.send(self._node_name, ProcessResults(results))

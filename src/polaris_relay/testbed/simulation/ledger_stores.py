@@ -75,9 +75,7 @@ class MemoryCatalog:
         self, kind: ObjectKind, since: float | None, until: float | None, limit: int | None
     ) -> list[CatalogRow]:
         rows = [
-            CatalogRow(
-                sequence, manifest.object_key, manifest.exposure, manifest.total_bytes, manifest.is_supplement
-            )
+            CatalogRow(sequence, manifest.object_key, manifest.exposure, manifest.total_bytes)
             for sequence, manifest in self._manifests.items()
             if manifest.object_key.kind is kind and _is_between(manifest.exposure.readout_time, since, until)
         ]
