@@ -10,9 +10,10 @@ from collections.abc import Callable
 
 from polaris_relay.custody.placement import Placement
 from polaris_relay.ledger.context import LedgerContext
-from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.timeline import Timeline
+from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.custody_messages import RelayReport, ReportRequest
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest
@@ -21,6 +22,7 @@ from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.shares import ShareClaims
 from polaris_relay.model.wire import decode_message, encode_message
+from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions, create_config
 from polaris_relay.testbed.simulation.ledger_stores import LedgerDisk, MemoryCatalog
 
@@ -53,11 +55,14 @@ class Site:
         counters = RangeSet.from_range(0, IMAGES_PER_EPOCH)
         history = SequenceSet({FIRST_EPOCH + epoch: counters for epoch in range(EPOCH_COUNT)})
         catalog = MemoryCatalog(LedgerDisk())
-        sets = DurableSets(catalog)
-        sets["manifests"] = history
-        self.manifests = ManifestIndex(catalog, sets)
-        context = LedgerContext(config, SITE, self.placement, outbox, random.Random(0), 0.0)
-        self.holdings = SiteHoldings(context, self.manifests, sets)
+        ledger = config.list_ledgers(SITE)[0]
+        replicas, timeline = ReplicaMonitor(config, ledger, b"", outbox), Timeline(CameraClock(), time.time)
+        context = LedgerContext(
+            config, ledger, catalog, outbox, replicas, timeline, random.Random(0), time.time, 0.0
+        )
+        context.sets.manifests = history
+        self.manifests = ManifestIndex(catalog, context.sets)
+        self.holdings = SiteHoldings(context, self.manifests, context.sets)
         self.holdings.handle_view(NetworkView(frozenset(self.relays)), 0.0)
         requests = (item.message for item in outbox.take_messages())
         self.nonces = tuple(request.nonce for request in requests if isinstance(request, ReportRequest))

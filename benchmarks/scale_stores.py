@@ -140,7 +140,7 @@ def _write_catalog(config: ClusterConfig, name: str, directory: Path, dataset: D
         for manifest in dataset.create_manifests(dataset.get_known(site)):
             catalog.put_manifest(manifest)
         sets = DurableSets(catalog)
-        sets["manifests"] = sets["images"] = dataset.get_known(site)
+        sets.manifests = sets.images = dataset.get_known(site)
         sets.write_changes()
         catalog.commit()
     with contextlib.closing(sqlite3.connect(directory / "catalog.sqlite")) as database, database:

@@ -22,7 +22,7 @@ def restart_site(cluster, site, downtime_s):
 def test_restarted_site_exchanges_inventories_before_the_next_heartbeat(downtime_s):
     cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3)
     restart_site(cluster, "base", downtime_s)
-    summit, base = (cluster.ledgers[name].machine.state.inventories for name in (SUMMIT, BASE))
+    summit, base = (cluster.ledgers[name].machine.inventories for name in (SUMMIT, BASE))
     cluster.wait_until(
         lambda: "base" in summit.reachable_sites and "summit" in base.reachable_sites,
         "the inventories",

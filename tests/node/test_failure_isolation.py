@@ -97,6 +97,6 @@ async def test_ledger_answers_after_a_query_has_raised(tmp_path):
         async with asyncio.timeout(60):
             with pytest.raises(ZeroDivisionError):
                 await driver.call_core(lambda core, now: 1 / 0)
-            assert await driver.call_core(lambda core, now: core.state.site) == "base"
+            assert await driver.call_core(lambda core, now: core.context.site) == "base"
     finally:
         await driver.close()

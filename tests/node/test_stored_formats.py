@@ -88,7 +88,7 @@ def test_batches_keep_their_digests(release, expected, tmp_path, node_name):
 def test_catalog_registers_and_ingest_journal_keep_their_records(expected, tmp_path):
     directory = tmp_path / "data" / "base-ledger"
     with contextlib.closing(SqliteCatalog(directory)) as catalog:
-        manifests = map(catalog.get_manifest, DurableSets(catalog)["manifests"])
+        manifests = map(catalog.get_manifest, DurableSets(catalog).manifests)
         assert {manifest.object_id for manifest in manifests} == {"reference", *expected["batch_digests"]}
     with contextlib.closing(FileRegisterStore(directory)) as store:
         assert store.registers["image-2"].value.digest == expected["batch_digests"]["image-2"]
@@ -148,7 +148,7 @@ async def test_every_kind_of_manifest_keeps_its_fields_and_its_batch(expected, t
         assert fields.get("is_supplement", False) == old_fields["is_supplement"]
 
     with contextlib.closing(SqliteCatalog(tmp_path / "data" / "base-ledger")) as catalog:
-        manifests = list(map(catalog.get_manifest, DurableSets(catalog)["manifests"]))
+        manifests = list(map(catalog.get_manifest, DurableSets(catalog).manifests))
     async with await FileStore.open(tmp_path / "data" / "base-relay-0") as store:
         manifests += [await store.get_manifest(sequence) for sequence in store.manifests]
     assert len(manifests) == 2 * len(recorded)

@@ -18,7 +18,7 @@ def delay_tasks(cluster, relay, delay_s):
 def publish_at_base(task_delays_s):
     """Return the seconds until the commit and the number of backup tasks, given each base relay's delay."""
     cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, relays_per_site=len(task_delays_s)))
-    cluster.wait_until(lambda: not cluster.ledgers[BASE].machine.state.holdings.misplaced, "the reference")
+    cluster.wait_until(lambda: not cluster.ledgers[BASE].machine.holdings.misplaced, "the reference")
     cluster.ledgers[MAIN].pause_process()
     for index, delay_s in enumerate(task_delays_s):
         delay_tasks(cluster, cluster.relays[f"base-relay-{index}"], delay_s)

@@ -3,7 +3,6 @@
 import pytest
 
 from polaris_relay.ledger.references import resolution
-from polaris_relay.ledger.references.retirement import retire_reference
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
 from polaris_relay.model.identifiers import ObjectKind
@@ -35,7 +34,7 @@ def replace_disks(cluster, snapshots):
 
 def seal_image(cluster):
     """Return the manifest of a new image, with the summit's prediction."""
-    key, manifests = cluster.submit_object().key, cluster.ledgers[SUMMIT].machine.state.manifests
+    key, manifests = cluster.submit_object().key, cluster.ledgers[SUMMIT].machine.manifests
     cluster.wait_until(lambda: manifests.list_manifests(key), "the manifest")
     return manifests.list_manifests(key)[0]
 
@@ -141,7 +140,7 @@ def test_retirement_at_one_site_reaches_all_and_changes_an_image_without_a_batch
     assert manifest.reference_id == mistaken_id
     cluster.scheduler.advance_clock(2.0)
     archive = cluster.ledgers[ARCHIVE]
-    archive.run_event(retire_reference, archive.machine.state, archive.machine.sequences, mistaken_id)
+    archive.run_event(archive.machine.references.retire_reference, mistaken_id, archive.machine.sequences)
     cluster.scheduler.advance_clock(3.0)
     cluster.network.filters.remove(withheld)
     assert wait_for_reference_ids(cluster, manifest) == {FIRST_ID}
@@ -171,14 +170,14 @@ def seal_named_image(cluster, reference_id):
     submission, summit = cluster.camera.create_submission(), cluster.ledgers[SUMMIT].machine
     files = [DeclaredFile(name) for name in submission.files]
     exposure, token = (
-        Exposure(summit.state.get_wall_time()),
+        Exposure(summit.context.get_wall_time()),
         summit.publisher.issue_token(cluster.scheduler.now),
     )
     submission.declaration = Declaration(submission.key, exposure, files, reference_id, token)
     cluster.camera.submit_until_finished(submission)
-    cluster.wait_until(lambda: summit.state.manifests.list_manifests(submission.key), "the manifest")
+    cluster.wait_until(lambda: summit.manifests.list_manifests(submission.key), "the manifest")
     cluster.cut_links()
-    return summit.state.manifests.list_manifests(submission.key)[0]
+    return summit.manifests.list_manifests(submission.key)[0]
 
 
 def test_batch_waits_for_a_named_reference_that_is_added_later():
@@ -206,9 +205,7 @@ def test_base_without_its_catalog_waits_for_a_reference_of_which_it_has_lost_a_f
     cluster.cut_links(*OFFLINE_LINKS)
     relay = cluster.relays["base-relay-0"]
     relay.corrupt_file(cluster.camera.submissions[-1].files["D0.fits"])
-    cluster.wait_until(
-        lambda: len(cluster.ledgers[BASE].machine.state.holdings.receipts) == 1, "the scrubber", 180
-    )
+    cluster.wait_until(lambda: len(cluster.ledgers[BASE].machine.holdings.receipts) == 1, "the scrubber", 180)
     replace_disks(cluster, snapshots | {BASE: None})
     cluster.scheduler.advance_clock(3.0)
     manifest = seal_image(cluster)
@@ -245,6 +242,6 @@ def test_main_knows_the_references_after_a_restart_while_the_base_ledger_is_dead
     cluster.ledgers[restarted_ledger].start_process()
     cluster.scheduler.advance_clock(10.0)
     manifest = seal_image(cluster)
-    open_images = cluster.ledgers[MAIN].machine.state.images.open_images
+    open_images = cluster.ledgers[MAIN].machine.images.open_images
     cluster.wait_until(lambda: manifest.sequence in open_images, "the manifest at main")
     assert open_images[manifest.sequence].resolved.reference_id == FIRST_ID

@@ -89,7 +89,7 @@ def test_resubmission_to_an_empty_summit_completes_a_partial_batch():
         process.replace_disk(None)
         process.start_process()
     cluster.scheduler.advance_clock(10.0)
-    manifests = cluster.ledgers[SUMMIT].machine.state.manifests.list_manifests(submission.key)
+    manifests = cluster.ledgers[SUMMIT].machine.manifests.list_manifests(submission.key)
     assert [(len(manifest.entries), type(manifest)) for manifest in manifests] == [(2, ImageManifest)]
     cluster.cut_links()
     image_id = submission.key.object_id
@@ -165,7 +165,7 @@ def test_file_added_at_an_empty_and_isolated_summit_yields_a_supplementary_image
         process.start_process()
     submission.files["D1.fits"] = late_file
     cluster.camera.submit_subset(submission, {"D1.fits"}, adds_files=True)
-    manifests = cluster.ledgers[SUMMIT].machine.state.manifests
+    manifests = cluster.ledgers[SUMMIT].machine.manifests
     cluster.wait_until(lambda: manifests.list_manifests(submission.key), "the second manifest")
     cluster.cut_links()
     image_id = submission.key.object_id

@@ -46,7 +46,7 @@ def test_uploads_that_outlast_the_seal_timeout_count_at_the_next_declaration(mon
     cluster = RecordingCluster(Scope.SYSTEM, seal_timeout_s=2.0)
     monkeypatch.setattr(camera, "_MAX_UPLOAD_S", 100.0)
     submission = cluster.camera.create_submission()
-    manifests = cluster.ledgers[SUMMIT].machine.state.manifests
+    manifests = cluster.ledgers[SUMMIT].machine.manifests
     cluster.camera.submit_once(submission)
     cluster.scheduler.advance_clock(101.0)
     assert not manifests.list_manifests(submission.key)
@@ -124,17 +124,17 @@ def test_rollback_to_an_earlier_confirmation_of_a_share_withdraws_the_receipt(is
     relay.set_disk_full(False)
     cluster.wait_for_convergence()
     share = list(filter(relay.disk.holds_file, files))
-    assert share and sequence in ledger.machine.state.holdings.receipts
+    assert share and sequence in ledger.machine.holdings.receipts
 
     cluster.cut_links("main-archive", "base-archive")
-    old_incarnation = ledger.machine.state.holdings.reports[relay.name].incarnation
+    old_incarnation = ledger.machine.holdings.reports[relay.name].incarnation
     relay.replace_disk(snapshot)
     if is_ledger_restarted:
         ledger.crash_process()
         ledger.start_process()
     relay.start_process()
     cluster.scheduler.advance_clock(3.0)
-    holdings = ledger.machine.state.holdings
+    holdings = ledger.machine.holdings
     assert holdings.has_all_relays and holdings.reports[relay.name].incarnation != old_incarnation
     assert sequence not in holdings.receipts
     cluster.cut_links()

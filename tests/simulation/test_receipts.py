@@ -41,14 +41,14 @@ class SiteScript:
         self.advance_clock = self.cluster.scheduler.advance_clock
 
     @property
-    def state(self):
-        return self.ledger.machine.state
+    def core(self):
+        return self.ledger.machine
 
     def submit_image(self):
         """Return when `relay` has first confirmed its share, which may still be empty."""
         key = self.cluster.submit_object().key
-        self.cluster.wait_until(partial(self.state.manifests.list_manifests, key), "the manifest")
-        (self.manifest,) = self.state.manifests.list_manifests(key)
+        self.cluster.wait_until(partial(self.core.manifests.list_manifests, key), "the manifest")
+        (self.manifest,) = self.core.manifests.list_manifests(key)
         if self.relay.is_running:
             self.cluster.wait_until(self.is_share_confirmed, "the first confirmation")
 
@@ -56,10 +56,10 @@ class SiteScript:
         return self.manifest.sequence in self.relay.disk.claims.confirmed
 
     def is_evicted(self):
-        return self.manifest.sequence in self.state.holdings.evicted
+        return self.manifest.sequence in self.core.holdings.evicted
 
     def has_receipt(self):
-        return self.manifest.sequence in self.state.holdings.receipts
+        return self.manifest.sequence in self.core.holdings.receipts
 
     def has_files(self):
         find_sites = self.cluster.checker.find_file_sites
@@ -73,7 +73,7 @@ class SiteScript:
         self.cluster.update_topology()
 
     def start_verification(self):
-        start_query = partial(self.state.share_queries.start_query, verify=True)
+        start_query = partial(self.core.share_queries.start_query, verify=True)
         self.ledger.run_event(start_query, self.manifest, lambda result, now: None)
 
     def quarantine_file(self):
@@ -122,7 +122,7 @@ def create_site_with_image(ledger_name):
 
 
 def check_withdrawal_and_repair(site):
-    assert site.state.holdings.has_all_relays and not site.has_files()
+    assert site.core.holdings.has_all_relays and not site.has_files()
     assert not site.has_receipt()
     site.set_isolated(False)
     site.cluster.wait_for_convergence()
@@ -172,11 +172,11 @@ def test_ledger_rollback_across_rebalancing_withdraws_the_receipt():
     site.advance_clock(SETTLING_TIME_S)
     snapshot = site.ledger.copy_disk()
     site.relay.start_process()
-    site.cluster.wait_until(lambda: site.has_receipt() and not site.state.holdings.misplaced, "rebalancing")
+    site.cluster.wait_until(lambda: site.has_receipt() and not site.core.holdings.misplaced, "rebalancing")
     site.set_isolated(True)
     site.relay.replace_disk(None)
     site.restore_snapshots({site.ledger: snapshot})
-    assert site.state.holdings.reports and not site.has_files()
+    assert site.core.holdings.reports and not site.has_files()
     assert not site.has_receipt()
 
 
@@ -384,7 +384,7 @@ def test_reply_delayed_past_a_quarantine_does_not_restore_the_receipt():
 def test_queued_confirmation_does_not_hide_a_quarantine_after_both_nodes_restart(monkeypatch):
     site = quarantine_file_while_ledger_is_down(monkeypatch)
     site.restore_snapshots(site.take_snapshots())
-    assert site.state.holdings.has_all_relays and not site.has_files()
+    assert site.core.holdings.has_all_relays and not site.has_files()
     assert not site.has_receipt()
 
 
@@ -416,8 +416,8 @@ def test_loss_just_after_the_first_receipt_and_a_relay_restart_withdraw_the_rece
     site = SiteScript(ARCHIVE)
     queries = site.cluster.network.add_filter(ShareQuery, source=ARCHIVE)
     key = site.cluster.submit_object().key
-    site.cluster.wait_until(partial(site.state.manifests.list_manifests, key), "the manifest")
-    (site.manifest,) = site.state.manifests.list_manifests(key)
+    site.cluster.wait_until(partial(site.core.manifests.list_manifests, key), "the manifest")
+    (site.manifest,) = site.core.manifests.list_manifests(key)
     site.cluster.wait_until(site.has_files, "the files")
     site.set_isolated(True)
     site.start_verification()
@@ -442,7 +442,7 @@ def test_ledger_stores_no_receipt():
     site.relay.crash_process()
     site.cluster.restart_ledger(ARCHIVE)
     site.advance_clock(SETTLING_TIME_S)
-    assert not site.state.holdings.receipts and site.manifest.sequence in site.state.holdings.unavailable
+    assert not site.core.holdings.receipts and site.manifest.sequence in site.core.holdings.unavailable
 
 
 def test_eviction_survives_the_loss_of_the_ledger_disk():
@@ -458,7 +458,7 @@ def test_eviction_that_release_0_3_0_recorded_at_the_ledger_moves_to_the_relays(
     site = create_site_with_image(SUMMIT)
     site.fill_disk()
     site.cluster.wait_until(lambda: site.is_evicted() and not site.has_files(), "the eviction")
-    snapshots, evicted = site.take_snapshots(), site.state.holdings.evicted
+    snapshots, evicted = site.take_snapshots(), site.core.holdings.evicted
     snapshots[site.ledger].state["set/evicted"] = msgspec.msgpack.encode(evicted)
     snapshots[site.relay].claims = NO_CLAIMS
     requests = site.cluster.network.add_filter(FileRequest, source=SUMMIT)
@@ -468,4 +468,4 @@ def test_eviction_that_release_0_3_0_recorded_at_the_ledger_moves_to_the_relays(
     site.relay.disk.capacity_bytes = 3 * OBJECT_BYTES // 2  # Enough for a repair, but not for a refill.
     site.advance_clock(SETTLING_TIME_S)
     assert site.is_evicted() and site.relay.disk.claims.evicted == evicted and not requests.withheld
-    assert not site.state.sets["evicted"]
+    assert not site.core.context.sets.migrated_evictions

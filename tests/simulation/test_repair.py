@@ -237,8 +237,8 @@ def test_image_with_two_manifests_is_evicted_once(create_cluster):
     files = save_images(cluster)
     cluster.wait_for_convergence()
     ledger = cluster.ledgers["summit-ledger"]
-    (manifest,) = ledger.machine.state.manifests.list_manifests(files[0].object_key)
-    ledger.machine.state.manifests.add_manifest(replace(manifest, sequence=SequenceNumber(1, 0)))
+    (manifest,) = ledger.machine.manifests.list_manifests(files[0].object_key)
+    ledger.machine.manifests.add_manifest(replace(manifest, sequence=SequenceNumber(1, 0)))
     cluster.scheduler.advance_clock(5.0)
     cluster.relays["summit-relay-0"].disk.capacity_bytes = int(2.4 * OBJECT_BYTES)
     cluster.scheduler.advance_clock(20.0)

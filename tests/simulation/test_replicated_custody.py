@@ -43,13 +43,13 @@ def record_messages(cluster):
 
 def list_holdings(cluster, site):
     ledgers = (cluster.ledgers[name] for name in cluster.config.list_ledgers(site))
-    return [ledger.machine.state.holdings for ledger in ledgers if ledger.is_responsive]
+    return [ledger.machine.holdings for ledger in ledgers if ledger.is_responsive]
 
 
 def store_image(cluster):
     submission = cluster.submit_object()
     cluster.wait_for_convergence()
-    (sequence,) = cluster.ledgers[SUMMIT].machine.state.manifests.list_sequences(submission.key)
+    (sequence,) = cluster.ledgers[SUMMIT].machine.manifests.list_sequences(submission.key)
     return sequence, list(submission.files.values())
 
 
@@ -103,7 +103,7 @@ def test_sibling_takes_over_a_repair_and_the_site_stays_reachable(fault):
     relay.corrupt_file(files[1])
     relay._store.verify_file(files[1])
     requests = cluster.network.add_filter(FileRequest, source="archive-ledger-1")
-    inventories = cluster.ledgers["main-ledger-2"].machine.state.inventories
+    inventories = cluster.ledgers["main-ledger-2"].machine.inventories
     while not requests.withheld:
         assert cluster.scheduler.now < deadline and "archive" in inventories.reachable_sites
         cluster.scheduler.advance_clock(0.05)
@@ -208,8 +208,8 @@ def test_reference_is_distributed_only_when_two_relays_of_each_processing_site_h
         cluster.relays[dead_relay].crash_process()
         cluster.scheduler.advance_clock(3.0)
     submission = cluster.submit_object(ObjectKind.REFERENCE)
-    state = cluster.ledgers[SUMMIT].machine.state
-    cluster.wait_until(lambda: len(state.distributed) == 2, "the distribution", timeout_s=5.0)
+    sets = cluster.ledgers[SUMMIT].machine.context.sets
+    cluster.wait_until(lambda: len(sets.distributed) == 2, "the distribution", timeout_s=5.0)
     assert min(count_copies(cluster, "base", submission) + count_copies(cluster, "main", submission)) == 2
 
 

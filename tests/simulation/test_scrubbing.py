@@ -12,8 +12,8 @@ def stop_relay_during_a_pass(replacement_timeout_s):
     cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, relays_per_site=2, settings=settings))
     cluster.submit_object()
     cluster.wait_for_convergence()
-    sets = cluster.ledgers[ARCHIVE].machine.state.sets
-    cluster.wait_until(lambda: len(sets["unscrubbed"]) == 2, "the start of a pass")
+    sets = cluster.ledgers[ARCHIVE].machine.context.sets
+    cluster.wait_until(lambda: len(sets.unscrubbed) == 2, "the start of a pass")
     relays = cluster.relays["archive-relay-0"], cluster.relays["archive-relay-1"]
     relays[0].crash_process()
     return cluster, *relays
@@ -26,12 +26,12 @@ def corrupt_image_file(relay):
 def test_objects_stay_in_the_pass_until_an_absent_relay_has_read_them():
     cluster, stopped, _ = stop_relay_during_a_pass(replacement_timeout_s=600)
     corrupt_image_file(stopped)
-    sets = cluster.ledgers[ARCHIVE].machine.state.sets
+    sets = cluster.ledgers[ARCHIVE].machine.context.sets
     for _ in range(round(30 * SCRUB_PASS_INTERVAL_S)):
         cluster.scheduler.advance_clock(0.1)
-        assert len(sets["unscrubbed"]) == 2
+        assert len(sets.unscrubbed) == 2
     stopped.start_process()
-    cluster.wait_until(lambda: not sets["unscrubbed"], "the end of the pass")
+    cluster.wait_until(lambda: not sets.unscrubbed, "the end of the pass")
     assert not stopped.disk.corrupt_files
 
 
@@ -49,4 +49,4 @@ def test_replica_that_is_not_active_scrubs_its_own_batches():
     (sequence,) = replica.disk.batches
     replica.corrupt_batch(sequence)
     cluster.wait_until(lambda: replica.disk.batches.get(sequence), "the repair")
-    assert not replica.machine.state.replicas.is_active
+    assert not replica.machine.context.replicas.is_active

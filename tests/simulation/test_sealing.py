@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.ledger import status
+from polaris_relay.ledger.ingest.pipelines import PipelineSelector
 from polaris_relay.ledger.ingest.tickets import decode_ticket
 from polaris_relay.model.api import Abandonment, Declaration, DeclaredFile, Milestone, VerifyRequest
 from polaris_relay.model.config import Settings
@@ -46,7 +47,7 @@ def get_status(cluster, submission, ledger=SUMMIT):
 
 
 def list_manifests(cluster, submission, ledger=SUMMIT):
-    return cluster.ledgers[ledger].machine.state.manifests.list_manifests(submission.key)
+    return cluster.ledgers[ledger].machine.manifests.list_manifests(submission.key)
 
 
 def wait_for_manifest(cluster, submission, ledger=SUMMIT, timeout_s=60.0):
@@ -296,7 +297,7 @@ def test_replicas_that_seal_different_cameras_agree_on_the_one_that_has_the_batc
 
 def test_replica_that_was_down_pins_the_activated_pipeline(monkeypatch):
     cluster = create_cluster(3)
-    monkeypatch.setattr("polaris_relay.ledger.ingest.activation.activate_pipeline", lambda state, name: None)
+    monkeypatch.setattr(PipelineSelector, "activate_pipeline", lambda selector, name: None)
     cluster.ledgers[REPLICAS[2]].crash_process()
     cluster.scheduler.advance_clock(3.0)
     activations = cluster.ledgers[SUMMIT].machine.ingest.activations

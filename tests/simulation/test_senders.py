@@ -17,7 +17,7 @@ def cluster():
 
 @pytest.mark.parametrize("source", ["base-gateway-0", "main-gateway-0", "base-relay-0", "main-relay-0"])
 def test_inventory_from_a_node_that_is_no_ledger_changes_nothing(cluster, source, caplog):
-    inventories = cluster.ledgers[BASE].machine.state.inventories
+    inventories = cluster.ledgers[BASE].machine.inventories
     expected = inventories.get_inventory("main")
     update = InventoryUpdate(bytes(16), 1, Inventory(), None)
     cluster.ledgers[BASE].receive_message(Envelope(source, update, cluster.scheduler.now))

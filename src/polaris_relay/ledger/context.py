@@ -1,22 +1,39 @@
-"""The values that every part of a ledger needs and that never change while it runs."""
+"""What every part of a ledger needs: its identity, its stores, its clocks and its view of the network."""
 
 import random
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, field
 
 from polaris_relay.custody.placement import Placement
-from polaris_relay.model.config import ClusterConfig, SiteRole
-from polaris_relay.model.network import Outbox
+from polaris_relay.ledger.durable_sets import DurableSets
+from polaris_relay.ledger.timeline import Timeline
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.network import NetworkView, Outbox
+from polaris_relay.model.scheduling import is_within_deadline
+from polaris_relay.publication.replicas import ReplicaMonitor
+from polaris_relay.storage.catalog import Catalog
 
 
-@dataclass(frozen=True)
+@dataclass
 class LedgerContext:
     config: ClusterConfig
-    site: str
-    placement: Placement
+    node_name: str
+    catalog: Catalog
     outbox: Outbox
+    replicas: ReplicaMonitor
+    timeline: Timeline
     rng: random.Random
+    get_wall_time: Callable[[], float]
     start_time: float
+    view: NetworkView = field(default_factory=NetworkView)
+    """The only field that is ever replaced."""
 
-    @property
-    def role(self) -> SiteRole:
-        return self.config.sites[self.site].role
+    def __post_init__(self) -> None:
+        self.site = self.config.nodes[self.node_name].site
+        self.role = self.config.sites[self.site].role
+        self.placement = Placement(self.config)
+        self.sets = DurableSets(self.catalog)
+
+    def is_fresh(self, manifest: Manifest, now: float) -> bool:
+        return is_within_deadline(self.timeline.estimate_manifest_age(manifest, now), self.config.cluster)

@@ -11,21 +11,33 @@ from functools import partial
 
 from polaris_relay.custody.senders import SenderFilter
 from polaris_relay.ledger.backup_tasks import BackupScheduler
+from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.custodian import CUSTODIAN_MESSAGES, Custodian
 from polaris_relay.ledger.delivery_monitor import DeliveryMonitor
-from polaris_relay.ledger.images import ImageState, OpenImage
+from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.images import ImageState, ImageTracker, OpenImage
 from polaris_relay.ledger.ingest.contents import ContentsIndex
 from polaris_relay.ledger.ingest.core import INGEST_MESSAGES, IngestCore
+from polaris_relay.ledger.ingest.pinning import Pinner
+from polaris_relay.ledger.ingest.pipelines import PipelineSelector
+from polaris_relay.ledger.inventories import InventoryExchange
+from polaris_relay.ledger.inventory_publisher import InventoryPublisher
+from polaris_relay.ledger.losses import LossDetector
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.manifest_offers import ManifestOffers
 from polaris_relay.ledger.manifest_sync import ManifestSync
 from polaris_relay.ledger.migration import Migration, delete_obsolete_state
+from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.outage_log import OutageLog
 from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
 from polaris_relay.ledger.references.resolution import PinResolver
+from polaris_relay.ledger.references.selection import ReferenceIndex
 from polaris_relay.ledger.restoration import BatchRestorer
+from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.sequences import SequenceAllocator
-from polaris_relay.ledger.share_queries import ShareQueryResult
-from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.ledger.supplements.sealing import SupplementSealer
+from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.api import VerifyProblem, VerifyReport
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.config import ClusterConfig, SiteRole
@@ -69,45 +81,95 @@ class LedgerCore:
         self.publisher = Publisher(
             config, node_name, incarnation, generations, registers, batches, outbox, rng, get_wall_time
         )
-        camera_clock = self.publisher.camera_clock
-        self.state = SiteState(
-            config,
-            node_name,
-            incarnation,
-            catalog,
-            batches,
-            outbox,
-            rng,
-            camera_clock,
-            self.publisher.replicas,
-            get_wall_time,
-            now,
+        timeline = Timeline(self.publisher.camera_clock, get_wall_time)
+        self.context = context = LedgerContext(
+            config, node_name, catalog, outbox, self.publisher.replicas, timeline, rng, get_wall_time, now
         )
-        self.outages = OutageLog(config, site, catalog, get_wall_time())
-        self.deliveries = DeliveryMonitor(self.state, self.outages)
-        self._senders = SenderFilter(config, node_name)
-        self._custodian = Custodian(self.state, self._check_batch)
-        self.acquirer, self.verifier = self._custodian.acquirer, self._custodian.verifier
-        self._manifest_sync = ManifestSync(self.state)
-        context, holdings, timeline = self.state.context, self.state.holdings, self.state.timeline
-        self._restorer = BatchRestorer(
-            context, self.state.manifests, holdings, timeline, self.publisher, batches
-        )
-        self._backups = BackupScheduler(context, self.state.images, holdings, timeline, self.publisher)
         self._is_processing_site = site in config.processing_sites
-        self.sequences = SequenceAllocator(self.state)
-        self.contents = ContentsIndex(self.state, batches.find_sequence)
+        self._senders = SenderFilter(config, node_name)
+
+        # What this site and the others hold.
+        self.manifests = manifests = ManifestIndex(catalog, context.sets)
+        self.holdings = holdings = SiteHoldings(context, manifests, context.sets)
+        self.inventories = inventories = InventoryExchange(config, node_name, incarnation, outbox)
+        self.images = images = ImageTracker(
+            manifests, context.sets, batches, context.is_fresh, is_processing_site=self._is_processing_site
+        )
+        self.offers = offers = ManifestOffers(manifests, holdings, inventories)
+        self.contents = contents = ContentsIndex(context, manifests, batches.find_sequence)
+        self.references = references = ReferenceIndex(context, manifests, inventories)
+        self.pipelines = pipelines = PipelineSelector(context, manifests, inventories)
+        self.sequences = SequenceAllocator(context, manifests)
+        self._manifest_sync = ManifestSync(context, manifests, holdings, inventories, offers)
+
+        # Custody.
+        self.bucket = bucket = BucketContents(context.sets, now)
+        self.share_queries = share_queries = ShareQueryTracker(context, holdings)
+        self.second_copies = second_copies = SecondCopyPlanner(
+            context, manifests, holdings, inventories, context.sets
+        )
+        self.losses = losses = LossDetector(context, images, holdings, inventories, context.replicas)
+        self._custodian = Custodian(
+            context,
+            manifests,
+            holdings,
+            inventories,
+            images,
+            losses,
+            second_copies,
+            share_queries,
+            bucket,
+            self._check_batch,
+        )
+        self.acquirer, self.verifier = self._custodian.acquirer, self._custodian.verifier
+        self._inventory_publisher = InventoryPublisher(
+            context, manifests, holdings, inventories, images, losses, second_copies, bucket
+        )
+
+        # Ingest.
+        self.pinner = pinner = Pinner(context, inventories, offers, references, pipelines)
         self.ingest: IngestCore | None = None
-        if self.state.role is SiteRole.SOURCE:
+        if context.role is SiteRole.SOURCE:
             self.ingest = IngestCore(
-                self.state, self.contents, self.acquirer, self.sequences, self.publisher.is_token_issuer
+                context,
+                manifests,
+                holdings,
+                inventories,
+                images,
+                offers,
+                references,
+                pipelines,
+                contents,
+                pinner,
+                self.acquirer,
+                self.sequences,
+                self.publisher.is_token_issuer,
             )
-        self._migration = Migration(self.state, self.contents, self.ingest)
-        self._references = ReferenceKnowledge(self.state)
-        self.pins = PinResolver(self.state, self._references)
+        self._migration = Migration(context, manifests, holdings, contents, self.ingest)
+
+        # Alerts.
+        self._knowledge = ReferenceKnowledge(context, manifests, holdings, inventories, offers)
+        self.pins = PinResolver(
+            context, manifests, holdings, inventories, images, references, pipelines, self._knowledge
+        )
         self.supplements: SupplementSealer | None = None
         if self._is_processing_site:
-            self.supplements = SupplementSealer(self.state, batches, self._references, self.sequences)
+            self.supplements = SupplementSealer(
+                context,
+                manifests,
+                inventories,
+                images,
+                references,
+                pipelines,
+                contents,
+                batches,
+                self._knowledge,
+                self.sequences,
+            )
+        self._restorer = BatchRestorer(context, manifests, holdings, timeline, self.publisher, batches)
+        self._backups = BackupScheduler(context, images, holdings, timeline, self.publisher)
+        self.outages = OutageLog(config, site, catalog, get_wall_time())
+        self.deliveries = DeliveryMonitor(context, self.outages)
         self._has_caught_up = False
         self.commit_latencies: list[float] = []
         """Seconds from readout to commit. The driver drains this list into its metrics."""
@@ -115,7 +177,7 @@ class LedgerCore:
     def handle_message(self, envelope: Envelope, now: float) -> None:
         if not self._senders.is_permitted(envelope):
             return
-        state, source = self.state, envelope.source
+        source = envelope.source
         self.deliveries.record_message(source, now)
         self._custodian.handle_message(envelope, now)
         match envelope.message:
@@ -127,43 +189,44 @@ class LedgerCore:
                 self._manifest_sync.handle_request(source, request, now)
             case ManifestDelivery() as delivery:
                 self._manifest_sync.handle_delivery(envelope, delivery, now)
-            case FilesLost() as loss if manifest := state.manifests.get_manifest(loss.sequence):
-                state.share_queries.start_query(manifest, partial(self._fail_lost_detectors, loss))
+            case FilesLost() as loss if manifest := self.manifests.get_manifest(loss.sequence):
+                self.share_queries.start_query(manifest, partial(self._fail_lost_detectors, loss))
             case message if not isinstance(message, CUSTODIAN_MESSAGES):
                 self._handle_publication_message(envelope, now)
 
     def handle_view(self, view: NetworkView, now: float) -> None:
-        if view.has_new_route(self.state.view):
-            self.state.inventories.expire_heartbeats()
-        self.state.view = view
-        self.state.holdings.handle_view(view, now)
+        if view.has_new_route(self.context.view):
+            self.inventories.expire_heartbeats()
+        self.context.view = view
+        self.holdings.handle_view(view, now)
         self.publisher.handle_view(view, now)
 
     def handle_tick(self, now: float) -> None:
         self._update_state(now)
-        self.state.images.record_known_batches(self.publisher.known_sequences)
+        self.images.record_known_batches(self.publisher.known_sequences)
         self._open_queued_images(now)
         for machine in (self.ingest, self._migration, self.supplements, self._manifest_sync, self._custodian):
             if machine is not None:
                 machine.handle_tick(now)
         self._restorer.handle_tick(now)
-        if self.state.role is SiteRole.STANDBY:
-            self._backups.handle_tick(self.state.view, now)
-        self.outages.record_view(self.state.view, self.state.get_wall_time())
+        if self.context.role is SiteRole.STANDBY:
+            self._backups.handle_tick(self.context.view, now)
+        self.outages.record_view(self.context.view, self.context.get_wall_time())
         self.deliveries.handle_tick(now)
         self.publisher.handle_tick(now)
 
     def finish_step(self, now: float) -> None:
         self._custodian.finish_step(now)
         self._update_state(now)
-        self.state.sets.write_changes()
+        self.context.sets.write_changes()
 
     def is_ready(self, now: float) -> bool:
         """Operators ask a ready replica first, so one with siblings is not ready until it has caught up."""
-        state = self.state
-        has_heard_peers = bool(state.holdings.reports) and (self.ingest is None or self.ingest.is_ready(now))
+        has_heard_peers = bool(self.holdings.reports) and (self.ingest is None or self.ingest.is_ready(now))
         if has_heard_peers and not self._has_caught_up:
-            self._has_caught_up = not state.replicas.siblings or not state.find_unknown_manifests()
+            self._has_caught_up = (
+                not self.context.replicas.siblings or not self.offers.find_unknown_manifests()
+            )
         return has_heard_peers and self._has_caught_up
 
     def _handle_publication_message(self, envelope: Envelope, now: float) -> None:
@@ -172,55 +235,54 @@ class LedgerCore:
         self._restorer.handle_message(envelope.message, now)
         if self.publisher.camera_clock.is_known and not was_clock_known:
             # The ages of the images opened so far may come from this host's wall clock.
-            for image in self.state.images.open_images.values():
+            for image in self.images.open_images.values():
                 self._publish_image(image, now)
 
     def _fail_lost_detectors(self, loss: FilesLost, shares: ShareQueryResult, now: float) -> None:
-        if not self.state.holdings.is_settled:
+        if not self.holdings.is_settled:
             return
         lost_files = {entry.file for entry in shares.missing_entries}.intersection(loss.files)
         results = [
             (task, DetectorResult(task.detector, DetectorStatus.FAILED, "the only copy of the file was lost"))
-            for image in self.state.images.open_images.values()
+            for image in self.images.open_images.values()
             if (collected := self.publisher.get_results(image.manifest.object_id))
             for task in collected.missing_tasks
             if task.science in lost_files
         ]
-        self.publisher.handle_message(Envelope(self.state.node_name, ProcessResults(results), now), now)
+        self.publisher.handle_message(Envelope(self.context.node_name, ProcessResults(results), now), now)
 
     def _update_state(self, now: float) -> None:
-        state = self.state
         for manifest in self.ingest.seal_due_objects(now) if self.ingest else ():
             self._manifest_sync.push_manifest(manifest, now)
-        for manifest in state.manifests.take_new_manifests():
+        for manifest in self.manifests.take_new_manifests():
             self._admit_manifest(manifest, now)
         for event in self.publisher.take_events():
             key = ObjectKey(ObjectKind.IMAGE, event.image_id)
-            state.timeline.record_stage(key, event.stage, now)
+            self.context.timeline.record_stage(key, event.stage, now)
             if event.stage == "committed":
-                state.images.record_batch(key)
+                self.images.record_batch(key)
                 self._record_committed_manifest(key)
                 self._announce_batch(key)
                 self._record_commit_latency(key, now)
-        state.images.update_states(now)
-        self._references.update_state(now)
-        state.publish_inventory(self._references.has_history, now)
+        self.images.update_states(now)
+        self._knowledge.update_state(now)
+        self._inventory_publisher.publish_inventory(self._knowledge.has_history, now)
         for image in self.pins.list_outdated_images(now):
             self._resolve_image(image, now)
-        state.timeline.record_pending_stage("saved", state.is_saved, now)
+        self.context.timeline.record_pending_stage("saved", self.inventories.is_saved, now)
 
     def _record_committed_manifest(self, key: ObjectKey) -> None:
         sequence = self.batches.find_sequence(key.object_id)
         if sequence is not None and (batch := self.batches.get_batch(sequence)):
-            self.state.manifests.record_committed_manifest(batch.manifest)
+            self.manifests.record_committed_manifest(batch.manifest)
 
     def _record_commit_latency(self, key: ObjectKey, now: float) -> None:
         """Record a batch that this process waited for. A repair or the refill of a disk is no new commit."""
         header = self.batches.find_listed_header(key.object_id)
         if header is None or header.sequence in self.batches.decided:
             return
-        age_s = self.state.timeline.get_monotonic_age(key, now)
-        if header.summary.commit_time and (age_s is not None or self.state.images.is_open(header.sequence)):
+        age_s = self.context.timeline.get_monotonic_age(key, now)
+        if header.summary.commit_time and (age_s is not None or self.images.is_open(header.sequence)):
             age_s = header.summary.commit_time - header.readout_time
         if age_s is not None:
             self.deliveries.record_batch(header)
@@ -228,21 +290,21 @@ class LedgerCore:
                 self.commit_latencies.append(age_s)
 
     def _admit_manifest(self, manifest: Manifest, now: float) -> None:
-        self.state.timeline.record_manifest(manifest, now)
+        self.context.timeline.record_manifest(manifest, now)
         self.contents.examine_object(manifest.object_key)
         if self.ingest is not None:
             self.ingest.handle_manifest(manifest)
         if not isinstance(manifest, BatchManifest):
             return
-        match self.state.images.admit_manifest(manifest, now):
+        match self.images.admit_manifest(manifest, now):
             case ImageState.FRESH:
-                self._resolve_image(self.state.images.open_images[manifest.sequence], now)
+                self._resolve_image(self.images.open_images[manifest.sequence], now)
             case ImageState.COMMITTED | ImageState.SUPERSEDED:
                 self._announce_batch(manifest.object_key)
 
     def _announce_batch(self, key: ObjectKey) -> None:
-        for relay in self.state.holdings.reports:
-            self.state.outbox.send(relay, ImageResolved(key))
+        for relay in self.holdings.reports:
+            self.context.outbox.send(relay, ImageResolved(key))
 
     def _resolve_image(self, image: OpenImage, now: float) -> None:
         if self._is_processing_site:
@@ -254,12 +316,14 @@ class LedgerCore:
     def _publish_image(self, image: OpenImage, now: float) -> None:
         """Give a resolved image to the publisher, or update its manifest and its age there."""
         if image.resolved is not None:
-            self.publisher.add_image(image.resolved, now - self.state.estimate_age(image.manifest, now), now)
+            self.publisher.add_image(
+                image.resolved, now - self.context.timeline.estimate_manifest_age(image.manifest, now), now
+            )
 
     def _open_queued_images(self, now: float) -> None:
         # Only an image whose files are here or on their way is worth a ProcessRequest.
-        images = self.state.images
-        held = images.without_local_batch & self.state.holdings.receipts
+        images = self.images
+        held = images.without_local_batch & self.holdings.receipts
         for image in images.open_queued_images(itertools.chain(held, self.acquirer.acquisitions), now):
             self._resolve_image(image, now)
 

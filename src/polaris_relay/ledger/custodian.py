@@ -8,11 +8,19 @@ and reads. Each policy is safe when several replicas run it at once.
 from functools import partial
 
 from polaris_relay.ledger.acquisition import Acquirer
+from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.eviction import Evictor
+from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.images import ImageTracker
+from polaris_relay.ledger.inventories import InventoryExchange
+from polaris_relay.ledger.losses import LossDetector
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.object_store.offloading import Offloader
 from polaris_relay.ledger.object_store.requests import BucketRequestTracker
 from polaris_relay.ledger.rebalancing import Rebalancer
-from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.ledger.second_copies import SecondCopyPlanner
+from polaris_relay.ledger.share_queries import ShareQueryTracker
 from polaris_relay.ledger.verification import BatchCheck, Scrubber, Verification, Verifier
 from polaris_relay.model.custody_messages import (
     FilesStored,
@@ -40,39 +48,51 @@ CUSTODIAN_MESSAGES = (
 
 
 class Custodian:
-    def __init__(self, state: SiteState, check_batch: BatchCheck) -> None:
-        self._state = state
-        context, manifests, holdings, queries = (
-            state.context,
-            state.manifests,
-            state.holdings,
-            state.share_queries,
-        )
-        common = (context, manifests, state.images, holdings, queries)
-        self.acquirer = Acquirer(*common, state.inventories, state.timeline, state.losses, state.bucket)
-        self._bucket_requests = BucketRequestTracker(context, holdings, state.bucket)
+    def __init__(
+        self,
+        context: LedgerContext,
+        manifests: ManifestIndex,
+        holdings: SiteHoldings,
+        inventories: InventoryExchange,
+        images: ImageTracker,
+        losses: LossDetector,
+        second_copies: SecondCopyPlanner,
+        share_queries: ShareQueryTracker,
+        bucket: BucketContents,
+        check_batch: BatchCheck,
+    ) -> None:
+        self._context = context
+        self._holdings = holdings
+        self._inventories = inventories
+        self._losses = losses
+        self._second_copies = second_copies
+        self._share_queries = share_queries
+        context, manifests, holdings, queries = context, manifests, holdings, share_queries
+        common = (context, manifests, images, holdings, queries)
+        self.acquirer = Acquirer(*common, inventories, context.timeline, losses, bucket)
+        self._bucket_requests = BucketRequestTracker(context, holdings, bucket)
         self._offloader: Offloader | None = None
-        if object_store := state.config.sites[state.site].object_store:
+        if object_store := context.config.sites[context.site].object_store:
             self._offloader = Offloader(
-                *common, state.inventories, state.timeline, object_store, state.bucket, self._bucket_requests
+                *common, inventories, context.timeline, object_store, bucket, self._bucket_requests
             )
         self.verifier = Verifier(
-            state.site, manifests, holdings, queries, state.bucket, self._bucket_requests, check_batch
+            context.site, manifests, holdings, queries, bucket, self._bucket_requests, check_batch
         )
-        self._evictor = Evictor(*common, state.inventories, state.replicas)
-        self._rebalancer = Rebalancer(*common, state.timeline, state.second_copies)
-        self._scrubber = Scrubber(context, manifests, holdings, state.sets, self.verifier)
+        self._evictor = Evictor(*common, inventories, context.replicas)
+        self._rebalancer = Rebalancer(*common, context.timeline, second_copies)
+        self._scrubber = Scrubber(context, manifests, holdings, context.sets, self.verifier)
 
     def handle_message(self, envelope: Envelope, now: float) -> None:
-        state, source = self._state, envelope.source
+        source = envelope.source
         match envelope.message:
             case RelayReport() as report:
-                state.holdings.handle_report(source, report, now)
+                self._holdings.handle_report(source, report, now)
             case ShareReply() as reply:
-                state.share_queries.handle_reply(source, reply, now)
+                self._share_queries.handle_reply(source, reply, now)
             case FilesStored(files):
                 for key in dict.fromkeys(file.object_key for file in files):
-                    state.timeline.record_file_arrival(key, now)
+                    self._context.timeline.record_file_arrival(key, now)
                     if self._offloader:
                         self._offloader.handle_file_stored(key)
                 self.acquirer.handle_files_stored(files, now)
@@ -81,41 +101,41 @@ class Custodian:
             case BucketFault(key) if self._offloader:
                 self._offloader.handle_fault(key)
             case InventoryUpdate() as update:
-                state.inventories.handle_update(source, update, now)
+                self._inventories.handle_update(source, update, now)
             case InventoryAcknowledgement() as acknowledgement:
-                state.inventories.handle_acknowledgement(source, acknowledgement)
+                self._inventories.handle_acknowledgement(source, acknowledgement)
             case VerificationRequest(request_id, sequences):
                 callback = partial(self._send_verification, source, request_id)
                 self.verifier.start_verification(
-                    sequences & state.holdings.receipts, callback, now, needs_one_copy=True
+                    sequences & self._holdings.receipts, callback, now, needs_one_copy=True
                 )
             case VerificationReply() as verification_reply:
-                self._evictor.handle_reply(state.config.nodes[source].site, verification_reply, now)
+                self._evictor.handle_reply(self._context.config.nodes[source].site, verification_reply, now)
 
     def handle_tick(self, now: float) -> None:
-        state = self._state
-        state.holdings.handle_tick(now)
+        self._holdings.handle_tick(now)
         if self._offloader:
-            self._offloader.handle_tick(state.replicas, now)
-        state.losses.handle_tick()
-        self.acquirer.handle_tick(state.view, now, is_active=state.replicas.is_active)
-        state.second_copies.handle_tick(self._rebalancer.stalled, now)
-        self._evictor.handle_tick(now, has_second_copies=state.second_copies.can_free_space)
-        if state.replicas.is_active:
-            self._rebalancer.handle_tick(state.inventories.get_inventory(state.site).under_replicated, now)
+            self._offloader.handle_tick(self._context.replicas, now)
+        self._losses.handle_tick()
+        self.acquirer.handle_tick(self._context.view, now, is_active=self._context.replicas.is_active)
+        self._second_copies.handle_tick(self._rebalancer.stalled, now)
+        self._evictor.handle_tick(now, has_second_copies=self._second_copies.can_free_space)
+        if self._context.replicas.is_active:
+            self._rebalancer.handle_tick(
+                self._inventories.get_inventory(self._context.site).under_replicated, now
+            )
             self._scrubber.handle_tick(now)
         else:
             self._scrubber.scrub_batch(now)
         self.verifier.handle_tick(now)
 
     def finish_step(self, now: float) -> None:
-        state = self._state
-        state.holdings.finish_step()
-        state.share_queries.advance_queries(now)
+        self._holdings.finish_step()
+        self._share_queries.advance_queries(now)
         self._bucket_requests.advance_jobs(now)
-        state.timeline.record_pending_stage("receipt", state.holdings.receipts.__contains__, now)
+        self._context.timeline.record_pending_stage("receipt", self._holdings.receipts.__contains__, now)
 
     def _send_verification(
         self, ledger: str, request_id: int, verification: Verification, now: float
     ) -> None:
-        self._state.outbox.send(ledger, VerificationReply(request_id, verification.verified))
+        self._context.outbox.send(ledger, VerificationReply(request_id, verification.verified))

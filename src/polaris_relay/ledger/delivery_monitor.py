@@ -4,8 +4,8 @@ import logging
 import math
 from collections import Counter
 
+from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.outage_log import OutageLog
-from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.batch_outcome import LOSS_LABELS, format_problem_counts
 from polaris_relay.model.config import NodeRole
 from polaris_relay.model.outages import get_delivery_outage_name
@@ -15,18 +15,18 @@ logger = logging.getLogger(__name__)
 
 
 class DeliveryMonitor:
-    def __init__(self, state: SiteState, outages: OutageLog) -> None:
-        self._state = state
+    def __init__(self, context: LedgerContext, outages: OutageLog) -> None:
+        self._context = context
         self._outages = outages
         self._gateway_message_time = self._tick_time = -math.inf
-        self._listening_time = state.start_time
+        self._listening_time = context.start_time
         """Since when this ledger has been running, with a majority of its site."""
         self.counters = Counter({f"{label}_detectors": 0 for label in LOSS_LABELS.values()})
         self.has_live_gateway = True
 
     def record_message(self, source: str, now: float) -> None:
         """Every gateway sends heartbeats to the ledgers of both processing sites."""
-        if self._state.config.nodes[source].role is NodeRole.GATEWAY:
+        if self._context.config.nodes[source].role is NodeRole.GATEWAY:
             self._gateway_message_time = now
 
     def record_batch(self, header: BatchHeader) -> None:
@@ -41,18 +41,19 @@ class DeliveryMonitor:
 
     def handle_tick(self, now: float) -> None:
         """Log an outage from the last message of a gateway, by the camera's clock as commit times are."""
-        state = self._state
-        if state.site not in state.config.processing_sites:
+        if self._context.site not in self._context.config.processing_sites:
             return
-        timeout_s = state.config.cluster.link_timeout_s
-        if now - self._tick_time > timeout_s or not state.replicas.has_majority(state.site):
+        timeout_s = self._context.config.cluster.link_timeout_s
+        if now - self._tick_time > timeout_s or not self._context.replicas.has_majority(self._context.site):
             # A paused or isolated replica hears no gateway, although its siblings may be delivering.
             self._listening_time = now
         self._tick_time = now
         silence_s = now - max(self._gateway_message_time, self._listening_time)
         self.has_live_gateway = silence_s < timeout_s
-        camera_time = state.timeline.camera_clock.estimate_age(0.0, state.get_wall_time(), now)
+        camera_time = self._context.timeline.camera_clock.estimate_age(
+            0.0, self._context.get_wall_time(), now
+        )
         if not self.has_live_gateway:
-            self._outages.open_outage(get_delivery_outage_name(state.site), camera_time - silence_s)
+            self._outages.open_outage(get_delivery_outage_name(self._context.site), camera_time - silence_s)
         elif self._gateway_message_time >= self._listening_time:
-            self._outages.close_outage(get_delivery_outage_name(state.site), camera_time)
+            self._outages.close_outage(get_delivery_outage_name(self._context.site), camera_time)

@@ -2,39 +2,72 @@
 
 import msgspec
 
-from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.storage.catalog import Catalog
 
 _KEY_PREFIX = "set/"
 
 
+class _DurableSet:
+    """A field of DurableSets. `name` is its key in the catalog, and must never change."""
+
+    def __init__(self, name: str) -> None:
+        self._key = _KEY_PREFIX + name
+
+    def __get__(self, sets: "DurableSets", owner: object = None) -> SequenceSet:
+        return sets._values.get(self._key, EMPTY_SEQUENCES)
+
+    def __set__(self, sets: "DurableSets", sequences: SequenceSet) -> None:
+        if sequences != self.__get__(sets):
+            sets._values[self._key] = sets._changes[self._key] = sequences
+
+
 class DurableSets:
-    """Named SequenceSets. An unknown name is the empty set."""
+    """Each set starts empty. Assign to a field to change it."""
+
+    __slots__ = ("_catalog", "_changes", "_values")
+
+    manifests = _DurableSet("manifests")
+    images = _DurableSet("images")
+    """The manifests that need a batch."""
+    references = _DurableSet("references")
+    """The manifests that add or retire a reference."""
+    distributed = _DurableSet("distributed")
+    """See `Inventory.distributed`."""
+    superseded = _DurableSet("superseded")
+    """Manifests whose image has the batch of another manifest."""
+    recovered_references = _DurableSet("recovered-references")
+    """The references that this ledger had lost, and has read back from its relays."""
+    examined = _DurableSet("contents/examined")
+    """The manifests for which the next two sets are current."""
+    needing_manifest_merge = _DurableSet("contents/irregular")
+    """Manifests whose object has another manifest, or an absent file."""
+    incomplete = _DurableSet("contents/incomplete")
+    """The first manifest of each image that has missing files."""
+    searched = _DurableSet("searched")
+    """Partial images for which no relay has a file that release 0.3.0 left out."""
+    examined_for_owed_alerts = _DurableSet("examined-for-owed-alerts")
+    """Manifests without a batch of their own, whose science files are all in committed batches."""
+    migrated_evictions = _DurableSet("evicted")
+    """Release 0.3.0 recorded evictions at the ledger. The set is kept until every relay has recorded it."""
+    second_copy_admitted = _DurableSet("second-copy-admitted")
+    """The objects to which COPY_LIMIT applies. The others were stored by a release without second copies."""
+    unscrubbed = _DurableSet("unscrubbed")
+    unscrubbed_batches = _DurableSet("unscrubbed-batches")
+    bucket_manifests = _DurableSet("bucket/manifests")
+    bucket_batches = _DurableSet("bucket/batches")
+    bucket_damage = _DurableSet("bucket/damaged")
 
     def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
-        self._sets = {
-            key.removeprefix(_KEY_PREFIX): msgspec.msgpack.decode(value, type=SequenceSet)
+        self._values = {
+            key: msgspec.msgpack.decode(value, type=SequenceSet)
             for key, value in catalog.list_state(_KEY_PREFIX).items()
         }
-        self._changed_names: dict[str, None] = {}
-
-    def __getitem__(self, name: str) -> SequenceSet:
-        return self._sets.get(name, EMPTY_SEQUENCES)
-
-    def __setitem__(self, name: str, sequences: SequenceSet) -> None:
-        if sequences != self[name]:
-            self._sets[name] = sequences
-            self._changed_names[name] = None
-
-    def set_membership(self, name: str, sequence: SequenceNumber, is_member: bool) -> None:
-        if (sequence in self[name]) != is_member:
-            self[name] = (
-                self[name].with_number(sequence) if is_member else self[name].without_number(sequence)
-            )
+        self._changes: dict[str, SequenceSet] = {}
 
     def write_changes(self) -> None:
         """Add the changed sets to the catalog's transaction."""
-        names, self._changed_names = self._changed_names, {}
-        for name in names:
-            self._catalog.put_state(_KEY_PREFIX + name, msgspec.msgpack.encode(self._sets[name]))
+        changes, self._changes = self._changes, {}
+        for key, sequences in changes.items():
+            self._catalog.put_state(key, msgspec.msgpack.encode(sequences))

@@ -16,7 +16,7 @@ from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.receipts import ReceiptCalculator
 from polaris_relay.model.config import NodeRole
-from polaris_relay.model.custody_messages import EvictionNotice, RelayReport, ReportRequest
+from polaris_relay.model.custody_messages import RelayReport, ReportRequest
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import FileEntry, Manifest
 from polaris_relay.model.network import NetworkView
@@ -33,9 +33,6 @@ REFILL_SPACE_MULTIPLE = 4.0
 
 _MAX_IMMEDIATE_EVALUATIONS = 64
 """Up to this many held objects keep their receipts while their claims pass from one rule to another."""
-
-_MIGRATED_EVICTIONS = "evicted"
-"""Release 0.3.0 recorded evictions at the ledger. The set is kept until every relay has recorded it."""
 
 
 @dataclass(frozen=True)
@@ -126,7 +123,6 @@ class SiteHoldings:
         self._abandoned: dict[str, SequenceSet] = {}
         self._derived: _Derived | None = None
         self._bucket = _BucketShare()
-        self._next_notice_time = context.start_time
 
     @property
     def receipts(self) -> SequenceSet:
@@ -302,9 +298,10 @@ class SiteHoldings:
             if relay in self._absences and now >= self._absences[relay].deadline:
                 self._abandoned[relay] = self._absences.pop(relay).sequences
                 self._derived = None
-        if self._sets[_MIGRATED_EVICTIONS] and now >= self._next_notice_time:
-            self._next_notice_time = now + 4 * REQUEST_INTERVAL_S
-            self._migrate_evictions()
+
+    def drop_migrated_evictions(self, sequences: SequenceSet) -> None:
+        self._sets.migrated_evictions -= sequences
+        self._derived = None
 
     def finish_step(self) -> None:
         if self._get_derived().unevaluated:
@@ -319,16 +316,6 @@ class SiteHoldings:
         if now >= self._request_times.get(relay, now):
             self._request_times[relay] = now + REQUEST_INTERVAL_S
             self._context.outbox.send(relay, ReportRequest(self._nonces[relay]))
-
-    def _migrate_evictions(self) -> None:
-        """A relay drops its record of an object that it has no share of, so one relay's record is enough."""
-        recorded = join_sequences(report.claims.evicted for report in self.reports.values())
-        self._sets[_MIGRATED_EVICTIONS] -= self.receipts
-        if self.has_all_relays and all(report.layout for report in self.reports.values()):
-            self._sets[_MIGRATED_EVICTIONS] -= recorded
-            for relay in self.reports if self._sets[_MIGRATED_EVICTIONS] else ():
-                self._context.outbox.send(relay, EvictionNotice(self._sets[_MIGRATED_EVICTIONS]))
-        self._derived = None
 
     def _get_derived(self) -> _Derived:
         calculator, derived = self._calculator, self._derived
@@ -355,7 +342,7 @@ class SiteHoldings:
             calculator.complete,
             calculator.unevaluated,
             self._manifests.sequences,
-            self._sets[_MIGRATED_EVICTIONS],
+            self._sets.migrated_evictions,
             self._absences.copy(),
             self._bucket,
         )

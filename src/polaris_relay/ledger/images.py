@@ -25,8 +25,6 @@ MAX_OPEN_IMAGES = 64
 OPEN_IMAGE_TIMEOUT_S = 60.0
 """After this long, an open image no longer counts against MAX_OPEN_IMAGES."""
 
-_SUPERSEDED = "superseded"
-
 
 class ImageState(enum.StrEnum):
     FRESH = "fresh"
@@ -85,7 +83,7 @@ class ImageTracker:
 
     @property
     def superseded(self) -> SequenceSet:
-        return self._sets[_SUPERSEDED]
+        return self._sets.superseded
 
     @property
     def fresh_manifests(self) -> dict[SequenceNumber, BatchManifest]:
@@ -127,7 +125,7 @@ class ImageTracker:
         committed = self._batches.find_sequence(key.object_id)
         for sequence in self._manifests.list_sequences(key):
             if sequence != committed and sequence in self._manifests.images:
-                self._sets.set_membership(_SUPERSEDED, sequence, True)
+                self._sets.superseded = self._sets.superseded.with_membership(sequence, True)
 
     def update_states(self, now: float) -> None:
         """Close the images that have a batch, and move those that have passed their deadline."""

@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import asdict, replace
 
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.custody_messages import Inventory, InventoryAcknowledgement, InventoryUpdate
 from polaris_relay.model.network import Outbox
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -58,6 +58,7 @@ class InventoryExchange:
     def __init__(self, config: ClusterConfig, node_name: str, incarnation: bytes, outbox: Outbox) -> None:
         self._timeout_s = SILENCE_FACTOR * config.cluster.link_timeout_s
         self._site = config.nodes[node_name].site
+        self._voting_sites = [config.get_site(SiteRole.SOURCE), *config.processing_sites]
         self._incarnation = incarnation
         self._outbox = outbox
         self._inventory = Inventory()
@@ -95,6 +96,16 @@ class InventoryExchange:
         return group_by_count(
             sequences, (held for peer in peers for held in (peer.receipts, peer.duplicated))
         )
+
+    def list_peer_inventories(self) -> list[Inventory]:
+        """Return the inventories of the reachable sites and of the siblings."""
+        return [*self.list_reachable_inventories(), *self.sibling_inventories.values()]
+
+    def list_other_voting_sites(self) -> list[str]:
+        return [site for site in self._voting_sites if site != self._site]
+
+    def has_reached_all_voters(self) -> bool:
+        return set(self.list_other_voting_sites()) <= set(self.reachable_sites)
 
     def is_saved(self, sequence: SequenceNumber) -> bool:
         """Whether two sites report a receipt for `sequence` now. An unreachable site may be destroyed."""

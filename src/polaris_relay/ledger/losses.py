@@ -7,7 +7,8 @@ from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.model.config import SiteRole
 from polaris_relay.model.custody_messages import FilesLost
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.shares import join_sequences
 from polaris_relay.publication.replicas import ReplicaMonitor
 
 _MIN_AGE_DEADLINE_SHARE = 0.5
@@ -43,6 +44,11 @@ class LossDetector:
         if context.role is SiteRole.SOURCE and self._images.is_awaited(sequence):
             for site in context.config.processing_sites:
                 context.outbox.send(self._replicas.get_active_ledger(site), FilesLost(sequence, files))
+
+    def find_lost(self) -> SequenceSet:
+        """Return the objects that lack a file at every site, as the active replica has determined."""
+        siblings = self._inventories.sibling_inventories.values()
+        return join_sequences([self.lost, *(inventory.lost for inventory in siblings)])
 
     def handle_tick(self) -> None:
         if not self._replicas.is_active:

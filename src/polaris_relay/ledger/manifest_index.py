@@ -6,9 +6,9 @@ from cachetools import LRUCache
 
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import BatchManifest, Manifest
+from polaris_relay.model.manifest import BatchManifest, Manifest, get_parent_id
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
-from polaris_relay.model.supplements import format_supplement_id
+from polaris_relay.model.supplements import format_supplement_id, is_supplement_id
 from polaris_relay.storage.catalog import Catalog
 
 MAX_CACHED_ENTRIES = 65_536
@@ -29,25 +29,27 @@ class ManifestIndex:
 
     @property
     def sequences(self) -> SequenceSet:
-        return self._sets["manifests"]
+        return self._sets.manifests
 
     @property
     def images(self) -> SequenceSet:
         """Manifests that need a batch."""
-        return self._sets["images"]
+        return self._sets.images
 
     @property
     def references(self) -> SequenceSet:
-        return self._sets["references"]
+        return self._sets.references
 
     def add_manifest(self, manifest: Manifest) -> None:
         sequence = manifest.sequence
         if sequence not in self.sequences:
             self._catalog.put_manifest(manifest)
-            self._sets.set_membership("manifests", sequence, True)
-            self._sets.set_membership("images", sequence, isinstance(manifest, BatchManifest))
-            self._sets.set_membership(
-                "references", sequence, manifest.object_key.kind is ObjectKind.REFERENCE
+            self._sets.manifests = self._sets.manifests.with_membership(sequence, True)
+            self._sets.images = self._sets.images.with_membership(
+                sequence, isinstance(manifest, BatchManifest)
+            )
+            self._sets.references = self._sets.references.with_membership(
+                sequence, manifest.object_key.kind is ObjectKind.REFERENCE
             )
             self._new_manifests.append(self._cache_manifest(manifest))
 
@@ -62,7 +64,7 @@ class ManifestIndex:
             return self._cache[sequence]
         if (manifest := self._catalog.get_manifest(sequence)) is not None:
             return self._cache_manifest(manifest)
-        self._sets.set_membership("manifests", sequence, False)
+        self._sets.manifests = self._sets.manifests.with_membership(sequence, False)
         return None
 
     def list_sequences(self, key: ObjectKey) -> list[SequenceNumber]:
@@ -80,6 +82,16 @@ class ManifestIndex:
             ObjectKey(key.kind, format_supplement_id(key.object_id, number)) for number in itertools.count(1)
         )
         return list(itertools.takewhile(self.list_sequences, keys))
+
+    def list_supplement_ids(self, key: ObjectKey) -> list[str]:
+        return [item.object_id for item in self.list_supplement_keys(key)]
+
+    def list_parent_sequences(self, key: ObjectKey) -> list[SequenceNumber]:
+        """Return the manifests that list the files of a supplementary image, or none for any other object."""
+        manifests = self.list_manifests(key) if is_supplement_id(key.object_id) else []
+        if not manifests or (parent_id := get_parent_id(manifests[0])) is None:
+            return []
+        return self.list_sequences(ObjectKey(ObjectKind.IMAGE, parent_id))
 
     def take_new_manifests(self) -> list[Manifest]:
         manifests, self._new_manifests = self._new_manifests, []

@@ -3,8 +3,11 @@
 import itertools
 import math
 
-from polaris_relay.ledger.references.knowledge import find_unmerged_references
-from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.inventories import InventoryExchange
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.manifest_offers import ManifestOffers
 from polaris_relay.model.custody_messages import MAX_MANIFESTS_PER_REQUEST, ManifestDelivery, ManifestRequest
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.network import Envelope, Priority
@@ -19,8 +22,19 @@ _TYPICAL_REPLY_BYTES = 1_000_000
 
 
 class ManifestSync:
-    def __init__(self, state: SiteState) -> None:
-        self._state = state
+    def __init__(
+        self,
+        context: LedgerContext,
+        manifests: ManifestIndex,
+        holdings: SiteHoldings,
+        inventories: InventoryExchange,
+        offers: ManifestOffers,
+    ) -> None:
+        self._context = context
+        self._manifests = manifests
+        self._holdings = holdings
+        self._inventories = inventories
+        self._offers = offers
         self._requested = EMPTY_SEQUENCES
         self._request_expiry_time = 0.0
         self._timeout_count = 0
@@ -31,30 +45,30 @@ class ManifestSync:
 
     def push_manifest(self, manifest: Manifest, now: float) -> None:
         """Send a manifest that this ledger has sealed to its siblings, and to one ledger of each site."""
-        replicas = self._state.replicas
+        replicas = self._context.replicas
         for ledger in (
-            *map(replicas.get_active_ledger, self._state.inventories.reachable_sites),
+            *map(replicas.get_active_ledger, self._inventories.reachable_sites),
             *replicas.siblings,
         ):
             self._send_manifest(ledger, manifest, now)
 
     def handle_request(self, ledger: str, request: ManifestRequest, now: float) -> None:
         for sequence in itertools.islice(reversed(request.sequences), MAX_MANIFESTS_PER_REQUEST):
-            if (manifest := self._state.manifests.get_manifest(sequence)) is not None:
+            if (manifest := self._manifests.get_manifest(sequence)) is not None:
                 self._send_manifest(ledger, manifest, now)
 
     def handle_delivery(self, envelope: Envelope, delivery: ManifestDelivery, now: float) -> None:
         """Store the manifest. One from another site goes on to the siblings, so it crosses a link once."""
-        state, manifest = self._state, delivery.manifest
+        manifest = delivery.manifest
         if delivery.age_s is not None:
-            state.timeline.record_readout(manifest.object_key, envelope.sent_time - delivery.age_s)
-        state.manifests.add_manifest(manifest)
-        if state.config.nodes[envelope.source].site != state.site:
-            for sibling in state.replicas.siblings:
+            self._context.timeline.record_readout(manifest.object_key, envelope.sent_time - delivery.age_s)
+        self._manifests.add_manifest(manifest)
+        if self._context.config.nodes[envelope.source].site != self._context.site:
+            for sibling in self._context.replicas.siblings:
                 self._send_manifest(sibling, manifest, now)
 
     def handle_tick(self, now: float) -> None:
-        outstanding = self._requested - self._state.manifests.sequences
+        outstanding = self._requested - self._manifests.sequences
         if outstanding != self._requested:
             self._requested, self._request_expiry_time = outstanding, now + REQUEST_TIMEOUT_S
         if outstanding and now < self._request_expiry_time:
@@ -62,41 +76,41 @@ class ManifestSync:
         self._timeout_count = self._timeout_count + 1 if outstanding else 0
         self._requested = EMPTY_SEQUENCES
         if not (offers := self._list_offers()):
-            self._complete_time, self._complete_sites = now, self._state.inventories.reachable_sites
+            self._complete_time, self._complete_sites = now, self._inventories.reachable_sites
             return
         source, offered = offers[self._timeout_count % len(offers)]
-        may_be_pushed = self._state.config.nodes[source].site in self._complete_sites
+        may_be_pushed = self._context.config.nodes[source].site in self._complete_sites
         if may_be_pushed and now < self._complete_time + PUSH_GRACE_S:
             return
         # References come first, because ingest and processing wait for them. Then the newest images.
-        references = offered & (self._state.distributed | find_unmerged_references(self._state))
+        references = offered & (self._context.sets.distributed | self._offers.find_unmerged_references())
         ordered = itertools.chain(reversed(references), reversed(offered))
         self._requested = SequenceSet.from_numbers(itertools.islice(ordered, MAX_MANIFESTS_PER_REQUEST))
         self._request_expiry_time = now + REQUEST_TIMEOUT_S
-        self._state.outbox.send(source, ManifestRequest(self._requested))
+        self._context.outbox.send(source, ManifestRequest(self._requested))
 
     def _send_manifest(self, ledger: str, manifest: Manifest, now: float) -> None:
-        state = self._state
-        age_s = state.timeline.get_monotonic_age(manifest.object_key, now)
-        priority = Priority.ALERT if state.is_fresh(manifest, now) else Priority.BULK
-        state.outbox.send(ledger, ManifestDelivery(manifest, age_s), priority)
+        age_s = self._context.timeline.get_monotonic_age(manifest.object_key, now)
+        priority = Priority.ALERT if self._context.is_fresh(manifest, now) else Priority.BULK
+        self._context.outbox.send(ledger, ManifestDelivery(manifest, age_s), priority)
 
     def _list_offers(self) -> list[tuple[str, SequenceSet]]:
         """Return each node that holds unknown manifests, with those manifests, nearest node first."""
-        state = self._state
 
         def estimate_distance(site: str) -> float:
-            transfer_s = estimate_transfer_s(state.config, state.view, site, state.site, _TYPICAL_REPLY_BYTES)
+            transfer_s = estimate_transfer_s(
+                self._context.config, self._context.view, site, self._context.site, _TYPICAL_REPLY_BYTES
+            )
             return float("inf") if transfer_s is None else transfer_s
 
-        holders = [(relay, report.manifests) for relay, report in state.holdings.reports.items()]
-        inventories = state.inventories
+        holders = [(relay, report.manifests) for relay, report in self._holdings.reports.items()]
+        inventories = self._inventories
         holders += [
             (name, inventory.manifests) for name, inventory in inventories.sibling_inventories.items()
         ]
         # The other replicas get a manifest from the active one, so it crosses a link once.
         for site in sorted(
-            inventories.reachable_sites if state.replicas.is_active else (), key=estimate_distance
+            inventories.reachable_sites if self._context.replicas.is_active else (), key=estimate_distance
         ):
             holders.append((inventories.get_source(site), inventories.get_inventory(site).manifests))
-        return [(node, offered) for node, held in holders if (offered := held - state.manifests.sequences)]
+        return [(node, offered) for node, held in holders if (offered := held - self._manifests.sequences)]

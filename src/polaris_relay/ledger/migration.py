@@ -3,13 +3,17 @@
 import itertools
 import math
 
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.holdings import REQUEST_INTERVAL_S, SiteHoldings
 from polaris_relay.ledger.ingest.contents import ContentsIndex
 from polaris_relay.ledger.ingest.core import IngestCore
-from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.model.custody_messages import EvictionNotice
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.ingest_messages import UploadQuery, UploadReport
 from polaris_relay.model.manifest import ImageManifest, ReferenceManifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber
+from polaris_relay.model.shares import join_sequences
 from polaris_relay.storage.catalog import Catalog
 
 _OBSOLETE_KEY_PREFIXES = (
@@ -17,6 +21,7 @@ _OBSOLETE_KEY_PREFIXES = (
     "set/examined-for-late-files",  # Release 0.4.0 overlooked some late files, so all are examined again.
 )
 _MAX_EXAMINED_PER_TICK = 8
+_NOTICE_INTERVAL_S = 4 * REQUEST_INTERVAL_S
 _SEARCH_INTERVAL_S = 10.0
 """Time between two passes over the partial images that some relay has not answered for."""
 
@@ -38,24 +43,36 @@ def infer_detectors(committed: ImageManifest, reference: ReferenceManifest) -> d
 
 
 class Migration:
-    """Indexes the manifests of release 0.3.0, and seals the stored files that it left out of an image."""
+    """Indexes the manifests of release 0.3.0, seals the files that it left out, and moves its evictions."""
 
-    def __init__(self, state: SiteState, contents: ContentsIndex, ingest: IngestCore | None) -> None:
-        self._state = state
+    def __init__(
+        self,
+        context: LedgerContext,
+        manifests: ManifestIndex,
+        holdings: SiteHoldings,
+        contents: ContentsIndex,
+        ingest: IngestCore | None,
+    ) -> None:
+        self._context = context
+        self._manifests = manifests
+        self._holdings = holdings
         self._contents = contents
         self._ingest = ingest
         self._unqueried = EMPTY_SEQUENCES
-        self._pass_time = -math.inf
+        self._pass_time = self._notice_time = -math.inf
         self._searches: dict[ObjectKey, tuple[SequenceNumber, set[str]]] = {}
         """For each image of the current pass, its first manifest and the relays that have not answered."""
 
     def handle_tick(self, now: float) -> None:
-        manifests = self._state.manifests
+        manifests = self._manifests
         for sequence in itertools.islice(reversed(self._contents.list_unexamined()), _MAX_EXAMINED_PER_TICK):
             if manifest := manifests.get_manifest(sequence):
                 self._contents.examine_object(manifest.object_key)
-        if self._ingest is not None and self._state.holdings.is_settled:
+        if self._ingest is not None and self._holdings.is_settled:
             self._search_next_image(now)
+        if self._context.sets.migrated_evictions and now >= self._notice_time:
+            self._notice_time = now + _NOTICE_INTERVAL_S
+            self._move_evictions()
 
     def handle_report(self, relay: str, report: UploadReport, now: float) -> None:
         key = report.object_key
@@ -66,22 +83,33 @@ class Migration:
         unanswered_relays.discard(relay)
         # The report for an open object may answer another query.
         if not unanswered_relays and self._ingest.find_submission(key) is None:
-            self._state.sets.set_membership("searched", sequence, True)
+            self._context.sets.searched = self._context.sets.searched.with_membership(sequence, True)
+
+    def _move_evictions(self) -> None:
+        """A relay drops its record of an object that it has no share of, so one relay's record is enough."""
+        holdings, reports = self._holdings, self._holdings.reports
+        holdings.drop_migrated_evictions(holdings.receipts)
+        if holdings.has_all_relays and all(report.layout for report in reports.values()):
+            holdings.drop_migrated_evictions(
+                join_sequences(report.claims.evicted for report in reports.values())
+            )
+            if remaining := self._context.sets.migrated_evictions:
+                for relay in reports:
+                    self._context.outbox.send(relay, EvictionNotice(remaining))
 
     def _search_next_image(self, now: float) -> None:
-        state = self._state
         if not self._unqueried and now >= self._pass_time:
-            self._unqueried = self._contents.incomplete - state.sets["searched"]
+            self._unqueried = self._contents.incomplete - self._context.sets.searched
             self._searches.clear()
         if (sequence := next(reversed(self._unqueried), None)) is None:
             return
         self._unqueried, self._pass_time = self._unqueried.without_number(sequence), now + _SEARCH_INTERVAL_S
-        if (manifest := state.manifests.get_manifest(sequence)) is None:
+        if (manifest := self._manifests.get_manifest(sequence)) is None:
             return
         key, contents = manifest.object_key, self._contents.get_contents(manifest.object_key)
         if contents.provenance is not None:  # Only release 0.5 and later record it.
-            state.sets.set_membership("searched", sequence, True)
+            self._context.sets.searched = self._context.sets.searched.with_membership(sequence, True)
             return
-        self._searches[key] = sequence, set(state.holdings.reports)
-        for relay in state.holdings.reports:
-            state.outbox.send(relay, UploadQuery(key, tuple(sorted(contents.missing_names))))
+        self._searches[key] = sequence, set(self._holdings.reports)
+        for relay in self._holdings.reports:
+            self._context.outbox.send(relay, UploadQuery(key, tuple(sorted(contents.missing_names))))

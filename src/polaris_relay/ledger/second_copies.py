@@ -38,8 +38,6 @@ RECENT_OBJECT_COUNT = 64
 """This many of the newest images from before an upgrade, and of the other objects, count as new."""
 
 _ROLE_ORDER = (SiteRole.ARCHIVE, SiteRole.PRIMARY, SiteRole.SOURCE, SiteRole.STANDBY)
-_ADMITTED = "second-copy-admitted"
-"""The objects to which COPY_LIMIT applies. The others were stored by a release without second copies."""
 
 
 class SpaceLimit(NamedTuple):
@@ -73,7 +71,7 @@ class SecondCopyPlanner:
         sites = context.config.sites
         ranking = sorted(sites, key=lambda site: (_ROLE_ORDER.index(sites[site].role), site))
         self._preceding_sites = ranking[: ranking.index(context.site)]
-        self._before_upgrade = manifests.sequences - sets[_ADMITTED]
+        self._before_upgrade = manifests.sequences - sets.second_copy_admitted
         for known in (manifests.images, manifests.sequences - manifests.images):
             self._before_upgrade -= SequenceSet.from_numbers(
                 itertools.islice(reversed(known), RECENT_OBJECT_COUNT)
@@ -111,7 +109,7 @@ class SecondCopyPlanner:
         if now < self._next_plan_time:
             return
         self._next_plan_time, self._stalled = now + PLAN_INTERVAL_S, stalled
-        self._sets[_ADMITTED] = self._manifests.sequences - self._before_upgrade
+        self._sets.second_copy_admitted = self._manifests.sequences - self._before_upgrade
         self._update_candidates(now)
         previous, self.additions = self.additions, {}
         self.planned = self.releases = self.lacking_space = EMPTY_SEQUENCES

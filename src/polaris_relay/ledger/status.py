@@ -6,10 +6,7 @@ from collections.abc import Callable
 
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.ingest.contents import ObjectContents
-from polaris_relay.ledger.ingest.pinning import get_active_pipeline
 from polaris_relay.ledger.ingest.submission import Submission, list_absent_names
-from polaris_relay.ledger.references.selection import is_retired
-from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.ledger.summaries import (
     CustodySnapshot,
     SiteCopies,
@@ -17,7 +14,6 @@ from polaris_relay.ledger.summaries import (
     list_object_rows,
     select_newest,
 )
-from polaris_relay.ledger.supplements.family import list_parent_sequences, list_supplement_ids
 from polaris_relay.model.api import (
     Milestone,
     NodeStatus,
@@ -45,13 +41,13 @@ _RECENT_BATCH_COUNT = 10
 """A detector problem degrades the cluster's health until this many batches have followed it."""
 
 
-def list_milestones(state: SiteState, sequences: list[SequenceNumber]) -> list[Milestone]:
+def list_milestones(core: LedgerCore, sequences: list[SequenceNumber]) -> list[Milestone]:
     conditions: dict[Milestone, Callable[[SequenceNumber], bool]] = {
         Milestone.HELD: lambda sequence: (
-            sequence in state.holdings.receipts or state.inventories.was_saved(sequence)
+            sequence in core.holdings.receipts or core.inventories.was_saved(sequence)
         ),
-        Milestone.SAVED: state.is_saved,
-        Milestone.DISTRIBUTED: lambda sequence: _is_distributed(state, sequence),
+        Milestone.SAVED: core.inventories.is_saved,
+        Milestone.DISTRIBUTED: lambda sequence: _is_distributed(core, sequence),
     }
     return [
         milestone for milestone, is_met in conditions.items() if sequences and all(map(is_met, sequences))
@@ -59,20 +55,19 @@ def list_milestones(state: SiteState, sequences: list[SequenceNumber]) -> list[M
 
 
 def has_reached(core: LedgerCore, key: ObjectKey, milestone: Milestone) -> bool:
-    return milestone in list_milestones(core.state, core.contents.list_complete_sequences(key))
+    return milestone in list_milestones(core, core.contents.list_complete_sequences(key))
 
 
 def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectStatus:
-    state = core.state
     contents = core.contents.get_contents(key)
-    manifests = contents.manifests or state.manifests.list_manifests(key)
+    manifests = contents.manifests or core.manifests.list_manifests(key)
     submission = core.ingest.find_submission(key) if core.ingest else None
     if manifests:
         exposure = manifests[0].exposure
     elif submission is not None:
         exposure = submission.exposure
     else:
-        raise NotFoundError(f"site {state.site} knows no {key.kind} {key.object_id!r}")
+        raise NotFoundError(f"site {core.context.site} knows no {key.kind} {key.object_id!r}")
     missing_names, abandoned_names = list_absent_names(contents, submission)
     reason: str | None = None
     if missing_names:
@@ -89,19 +84,19 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
         is_about_files = reason is not None and not reason.startswith("no batch yet")
         reason = f"{reason + '; ' if reason and is_about_files else ''}no batch yet; {commit_wait}"
     return ObjectStatus(
-        site=state.site,
+        site=core.context.site,
         summary=_summarize_contents(core, key, exposure, contents, submission),
-        milestones=list_milestones(state, contents.sequences if contents.is_complete else []),
+        milestones=list_milestones(core, contents.sequences if contents.is_complete else []),
         manifests=manifests,
         missing_files=missing_names,
         abandoned_files=abandoned_names,
-        events=state.timeline.list_events(key, exposure, now),
+        events=core.context.timeline.list_events(key, exposure, now),
         waiting_reason=reason,
         detector_problems=_list_detector_problems(core, key),
         committed_sequence=core.batches.find_sequence(key.object_id)
         if key.kind is ObjectKind.IMAGE
         else None,
-        supplement_ids=list_supplement_ids(state, key),
+        supplement_ids=core.manifests.list_supplement_ids(key),
         rival_files=sorted(
             {entry.file.name for m in contents.rivals for entry in m.entries if entry.detector}
         ),
@@ -111,15 +106,14 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
 def list_objects(
     core: LedgerCore, kind: ObjectKind, since: float | None, until: float | None, limit: int
 ) -> list[ObjectSummary]:
-    rows = list_object_rows(core.state.catalog, kind, since, until, limit)
+    rows = list_object_rows(core.context.catalog, kind, since, until, limit)
     summaries = summarize_rows(core, take_snapshot(core), rows)
     return select_newest(summaries + list_stalled_objects(core, kind, since, until), limit)
 
 
 def take_snapshot(core: LedgerCore) -> CustodySnapshot:
-    state = core.state
     return CustodySnapshot(
-        _get_site_copies(state), state.inventories.find_saved(), core.contents.single_manifests
+        _get_site_copies(core), core.inventories.find_saved(), core.contents.single_manifests
     )
 
 
@@ -152,55 +146,56 @@ def list_stalled_objects(
 
 def get_site_status(core: LedgerCore) -> SiteStatus:
     """Return the status without link figures and node counters, which the driver adds."""
-    state = core.state
-    inventory = state.inventories.get_inventory(state.site)
+    inventory = core.inventories.get_inventory(core.context.site)
     backlog = inventory.manifests - inventory.receipts - inventory.unavailable - inventory.evicted
     newest_headers = core.batches.list_headers(None, None, _RECENT_BATCH_COUNT)
-    visible_sites = [state.site, *state.inventories.reachable_sites]
+    visible_sites = [core.context.site, *core.inventories.reachable_sites]
     return SiteStatus(
-        site=state.site,
-        wall_time=state.get_wall_time(),
+        site=core.context.site,
+        wall_time=core.context.get_wall_time(),
         is_recovered=core.publisher.is_recovered,
         unrecovered_sites=core.publisher.unrecovered_sites,
         commit_waits=_list_commit_waits(core),
-        active_ledger=state.replicas.get_active_ledger(state.site),
-        unreachable_sites=[site for site in state.config.sites if site not in visible_sites],
+        active_ledger=core.context.replicas.get_active_ledger(core.context.site),
+        unreachable_sites=[site for site in core.context.config.sites if site not in visible_sites],
         nodes=[
             _get_node_status(core, name)
-            for name, node in state.config.nodes.items()
-            if node.site == state.site
+            for name, node in core.context.config.nodes.items()
+            if node.site == core.context.site
         ],
         links=[],
-        image_count=len(state.manifests.images - state.images.superseded),
+        image_count=len(core.manifests.images - core.images.superseded),
         held_count=len(
-            (inventory.receipts & state.manifests.images) - state.images.superseded - core.contents.incomplete
+            (inventory.receipts & core.manifests.images) - core.images.superseded - core.contents.incomplete
         ),
         evicted_count=len(inventory.evicted),
-        misplaced_count=len(state.holdings.misplaced),
-        backlog_count=len(backlog) + len(state.find_unknown_manifests()),
-        backlog_bytes=_estimate_bytes(state, backlog),
+        misplaced_count=len(core.holdings.misplaced),
+        backlog_count=len(backlog) + len(core.offers.find_unknown_manifests()),
+        backlog_bytes=_estimate_bytes(core, backlog),
         batch_count=len(core.batches.sequences),
-        unprocessed_count=len(state.images.without_local_batch),
+        unprocessed_count=len(core.images.without_local_batch),
         publishing_site=newest_headers[0].summary.processing_site if newest_headers else None,
         pipeline_ids=list(inventory.pipeline_ids),
-        active_pipeline_id=get_active_pipeline(state) if state.role is SiteRole.SOURCE else None,
+        active_pipeline_id=core.pipelines.get_active_pipeline()
+        if core.context.role is SiteRole.SOURCE
+        else None,
         partial_count=len(core.contents.incomplete) + len(_list_stalled_submissions(core, ObjectKind.IMAGE)),
         overdue_count=len(
-            state.images.without_known_batch - SequenceSet.from_numbers(state.images.fresh_manifests)
+            core.images.without_known_batch - SequenceSet.from_numbers(core.images.fresh_manifests)
         ),
-        lacking_image_counts=_count_lacking_images(state),
+        lacking_image_counts=_count_lacking_images(core),
         linked_sites=sorted(
-            {site for name in state.view.live_links for site in state.config.links[name].sites}
+            {site for name in core.context.view.live_links for site in core.context.config.links[name].sites}
         ),
         is_full=inventory.is_full,
-        lost_files=_list_lost_files(state),
-        second_copy_count=len((inventory.duplicated & state.manifests.images) - state.images.superseded),
-        object_store_count=len((state.bucket.stored & state.manifests.images) - state.images.superseded)
-        if state.config.sites[state.site].object_store
+        lost_files=_list_lost_files(core),
+        second_copy_count=len((inventory.duplicated & core.manifests.images) - core.images.superseded),
+        object_store_count=len((core.bucket.stored & core.manifests.images) - core.images.superseded)
+        if core.context.config.sites[core.context.site].object_store
         else None,
-        object_store_error=state.bucket.error,
-        single_host_count=len(state.second_copies.unprotected),
-        second_copies_lacking_space=len(state.second_copies.lacking_space),
+        object_store_error=core.bucket.error,
+        single_host_count=len(core.second_copies.unprotected),
+        second_copies_lacking_space=len(core.second_copies.lacking_space),
         has_live_gateway=core.deliveries.has_live_gateway,
         recent_batches={header.image_id: header.summary for header in newest_headers},
     )
@@ -208,17 +203,20 @@ def get_site_status(core: LedgerCore) -> SiteStatus:
 
 def select_for_verification(core: LedgerCore, request: VerifyRequest) -> SequenceSet:
     """Manifests that only other ledgers hold are included, because each is a gap at this site."""
-    state = core.state
     if request.image_id is not None:
         key = ObjectKey(ObjectKind.IMAGE, request.image_id)
-        sequences = state.catalog.list_sequences(key) + list_parent_sequences(state, key)
+        sequences = core.context.catalog.list_sequences(key) + core.manifests.list_parent_sequences(key)
         if not sequences and not (core.ingest and core.ingest.find_submission(key)):
-            raise NotFoundError(f"site {state.site} knows no image {request.image_id!r}")
+            raise NotFoundError(f"site {core.context.site} knows no image {request.image_id!r}")
         return SequenceSet.from_numbers(sequences)
     if request.since is None:
-        return state.manifests.sequences | state.find_unknown_manifests()
-    rows = (row for kind in ObjectKind for row in state.catalog.list_objects(kind, request.since, None, None))
-    return SequenceSet.from_numbers(row.sequence for row in rows) | state.find_unknown_manifests()
+        return core.manifests.sequences | core.offers.find_unknown_manifests()
+    rows = (
+        row
+        for kind in ObjectKind
+        for row in core.context.catalog.list_objects(kind, request.since, None, None)
+    )
+    return SequenceSet.from_numbers(row.sequence for row in rows) | core.offers.find_unknown_manifests()
 
 
 def list_partial_images(core: LedgerCore, request: VerifyRequest) -> list[VerifyProblem]:
@@ -226,7 +224,7 @@ def list_partial_images(core: LedgerCore, request: VerifyRequest) -> list[Verify
     if request.image_id is not None:
         keys = [ObjectKey(ObjectKind.IMAGE, request.image_id)]
     else:
-        manifests = filter(None, map(core.state.manifests.get_manifest, core.contents.incomplete))
+        manifests = filter(None, map(core.manifests.get_manifest, core.contents.incomplete))
         images = itertools.chain[Manifest | Submission](
             manifests, _list_stalled_submissions(core, ObjectKind.IMAGE)
         )
@@ -244,13 +242,13 @@ def _list_stalled_submissions(core: LedgerCore, kind: ObjectKind) -> list[Submis
     return [submission for submission in submissions if submission.object_key.kind is kind]
 
 
-def _count_lacking_images(state: SiteState) -> dict[str, int]:
-    images = state.manifests.images - state.images.superseded
-    inventories = {site: state.inventories.get_inventory(site) for site in state.config.sites}
+def _count_lacking_images(core: LedgerCore) -> dict[str, int]:
+    images = core.manifests.images - core.images.superseded
+    inventories = {site: core.inventories.get_inventory(site) for site in core.context.config.sites}
     return {
         site: len(images - inventory.receipts - inventory.unavailable - inventory.evicted)
         for site, inventory in inventories.items()
-        if inventory.manifests or site in (state.site, *state.inventories.reachable_sites)
+        if inventory.manifests or site in (core.context.site, *core.inventories.reachable_sites)
     }
 
 
@@ -262,44 +260,46 @@ def _list_detector_problems(core: LedgerCore, key: ObjectKey) -> dict[str, list[
     return {detector: problems for detector, problems in problems_by_detector.items() if problems}
 
 
-def _estimate_bytes(state: SiteState, sequences: SequenceSet) -> int:
+def _estimate_bytes(core: LedgerCore, sequences: SequenceSet) -> int:
     """Extrapolate from the newest objects above _MAX_SUMMED_OBJECTS, because the query delays commits."""
     if len(sequences) <= _MAX_SUMMED_OBJECTS:
-        return state.catalog.sum_bytes(sequences)
+        return core.context.catalog.sum_bytes(sequences)
     newest = SequenceSet.from_numbers(itertools.islice(reversed(sequences), _MAX_SUMMED_OBJECTS))
-    return state.catalog.sum_bytes(newest) * len(sequences) // _MAX_SUMMED_OBJECTS
+    return core.context.catalog.sum_bytes(newest) * len(sequences) // _MAX_SUMMED_OBJECTS
 
 
-def _is_distributed(state: SiteState, sequence: SequenceNumber) -> bool:
-    if sequence in state.manifests.references:
-        return sequence in state.distributed
+def _is_distributed(core: LedgerCore, sequence: SequenceNumber) -> bool:
+    if sequence in core.manifests.references:
+        return sequence in core.context.sets.distributed
     return all(
-        sequence in state.inventories.get_inventory(site).receipts for site in state.config.processing_sites
+        sequence in core.inventories.get_inventory(site).receipts
+        for site in core.context.config.processing_sites
     )
 
 
-def _list_lost_names(state: SiteState, sequence: SequenceNumber) -> list[str]:
-    manifest = state.manifests.get_manifest(sequence)
-    return [entry.file.name for entry in state.holdings.list_missing_entries(manifest)] if manifest else []
+def _list_lost_names(core: LedgerCore, sequence: SequenceNumber) -> list[str]:
+    manifest = core.manifests.get_manifest(sequence)
+    return [entry.file.name for entry in core.holdings.list_missing_entries(manifest)] if manifest else []
 
 
-def _list_lost_files(state: SiteState) -> dict[str, list[str]]:
-    sequences = itertools.islice(reversed(state.find_lost()), _MAX_LISTED_LOSSES)
+def _list_lost_files(core: LedgerCore) -> dict[str, list[str]]:
+    sequences = itertools.islice(reversed(core.losses.find_lost()), _MAX_LISTED_LOSSES)
     return {
         str(manifest.object_key): names
-        for manifest in filter(None, map(state.manifests.get_manifest, sequences))
-        if (names := _list_lost_names(state, manifest.sequence))
+        for manifest in filter(None, map(core.manifests.get_manifest, sequences))
+        if (names := _list_lost_names(core, manifest.sequence))
     }
 
 
 def _get_node_status(core: LedgerCore, name: str) -> NodeStatus:
-    state = core.state
-    status = NodeStatus(name, state.config.nodes[name].role, is_up=name in state.view.live_peers)
-    if name == state.replicas.node_name:
+    status = NodeStatus(
+        name, core.context.config.nodes[name].role, is_up=name in core.context.view.live_peers
+    )
+    if name == core.context.replicas.node_name:
         status.is_up, status.counters = True, {**core.publisher.counters, **core.deliveries.counters}
     elif status.role is NodeRole.RELAY:
-        status.object_count = len(state.holdings.get_share(name))
-        if report := state.holdings.reports.get(name):
+        status.object_count = len(core.holdings.get_share(name))
+        if report := core.holdings.reports.get(name):
             status.free_bytes, status.capacity_bytes = report.free_bytes, report.capacity_bytes
             status.storage_error = report.faults[-1].cause if report.faults else None
     return status
@@ -324,46 +324,45 @@ def _summarize_contents(
 def _summarize_object(
     core: LedgerCore, key: ObjectKey, exposure: Exposure, sequences: list[SequenceNumber], total_bytes: int
 ) -> ObjectSummary:
-    sequences = sequences + list_parent_sequences(core.state, key)
+    sequences = sequences + core.manifests.list_parent_sequences(key)
     return ObjectSummary(
         object_key=key,
         exposure=exposure,
         total_bytes=total_bytes,
-        copies=get_copy_states(_get_site_copies(core.state), sequences),
-        saved=bool(sequences) and all(map(core.state.is_saved, sequences)),
+        copies=get_copy_states(_get_site_copies(core), sequences),
+        saved=bool(sequences) and all(map(core.inventories.is_saved, sequences)),
         batch=core.batches.get_summary(key.object_id) if key.kind is ObjectKind.IMAGE else None,
         retired=key.kind is ObjectKind.REFERENCE
         and len(sequences) > 1
-        and is_retired(core.state, key.object_id),
+        and core.references.is_retired(key.object_id),
     )
 
 
-def _get_site_copies(state: SiteState) -> dict[str, SiteCopies | None]:
-    copies: dict[str, SiteCopies | None] = dict.fromkeys(state.config.sites)
-    for site in (state.site, *state.inventories.reachable_sites):
-        inventory = state.inventories.get_inventory(site)
+def _get_site_copies(core: LedgerCore) -> dict[str, SiteCopies | None]:
+    copies: dict[str, SiteCopies | None] = dict.fromkeys(core.context.config.sites)
+    for site in (core.context.site, *core.inventories.reachable_sites):
+        inventory = core.inventories.get_inventory(site)
         copies[site] = SiteCopies(inventory.receipts, inventory.unavailable, inventory.evicted)
     return copies
 
 
 def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
-    state = core.state
-    inventory = state.inventories.get_inventory(state.site)
+    inventory = core.inventories.get_inventory(core.context.site)
     acquisition = core.acquirer.acquisitions.get(sequence)
-    if acquisition and (failure := state.holdings.find_fault(acquisition.manifest.object_key)):
+    if acquisition and (failure := core.holdings.find_fault(acquisition.manifest.object_key)):
         return f"storage error at {failure[0]}: {failure[1].cause}; repair its disk"
-    if sequence in state.find_lost():
-        names = ", ".join(_list_lost_names(state, sequence)[:10]) or "a file"
+    if sequence in core.losses.find_lost():
+        names = ", ".join(_list_lost_names(core, sequence)[:10]) or "a file"
         return f"no site has an intact copy of {names}: ingest it again"
     if acquisition and (missing_files := core.acquirer.list_missing_files(sequence)):
         progress = f"{len(missing_files)} of {len(acquisition.manifest.entries)} files are missing"
         if inventory.is_full:
             return f"{progress}, and the disk is full"
-        if not list_neighbors(state.config, state.view.live_links, state.site):
+        if not list_neighbors(core.context.config, core.context.view.live_links, core.context.site):
             return f"{progress}, and no link is up"
         source = acquisition.source or "upstream"
         return f"{progress}, queued as {acquisition.urgency.name.lower()} from {source}"
-    if sequence in inventory.unavailable and sequence in state.holdings.awaiting_object_store:
+    if sequence in inventory.unavailable and sequence in core.holdings.awaiting_object_store:
         return "it is in the object store, which is not answering"
     if sequence in inventory.unavailable:
         return "a relay that holds some of its files is not answering"
@@ -371,32 +370,29 @@ def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
         return "evicted; it is fetched again when space returns"
     if sequence not in inventory.receipts:
         return "queued behind older or more urgent objects"
-    if not state.is_saved(sequence):
-        has_link = bool(list_neighbors(state.config, state.view.live_links, state.site))
+    if not core.inventories.is_saved(sequence):
+        has_link = bool(list_neighbors(core.context.config, core.context.view.live_links, core.context.site))
         return f"no second site has confirmed a copy{'' if has_link else ', and no link is up'}"
-    if sequence not in state.images.without_local_batch:
+    if sequence not in core.images.without_local_batch:
         return None
     if reason := core.pins.explain_wait(sequence):
         return f"no batch yet; {reason}"
-    if not isinstance(manifest := state.manifests.get_manifest(sequence), BatchManifest):
+    if not isinstance(manifest := core.manifests.get_manifest(sequence), BatchManifest):
         return "no batch yet"
-    partner = describe_partner(state.config, manifest.partner)
+    partner = describe_partner(core.context.config, manifest.partner)
     return f"no batch yet; {partner}; it waits for processing, or for the votes"
 
 
 def _explain_commit_wait(core: LedgerCore, manifest: Manifest) -> str | None:
-    if (
-        not isinstance(manifest, BatchManifest)
-        or manifest.sequence not in core.state.images.without_known_batch
-    ):
+    if not isinstance(manifest, BatchManifest) or manifest.sequence not in core.images.without_known_batch:
         return None
     reason = core.publisher.explain_quorum_wait(manifest.partner)
-    return reason and f"{describe_partner(core.state.config, manifest.partner)}; {reason}"
+    return reason and f"{describe_partner(core.context.config, manifest.partner)}; {reason}"
 
 
 def _list_commit_waits(core: LedgerCore) -> dict[str, str]:
     if core.publisher.explain_quorum_wait(None) is None:  # Then every quorum can vote.
         return {}
-    sequences = itertools.islice(reversed(core.state.images.without_known_batch), _MAX_LISTED_WAITS)
-    manifests = filter(None, map(core.state.manifests.get_manifest, sequences))
+    sequences = itertools.islice(reversed(core.images.without_known_batch), _MAX_LISTED_WAITS)
+    manifests = filter(None, map(core.manifests.get_manifest, sequences))
     return {item.object_id: reason for item in manifests if (reason := _explain_commit_wait(core, item))}

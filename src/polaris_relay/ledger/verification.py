@@ -29,8 +29,6 @@ MIN_SCRUB_INTERVAL_S = 0.1
 MAX_SCRUBBED_FILES_PER_S = 100
 """A small or absent file costs CPU time that its verified bytes do not reflect."""
 
-_UNSCRUBBED = "unscrubbed"
-_UNSCRUBBED_BATCHES = "unscrubbed-batches"
 
 BatchCheck = Callable[[Manifest, VerifyReport], None]
 """Verifies the batch of an image, and adds the outcome to the report."""
@@ -207,9 +205,9 @@ class Scrubber:
     def handle_tick(self, now: float) -> None:
         if now < self._next_scrub_time or not self._holdings.is_settled:
             return
-        sequence = next(iter(self._sets[_UNSCRUBBED]), None)
+        sequence = next(iter(self._sets.unscrubbed), None)
         if sequence is None:
-            self._sets[_UNSCRUBBED] = self._manifests.sequences
+            self._sets.unscrubbed = self._manifests.sequences
             self._next_scrub_time = now + SCRUB_PASS_INTERVAL_S
         else:
             self._next_scrub_time = float("inf")
@@ -219,17 +217,17 @@ class Scrubber:
         """Verify the next batch if one is due. A replica that is not active calls this on each tick."""
         if now < self._next_batch_time:
             return
-        if (sequence := next(iter(self._sets[_UNSCRUBBED_BATCHES]), None)) is None:
-            self._sets[_UNSCRUBBED_BATCHES] = self._manifests.images
+        if (sequence := next(iter(self._sets.unscrubbed_batches), None)) is None:
+            self._sets.unscrubbed_batches = self._manifests.images
             self._next_batch_time = now + SCRUB_PASS_INTERVAL_S
         else:
-            self._sets.set_membership(_UNSCRUBBED_BATCHES, sequence, False)
+            self._sets.unscrubbed_batches = self._sets.unscrubbed_batches.with_membership(sequence, False)
             self._next_batch_time = now + BATCH_SCRUB_INTERVAL_S
             self._verifier.start_batch_verification([sequence], lambda verification, now: None)
 
     def _schedule_next(self, sequence: SequenceNumber, verification: Verification, now: float) -> None:
         if self._holdings.is_settled:
-            self._sets.set_membership(_UNSCRUBBED, sequence, False)
+            self._sets.unscrubbed = self._sets.unscrubbed.with_membership(sequence, False)
         self._next_scrub_time = now + max(
             verification.report.verified_bytes / self._rate_bytes_per_s,
             verification.file_count / MAX_SCRUBBED_FILES_PER_S,

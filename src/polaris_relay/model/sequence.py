@@ -58,6 +58,11 @@ class SequenceSet(msgspec.Struct, frozen=True, array_like=True):
     def without_number(self, number: SequenceNumber) -> "SequenceSet":
         return self - SequenceSet.from_numbers([number])
 
+    def with_membership(self, number: SequenceNumber, is_member: bool) -> "SequenceSet":
+        if (number in self) == is_member:
+            return self
+        return self.with_number(number) if is_member else self.without_number(number)
+
     def select_epochs(self, epochs: Iterable[int]) -> "SequenceSet":
         return SequenceSet({epoch: self.epochs[epoch] for epoch in epochs if epoch in self.epochs})
 

@@ -43,7 +43,9 @@ MAX_LIST_LIMIT = 10_000
 
 def _require_ingest(core: LedgerCore) -> IngestCore:
     if core.ingest is None:
-        raise InvalidInputError(f"this route is served by the source site's ledger, not by {core.state.site}")
+        raise InvalidInputError(
+            f"this route is served by the source site's ledger, not by {core.context.site}"
+        )
     return core.ingest
 
 
@@ -127,7 +129,7 @@ class LedgerApi:
         def start_verification(core: LedgerCore, now: float) -> None:
             def send_report(verification: Verification, now: float) -> None:
                 verification.report.problems += ledger_status.list_partial_images(core, verify_request)
-                if not core.state.inventories.reachable_sites:
+                if not core.inventories.reachable_sites:
                     # Without a peer's inventory, this site cannot tell which objects it has never heard of.
                     verification.report.problems.append(VerifyProblem("site/every other", "unreachable"))
                 loop.call_soon_threadsafe(reports.put_nowait, verification.report)

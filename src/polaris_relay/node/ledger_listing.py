@@ -46,7 +46,7 @@ class LedgerLister:
             raise RetryableError(f"{_MAX_PENDING_LISTINGS} listings are in progress at this ledger")
 
         def list_if_short(core: LedgerCore, now: float) -> list[ObjectSummary] | None:
-            rows = core.state.catalog.list_objects(kind, since, until, min(limit, _MAX_INLINE_OBJECTS + 1))
+            rows = core.context.catalog.list_objects(kind, since, until, min(limit, _MAX_INLINE_OBJECTS + 1))
             return (
                 None if rows[_MAX_INLINE_OBJECTS:] else status.list_objects(core, kind, since, until, limit)
             )

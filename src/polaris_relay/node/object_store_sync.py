@@ -55,28 +55,30 @@ def _expand_group(group: Group) -> SequenceSet:
 
 
 def _plan_transfers(core: LedgerCore, now: float) -> list[_Transfer]:
-    state, batches, contents = core.state, core.batches, core.state.bucket
+    batches, contents = core.batches, core.bucket
     transfers = [
         _Transfer(RecordKind.DAMAGE, sequence, True)
         for sequence in itertools.islice(contents.unmarked, MAX_MANIFESTS_PER_STEP)
     ]
     for sequence in itertools.islice(reversed(contents.uploaded), MAX_MANIFESTS_PER_STEP):
-        if manifest := state.manifests.get_manifest(sequence):
+        if manifest := core.manifests.get_manifest(sequence):
             ends_damage = sequence in contents.get_records(RecordKind.DAMAGE)
             transfers.append(_Transfer(RecordKind.MANIFEST, sequence, True, manifest, None, ends_damage))
     listed_batches = contents.get_records(RecordKind.BATCH) - contents.unreadable[RecordKind.BATCH]
     unwritten_batches = batches.durable - listed_batches
-    if not state.replicas.is_active:  # Any replica can be asked to verify, and so find a damaged batch.
+    if (
+        not core.context.replicas.is_active
+    ):  # Any replica can be asked to verify, and so find a damaged batch.
         unwritten_batches &= contents.unreadable[RecordKind.BATCH]
     for sequence in itertools.islice(reversed(unwritten_batches), MAX_BATCHES_PER_STEP):
         if batch := batches.get_batch(sequence):
             commit_time = batches.get_commit_time(batch.manifest.object_id)
             transfers.append(_Transfer(RecordKind.BATCH, sequence, True, batch, commit_time))
-    if not state.replicas.is_active:
+    if not core.context.replicas.is_active:
         return transfers
     # A manifest waits for its batch, because a processing site would otherwise process the image again.
     absent_batches = listed_batches - batches.sequences
-    absent_manifests = contents.get_records(RecordKind.MANIFEST) - state.manifests.sequences
+    absent_manifests = contents.get_records(RecordKind.MANIFEST) - core.manifests.sequences
     absent_manifests -= contents.unreadable[RecordKind.MANIFEST]
     for kind, absent, limit in (
         (RecordKind.BATCH, absent_batches, MAX_BATCHES_PER_STEP * batches.is_writable),
@@ -89,7 +91,7 @@ def _plan_transfers(core: LedgerCore, now: float) -> list[_Transfer]:
 
 
 def _finish_transfer(transfer: _Transfer, core: LedgerCore, now: float) -> None:
-    kind, sequence, record, contents = transfer.kind, transfer.sequence, transfer.record, core.state.bucket
+    kind, sequence, record, contents = transfer.kind, transfer.sequence, transfer.record, core.bucket
     if transfer.is_write:
         contents.record_write(kind, sequence)
         if kind is RecordKind.MANIFEST:
@@ -103,22 +105,22 @@ def _finish_transfer(transfer: _Transfer, core: LedgerCore, now: float) -> None:
     elif record is None:
         contents.record_unreadable(kind, sequence)
     else:
-        core.state.manifests.add_manifest(record)
+        core.manifests.add_manifest(record)
 
 
 def _record_listing(
     kind: RecordKind, listed: SequenceSet, scope: SequenceSet | None, core: LedgerCore, now: float
 ) -> bool:
     """Replace what is known of `scope`, or of everything, by `listed`. Returns whether they differed."""
-    known = core.state.bucket.get_records(kind)
+    known = core.bucket.get_records(kind)
     if scope is not None:
         known, listed = known & scope, listed & scope
-    core.state.bucket.update_records(kind, listed, known - listed)
+    core.bucket.update_records(kind, listed, known - listed)
     return known != listed
 
 
 def _remove_absent_groups(kind: RecordKind, present: SequenceSet, core: LedgerCore, now: float) -> None:
-    contents = core.state.bucket
+    contents = core.bucket
     contents.update_records(kind, EMPTY_SEQUENCES, contents.get_records(kind) - present)
 
 
@@ -152,7 +154,7 @@ class ObjectStoreSync:
             if (message := str(error)) != self._last_error:
                 logger.warning("a request to the object store failed: %s", message)
             self._last_error, self._next_group_listing_time = message, 0.0
-            self._driver.post_event(lambda core, now: core.state.bucket.record_error(message, now))
+            self._driver.post_event(lambda core, now: core.bucket.record_error(message, now))
             return RETRY_INTERVAL_S
         self._last_error = None
         return 0.0 if transfers or time.monotonic() >= self._next_listing_time else IDLE_INTERVAL_S
@@ -174,7 +176,7 @@ class ObjectStoreSync:
                 listed = await self._call_bucket(bucket.list_records, kind, group)
                 has_differed |= await call_core(partial(_record_listing, kind, listed, _expand_group(group)))
             self._unlisted_groups.pop()
-        await call_core(lambda core, now: core.state.bucket.record_contact(now))
+        await call_core(lambda core, now: core.bucket.record_contact(now))
         self._next_listing_time = 0.0 if has_differed else time.monotonic() + LISTING_INTERVAL_S
 
     async def _list_groups(self) -> None:

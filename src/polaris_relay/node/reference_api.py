@@ -3,8 +3,6 @@
 from aiohttp import web
 
 from polaris_relay.ledger.core import LedgerCore
-from polaris_relay.ledger.ingest.pinning import pin_declaration
-from polaris_relay.ledger.references.retirement import retire_reference
 from polaris_relay.model.api import Declaration
 from polaris_relay.model.credentials import CredentialRole
 from polaris_relay.model.errors import InvalidInputError
@@ -29,14 +27,14 @@ class ReferenceApi:
 
     async def _predict_reference(self, request: web.Request) -> web.Response:
         declaration = await read_json_body(request, Declaration)
-        pin = await self._driver.call_core(lambda core, _: pin_declaration(core.state, declaration, ()))
+        pin = await self._driver.call_core(lambda core, _: core.pinner.pin_declaration(declaration, ()))
         entries = pin.reference.entries if pin.reference else ()
         return create_json_response({entry.file.name: entry.detector for entry in entries if entry.detector})
 
     async def _retire_reference(self, request: web.Request) -> web.Response:
         reference_id = request.match_info["id"]
         await self._driver.call_core(
-            lambda core, now: retire_reference(core.state, core.sequences, reference_id), is_write=True
+            lambda core, now: core.references.retire_reference(reference_id, core.sequences), is_write=True
         )
         return create_json_response({"reference_id": reference_id, "retired": True})
 
@@ -46,7 +44,7 @@ class ReferenceApi:
         def reprocess_image(core: LedgerCore, now: float) -> ReprocessReply:
             if core.supplements is None:
                 raise InvalidInputError(
-                    f"this route is served by the ledgers of the processing sites, not by {core.state.site}"
+                    f"this route is served by the ledgers of the processing sites, not by {core.context.site}"
                 )
             return core.supplements.reprocess_image(request.match_info["id"], body, now)
 

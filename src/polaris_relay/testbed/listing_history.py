@@ -55,7 +55,7 @@ def _write_stores(directory: Path, image_count: int) -> None:
             header = create_listed_header(committed, readout_time + 2)
             rows.append((_EPOCH, index, batch.image_id, readout_time, encode_record(header)))
         sets = DurableSets(catalog)
-        sets["contents/examined"] = SequenceSet({_EPOCH: RangeSet.from_range(0, image_count)})
+        sets.examined = SequenceSet({_EPOCH: RangeSet.from_range(0, image_count)})
         sets.write_changes()
         catalog.commit()
     FileBatchStore(directory).close()

@@ -3,7 +3,8 @@
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import (
     AmendingManifest,
@@ -94,71 +95,76 @@ def _is_same_exposure(manifest: Manifest, manifests: list[Manifest], entries: di
     )
 
 
-def get_object_contents(
-    state: SiteState, key: ObjectKey, committed_sequence: SequenceNumber | None
-) -> ObjectContents:
-    """Combine the manifests of `key`. Of two exposures, the one with the batch is chosen, or else the older.
-
-    A lost disk can leave only late files. They yield no batch, so the object then counts as unsealed.
-    """
-    candidates = sorted(
-        state.manifests.list_manifests(key),
-        key=lambda manifest: (
-            manifest.sequence != committed_sequence,
-            isinstance(manifest, AmendingManifest),
-        ),
-    )
-    if all(isinstance(manifest, AmendingManifest) for manifest in candidates):
-        candidates = []
-    manifests: list[Manifest] = []
-    rivals: list[Manifest] = []
-    entries: dict[str, FileEntry] = {}
-    for manifest in candidates:
-        if _is_same_exposure(manifest, manifests, entries):
-            manifests.append(manifest)
-            entries = {entry.file.name: entry for entry in manifest.entries} | entries
-        else:
-            rivals.append(manifest)
-    partial = [manifest for manifest in manifests if isinstance(manifest, _CameraManifest)]
-    declared_names = fit_placeholders({name for m in partial for name in m.missing_files} | entries.keys())
-    absent_names = declared_names.difference(entries)
-    abandoned_names = absent_names & {name for m in partial for name in m.abandoned_files}
-    is_contested = bool(rivals) and isinstance(manifests[0], ImageManifest) and not committed_sequence
-    return ObjectContents(
-        manifests, entries, absent_names - abandoned_names, abandoned_names, rivals, is_contested
-    )
-
-
 class ContentsIndex:
     """Remembers which manifests belong to a partial image, so that a listing need not read them all."""
 
-    def __init__(self, state: SiteState, find_committed: Callable[[str], SequenceNumber | None]) -> None:
-        self._state = state
+    def __init__(
+        self,
+        context: LedgerContext,
+        manifests: ManifestIndex,
+        find_committed: Callable[[str], SequenceNumber | None],
+    ) -> None:
+        self._context = context
+        self._manifests = manifests
         self._find_committed = find_committed
 
     @property
     def incomplete(self) -> SequenceSet:
         """The first manifest of each image that has missing files."""
-        return self._state.sets["contents/incomplete"]
+        return self._context.sets.incomplete
 
     @property
     def single_manifests(self) -> SequenceSet:
         """Every sequence number for which `has_single_complete_manifest` is true."""
-        return self._state.sets["contents/examined"] - self._state.sets["contents/irregular"]
+        return self._context.sets.examined - self._context.sets.needing_manifest_merge
 
     def get_contents(self, key: ObjectKey) -> ObjectContents:
-        return get_object_contents(self._state, key, self._find_committed(key.object_id))
+        return self.merge_manifests(key, self._find_committed(key.object_id))
+
+    def merge_manifests(self, key: ObjectKey, committed_sequence: SequenceNumber | None) -> ObjectContents:
+        """Combine the manifests of `key`. Of two exposures, choose the one with the batch, or the older.
+
+        A lost disk can leave only late files. They yield no batch, so the object then counts as unsealed.
+        """
+        candidates = sorted(
+            self._manifests.list_manifests(key),
+            key=lambda manifest: (
+                manifest.sequence != committed_sequence,
+                isinstance(manifest, AmendingManifest),
+            ),
+        )
+        if all(isinstance(manifest, AmendingManifest) for manifest in candidates):
+            candidates = []
+        manifests: list[Manifest] = []
+        rivals: list[Manifest] = []
+        entries: dict[str, FileEntry] = {}
+        for manifest in candidates:
+            if _is_same_exposure(manifest, manifests, entries):
+                manifests.append(manifest)
+                entries = {entry.file.name: entry for entry in manifest.entries} | entries
+            else:
+                rivals.append(manifest)
+        partial = [manifest for manifest in manifests if isinstance(manifest, _CameraManifest)]
+        declared_names = fit_placeholders(
+            {name for m in partial for name in m.missing_files} | entries.keys()
+        )
+        absent_names = declared_names.difference(entries)
+        abandoned_names = absent_names & {name for m in partial for name in m.abandoned_files}
+        is_contested = bool(rivals) and isinstance(manifests[0], ImageManifest) and not committed_sequence
+        return ObjectContents(
+            manifests, entries, absent_names - abandoned_names, abandoned_names, rivals, is_contested
+        )
 
     def has_single_complete_manifest(self, sequence: SequenceNumber) -> bool:
         """Whether `sequence` is known to be its object's only manifest, and to list every declared file."""
         return (
-            sequence in self._state.sets["contents/examined"]
-            and sequence not in self._state.sets["contents/irregular"]
+            sequence in self._context.sets.examined
+            and sequence not in self._context.sets.needing_manifest_merge
         )
 
     def list_complete_sequences(self, key: ObjectKey) -> list[SequenceNumber]:
         """Return the manifests that make up `key`, or none while it lacks a file or is contested."""
-        sequences = self._state.catalog.list_sequences(key)
+        sequences = self._context.catalog.list_sequences(key)
         if all(map(self.has_single_complete_manifest, sequences)):
             return sequences
         if any(sequence in self.incomplete for sequence in sequences):
@@ -168,14 +174,16 @@ class ContentsIndex:
 
     def examine_object(self, key: ObjectKey) -> None:
         """Call this when `key` has a new manifest."""
-        contents, sets = self.get_contents(key), self._state.sets
-        sequences = self._state.catalog.list_sequences(key)
+        contents, sets = self.get_contents(key), self._context.sets
+        sequences = self._context.catalog.list_sequences(key)
         needs_manifest_merge = len(sequences) > 1 or bool(contents.absent_names) or not contents.is_sealed
         for sequence in sequences:
-            sets.set_membership("contents/examined", sequence, True)
-            sets.set_membership("contents/irregular", sequence, needs_manifest_merge)
+            sets.examined = sets.examined.with_membership(sequence, True)
+            sets.needing_manifest_merge = sets.needing_manifest_merge.with_membership(
+                sequence, needs_manifest_merge
+            )
             is_incomplete = bool(contents.missing_names) and sequence == contents.manifests[0].sequence
-            sets.set_membership("contents/incomplete", sequence, is_incomplete)
+            sets.incomplete = sets.incomplete.with_membership(sequence, is_incomplete)
 
     def list_unexamined(self) -> SequenceSet:
-        return self._state.manifests.sequences - self._state.sets["contents/examined"]
+        return self._manifests.sequences - self._context.sets.examined

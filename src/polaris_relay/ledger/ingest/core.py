@@ -11,11 +11,15 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from polaris_relay.ledger.acquisition import Acquirer
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.ingest.activation import ActivationExchange
 from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents, find_conflict
 from polaris_relay.ledger.ingest.open_objects import MAX_OPEN_OBJECTS, OpenObjects
 from polaris_relay.ledger.ingest.pairing import assign_files
-from polaris_relay.ledger.ingest.pinning import pin_declaration, validate_declaration
+from polaris_relay.ledger.ingest.pinning import Pinner
+from polaris_relay.ledger.ingest.pipelines import PipelineSelector
 from polaris_relay.ledger.ingest.sealing import STALL_TIMEOUT_S, Sealer
 from polaris_relay.ledger.ingest.space_grants import SpaceGrants, SpaceRequest
 from polaris_relay.ledger.ingest.submission import (
@@ -27,9 +31,11 @@ from polaris_relay.ledger.ingest.submission import (
     get_provenance,
 )
 from polaris_relay.ledger.ingest.tickets import Ticket, encode_ticket
-from polaris_relay.ledger.references.selection import find_named_reference
+from polaris_relay.ledger.inventories import InventoryExchange
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.manifest_offers import ManifestOffers
+from polaris_relay.ledger.references.selection import ReferenceIndex
 from polaris_relay.ledger.sequences import SequenceAllocator
-from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.api import Abandonment, Declaration, Upload, UploadPlan
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
@@ -50,27 +56,38 @@ INGEST_MESSAGES = (UploadReport, SubmissionUpdate, PipelineUpdate, DeclarationRe
 class IngestCore:
     def __init__(
         self,
-        state: SiteState,
-        index: ContentsIndex,
+        context: LedgerContext,
+        manifests: ManifestIndex,
+        holdings: SiteHoldings,
+        inventories: InventoryExchange,
+        images: ImageTracker,
+        offers: ManifestOffers,
+        references: ReferenceIndex,
+        pipelines: PipelineSelector,
+        contents: ContentsIndex,
+        pinner: Pinner,
         acquirer: Acquirer,
         sequences: SequenceAllocator,
         is_token_issuer: Callable[[bytes], bool],
     ) -> None:
-        self._state = state
-        self._index = index
+        self._context = context
+        self._holdings = holdings
+        self._inventories = inventories
+        self._offers = offers
+        self._references = references
+        self._contents = contents
+        self._pinner = pinner
         self._acquirer = acquirer
         self._is_token_issuer = is_token_issuer
-        self._open_objects = OpenObjects(state, index)
-        self._sealer = Sealer(state, self._open_objects, sequences)
+        self._open_objects = OpenObjects(context, holdings, contents)
+        self._sealer = Sealer(context, manifests, holdings, images, offers, self._open_objects, sequences)
         self._space_grants = SpaceGrants(self._count_missing_files)
-        self.activations = ActivationExchange(state)
-        self._tick_time = state.start_time
+        self.activations = ActivationExchange(context, pipelines)
+        self._tick_time = context.start_time
 
     def is_ready(self, now: float) -> bool:
         """Whether this ledger has its relays' declarations, and its peers' state or a timeout for that."""
-        has_peer_state = (
-            bool(self._state.inventories.reachable_sites) and self.activations.has_sibling_updates
-        )
+        has_peer_state = bool(self._inventories.reachable_sites) and self.activations.has_sibling_updates
         return self._open_objects.has_recovered(now) and (has_peer_state or self._has_waited_for_peers(now))
 
     def find_submission(self, key: ObjectKey) -> Submission | None:
@@ -91,8 +108,8 @@ class IngestCore:
     def declare_object(self, declaration: Declaration, now: float) -> UploadPlan:
         names = self._list_validated_names(declaration)
         if (clocks := declaration.clocks) and self._is_token_issuer(clocks.summit.incarnation):
-            self._state.timeline.camera_clock.set_time(clocks.camera_time, clocks.summit.monotonic_time)
-        contents = self._index.get_contents(declaration.object_key)
+            self._context.timeline.camera_clock.set_time(clocks.camera_time, clocks.summit.monotonic_time)
+        contents = self._contents.get_contents(declaration.object_key)
         submission = self._resolve_submission(declaration, contents, now)
         if not contents.entries.keys() >= set(names):
             self._open_submission(submission, declaration, now)
@@ -100,10 +117,10 @@ class IngestCore:
 
     def abandon_files(self, key: ObjectKey, abandonment: Abandonment, now: float) -> None:
         """Let the image be sealed and saved without the named files. A file that is present stays."""
-        contents = self._index.get_contents(key)
+        contents = self._contents.get_contents(key)
         submission = self.find_submission(key)
         if submission is None and not contents.is_sealed:
-            raise NotFoundError(f"site {self._state.site} knows no {key.kind} {key.object_id!r}")
+            raise NotFoundError(f"site {self._context.site} knows no {key.kind} {key.object_id!r}")
         submission = submission or convert_contents(contents)
         declared_names = submission.list_declared_names(contents)
         names = declared_names if abandonment.file_names is None else frozenset(abandonment.file_names)
@@ -126,7 +143,7 @@ class IngestCore:
         """Seal those of `files` that the image lacks. The relays hold them, outside any submission."""
         if not files:
             return
-        contents = self._index.get_contents(key)
+        contents = self._contents.get_contents(key)
         if found := [item for item in files if item.file.name in contents.missing_names]:
             earlier = self.find_submission(key) or convert_contents(contents)
             declaration = Declaration(key, earlier.exposure, [item.description for item in found])
@@ -155,20 +172,20 @@ class IngestCore:
         self.activations.handle_tick(now)
         self._open_objects.send_queries(now)
         missing_count = sum(map(self._count_missing_files, self._open_objects.objects))
-        self._state.holdings.expected_bytes = int(missing_count * self._space_grants.file_bytes)
+        self._holdings.expected_bytes = int(missing_count * self._space_grants.file_bytes)
 
     def seal_due_objects(self, now: float) -> list[Manifest]:
         return self._sealer.seal_due_objects(now)
 
     def _has_waited_for_peers(self, now: float) -> bool:
-        return now > self._state.start_time + 2 * self._state.config.cluster.link_timeout_s
+        return now > self._context.start_time + 2 * self._context.config.cluster.link_timeout_s
 
     def _list_validated_names(self, declaration: Declaration) -> list[str]:
         """Return the file names of `declaration`. Raises InvalidInputError if it is invalid."""
         names = [file.name for file in declaration.files]
         if len(set(names)) != len(names):
             raise InvalidInputError(f"{declaration.object_key} declares the same file name more than once")
-        validate_declaration(self._state, declaration)
+        self._pinner.validate_declaration(declaration)
         return names
 
     def _resolve_submission(
@@ -216,7 +233,7 @@ class IngestCore:
 
     def _assign_new_files(self, submission: Submission, declaration: Declaration) -> Submission:
         reference_id = submission.reference_id
-        reference = find_named_reference(self._state, reference_id) if reference_id else None
+        reference = self._references.find_named_reference(reference_id) if reference_id else None
         submission.assignments = assign_files(declaration, reference, submission.assignments)
         return submission
 
@@ -230,27 +247,27 @@ class IngestCore:
         if key not in objects and len(objects) >= MAX_OPEN_OBJECTS:
             raise RetryableError(f"too many objects are waiting for files: limit={MAX_OPEN_OBJECTS}")
         leading = self.find_submission(key)
-        submission.declaring_ledger = (leading and leading.declaring_ledger) or self._state.node_name
+        submission.declaring_ledger = (leading and leading.declaring_ledger) or self._context.node_name
         open_object = self._open_objects.add_submission(submission, now)
         open_object.declaration_time = now
         open_object.record_progress(now)
         self._open_objects.send_query(open_object, now)
-        timeline = self._state.timeline
+        timeline = self._context.timeline
         timeline.record_readout(key, now - timeline.estimate_age(key, submission.exposure, now))
         timeline.record_stage(key, "declared", now)
 
     def _plan_object(self, declaration: Declaration, now: float) -> Submission:
         """Pin and pair an object that this ledger does not know."""
-        state, key = self._state, declaration.object_key
+        key = declaration.object_key
         # A client asks for a token only before its first submission, so no older manifest is expected.
         is_first_submission = declaration.token is not None and self._is_token_issuer(declaration.token)
-        may_be_behind = not self.is_ready(now) or bool(state.find_unknown_manifests())
+        may_be_behind = not self.is_ready(now) or bool(self._offers.find_unknown_manifests())
         if may_be_behind and not (is_first_submission and self._has_waited_for_peers(now)):
             raise RetryableError("the summit ledger is catching up with the other sites")
         if not self._open_objects.has_recovered(now):
             raise RetryableError("the summit ledger is reading the declarations that its relays have stored")
-        pin = pin_declaration(state, declaration, self._open_objects.objects.keys())
-        age_s = state.timeline.estimate_age(key, declaration.exposure, now)
+        pin = self._pinner.pin_declaration(declaration, self._open_objects.objects.keys())
+        age_s = self._context.timeline.estimate_age(key, declaration.exposure, now)
         return Submission(
             object_key=key,
             exposure=declaration.exposure,
@@ -259,7 +276,7 @@ class IngestCore:
             pipeline_id=pin.pipeline_id,
             reference_selection=pin.selection,
             token=declaration.token,
-            was_declared_late=age_s >= state.config.cluster.deadline_s,
+            was_declared_late=age_s >= self._context.config.cluster.deadline_s,
             provenance=get_provenance(declaration, is_subset=True),
             file_count=declaration.file_count or 0,
         )
@@ -273,8 +290,10 @@ class IngestCore:
 
     def _grant_space(self, declaration: Declaration, plan: UploadPlan, now: float) -> UploadPlan:
         """Return `plan`, or raise StorageFullError while the free space is granted to other objects."""
-        state, key, exposure = self._state, declaration.object_key, declaration.exposure
-        is_recent = state.timeline.estimate_age(key, exposure, now) < state.config.cluster.deadline_s
+        key, exposure = declaration.object_key, declaration.exposure
+        is_recent = (
+            self._context.timeline.estimate_age(key, exposure, now) < self._context.config.cluster.deadline_s
+        )
         request = SpaceRequest(
             object_key=key,
             file_count=len(plan.uploads),
@@ -283,25 +302,25 @@ class IngestCore:
             is_fresh=is_recent and not exposure.is_calibration,
             readout_time=exposure.readout_time,
         )
-        relay_free_bytes = [report.free_bytes for report in state.holdings.reports.values()]
+        relay_free_bytes = [report.free_bytes for report in self._holdings.reports.values()]
         self._space_grants.request_grant(request, relay_free_bytes, now)
         return plan
 
     def _create_upload_plan(
         self, names: list[str], submission: Submission, contents: ObjectContents, now: float
     ) -> UploadPlan:
-        state, key = self._state, submission.object_key
-        relays = state.holdings.reports.keys() & state.view.responsive_peers
+        key = submission.object_key
+        relays = self._holdings.reports.keys() & self._context.view.responsive_peers
         lost_files = set[FileKey]().union(*map(self._acquirer.list_missing_files, contents.sequences))
         held_files = {entry.file for entry in contents.entries.values()} - lost_files
         if open_object := self._open_objects.objects.get(key):
             for relay in relays & open_object.files_by_relay.keys():
                 held_files |= open_object.files_by_relay[relay] - lost_files
-        age_s = state.timeline.estimate_age(key, submission.exposure, now)
+        age_s = self._context.timeline.estimate_age(key, submission.exposure, now)
         uploads = []
         for name in names:
             assignment, stored = submission.assignments[name], submission.files.get(name)
-            ranking = state.placement.rank_relays(state.site, assignment.placement_index)
+            ranking = self._context.placement.rank_relays(self._context.site, assignment.placement_index)
             ranking.sort(key=lambda relay: relay not in relays)
             ticket = Ticket(
                 *(key, name, assignment, submission.pipeline_id, submission.exposure, age_s),

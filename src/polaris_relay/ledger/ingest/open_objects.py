@@ -13,9 +13,10 @@ from dataclasses import dataclass, field
 import msgspec
 from cachetools import FIFOCache
 
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents, find_conflict
 from polaris_relay.ledger.ingest.submission import Submission, convert_contents
-from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.config import NodeRole
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.ingest_messages import (
@@ -95,10 +96,11 @@ def _get_state_key(submission: Submission) -> str:
 
 
 class OpenObjects:
-    def __init__(self, state: SiteState, index: ContentsIndex) -> None:
-        self._state = state
-        self._index = index
-        self._relays = state.config.list_nodes(state.site, NodeRole.RELAY)
+    def __init__(self, context: LedgerContext, holdings: SiteHoldings, contents: ContentsIndex) -> None:
+        self._context = context
+        self._holdings = holdings
+        self._contents = contents
+        self._relays = context.config.list_nodes(context.site, NodeRole.RELAY)
         self._live_peers: frozenset[str] = frozenset()
         self.objects: dict[ObjectKey, OpenObject] = {}
         self.conflicts: FIFOCache[tuple[ObjectKey, bytes], FileKey] = FIFOCache(MAX_OPEN_OBJECTS)
@@ -107,31 +109,31 @@ class OpenObjects:
         """For each relay that has not sent its DeclarationReport, when it was first asked."""
         self._recovered_relays: set[str] = set()
         self._recovery_time = -math.inf
-        for record in state.catalog.list_state(_SUBMISSION_PREFIX).values():
-            self.add_submission(msgspec.msgpack.decode(record, type=Submission), state.start_time)
+        for record in context.catalog.list_state(_SUBMISSION_PREFIX).values():
+            self.add_submission(msgspec.msgpack.decode(record, type=Submission), context.start_time)
 
     def add_submission(self, submission: Submission, progress_time: float) -> OpenObject:
         """Store `submission`. `progress_time` applies if its object is not open yet."""
         key = submission.object_key
         if key not in self.objects:
-            self.objects[key] = OpenObject(key, self._index.get_contents(key), progress_time)
+            self.objects[key] = OpenObject(key, self._contents.get_contents(key), progress_time)
         open_object = self.objects[key]
         submissions = open_object.submissions
         if len(submissions) >= _MAX_SUBMISSIONS_PER_OBJECT and submission.submission_id not in submissions:
             smallest = min(submissions.values(), key=lambda other: len(other.files))
-            self._state.catalog.delete_state(_get_state_key(submissions.pop(smallest.submission_id)))
+            self._context.catalog.delete_state(_get_state_key(submissions.pop(smallest.submission_id)))
         submissions[submission.submission_id] = submission
         open_object.inherit_sealed_files()
-        self._state.catalog.put_state(_get_state_key(submission), msgspec.msgpack.encode(submission))
+        self._context.catalog.put_state(_get_state_key(submission), msgspec.msgpack.encode(submission))
         open_object.query_time = open_object.check_time = -math.inf
         return open_object
 
     def close_object(self, open_object: OpenObject) -> None:
         del self.objects[open_object.key]
         for relay in self._relays:
-            self._state.outbox.send(relay, ObjectClosed(open_object.key))
+            self._context.outbox.send(relay, ObjectClosed(open_object.key))
         for submission in open_object.submissions.values():
-            self._state.catalog.delete_state(_get_state_key(submission))
+            self._context.catalog.delete_state(_get_state_key(submission))
             if file := find_conflict(open_object.contents.entries, submission.files.values()):
                 self.conflicts[open_object.key, submission.declaration_digest] = file
 
@@ -140,7 +142,7 @@ class OpenObjects:
         open_object = self.objects.get(key)
         if open_object is None:
             return False
-        contents = self._index.get_contents(key)
+        contents = self._contents.get_contents(key)
         if contents.sequences == open_object.contents.sequences:
             return False
         open_object.contents, open_object.check_time, open_object.due_time = contents, -math.inf, None
@@ -171,7 +173,7 @@ class OpenObjects:
                 submission.abandoned_names |= received.abandoned_names
                 open_object.record_progress(now)
             return
-        if update.idle_s < self._state.config.cluster.seal_timeout_s:
+        if update.idle_s < self._context.config.cluster.seal_timeout_s:
             self._adopt_submission(received, sent_time - update.idle_s)
 
     def recover_submissions(self, relay: str, records: list[bytes], now: float) -> None:
@@ -184,11 +186,11 @@ class OpenObjects:
             if open_object is None or stored.submission_id not in open_object.submissions:
                 self._adopt_submission(stored, now)
             if stored.object_key not in self.objects:
-                self._state.outbox.send(relay, ObjectClosed(stored.object_key))
+                self._context.outbox.send(relay, ObjectClosed(stored.object_key))
 
     def has_recovered(self, now: float) -> bool:
         """Whether the relays that answer have sent their declarations. One of release 0.4 never does."""
-        timeout_s, relays = self._state.config.cluster.link_timeout_s, self._state.holdings.reports
+        timeout_s, relays = self._context.config.cluster.link_timeout_s, self._holdings.reports
         return bool(self._recovered_relays or self._unanswered_since) and all(
             relay in self._recovered_relays or now > self._unanswered_since.get(relay, now) + timeout_s
             for relay in relays
@@ -197,7 +199,7 @@ class OpenObjects:
     def _adopt_submission(self, submission: Submission, progress_time: float) -> None:
         """Add another node's `submission`, unless it has nothing left to seal."""
         key = submission.object_key
-        probe = OpenObject(key, self._index.get_contents(key), progress_time, {b"": submission})
+        probe = OpenObject(key, self._contents.get_contents(key), progress_time, {b"": submission})
         probe.inherit_sealed_files()
         if probe.has_unsealed_files():
             self.add_submission(submission, progress_time)
@@ -205,7 +207,7 @@ class OpenObjects:
     def send_queries(self, now: float) -> None:
         """Query the relays and update the siblings about each object whose turn has come."""
         self._query_declarations(now)
-        live_peers = self._state.view.live_peers
+        live_peers = self._context.view.live_peers
         has_new_peer, self._live_peers = bool(live_peers - self._live_peers), live_peers
         for open_object in self.objects.values():
             idle_s = now - open_object.progress_time
@@ -217,28 +219,29 @@ class OpenObjects:
                 self.send_query(open_object, now)
 
     def send_query(self, open_object: OpenObject, now: float) -> None:
-        state = self._state
         open_object.query_time = now
         records = {key: msgspec.msgpack.encode(item) for key, item in open_object.submissions.items()}
         for relay in self._relays:
-            if relay in state.view.live_peers:
-                state.outbox.send(relay, UploadQuery(open_object.key, declarations=tuple(records.items())))
+            if relay in self._context.view.live_peers:
+                self._context.outbox.send(
+                    relay, UploadQuery(open_object.key, declarations=tuple(records.items()))
+                )
             else:
                 open_object.files_by_relay.pop(relay, None)
         for submission in open_object.submissions.values():
             record = records[submission.submission_id]
             if open_object.has_unsaved_changes:
-                state.catalog.put_state(_get_state_key(submission), record)
-            for sibling in state.replicas.siblings:
-                state.outbox.send(sibling, SubmissionUpdate(record, now - open_object.progress_time))
+                self._context.catalog.put_state(_get_state_key(submission), record)
+            for sibling in self._context.replicas.siblings:
+                self._context.outbox.send(sibling, SubmissionUpdate(record, now - open_object.progress_time))
         open_object.has_unsaved_changes = False
 
     def _query_declarations(self, now: float) -> None:
         """Ask only the relays whose report has arrived, which shows the manifests that this ledger lacks."""
-        for relay in sorted(self._state.holdings.reports.keys() - self._recovered_relays):
+        for relay in sorted(self._holdings.reports.keys() - self._recovered_relays):
             if relay not in self._unanswered_since or now >= self._recovery_time:
                 self._unanswered_since.setdefault(relay, now)
-                self._state.outbox.send(relay, DeclarationQuery())
+                self._context.outbox.send(relay, DeclarationQuery())
         if now >= self._recovery_time:
             self._recovery_time = now + _MIN_QUERY_INTERVAL_S
 

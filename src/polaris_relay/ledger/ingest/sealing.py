@@ -9,10 +9,14 @@ Invariants:
 
 import logging
 
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.ingest.open_objects import OpenObject, OpenObjects
 from polaris_relay.ledger.ingest.submission import Submission, list_absent_names
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.manifest_offers import ManifestOffers
 from polaris_relay.ledger.sequences import SequenceAllocator
-from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import ImageManifest, LateFilesManifest, Manifest, ReferenceManifest
 from polaris_relay.model.partner import decode_partner
@@ -32,13 +36,26 @@ _CHECK_INTERVAL_S = 0.25
 
 
 class Sealer:
-    def __init__(self, state: SiteState, open_objects: OpenObjects, sequences: SequenceAllocator) -> None:
-        self._state = state
+    def __init__(
+        self,
+        context: LedgerContext,
+        manifests: ManifestIndex,
+        holdings: SiteHoldings,
+        images: ImageTracker,
+        offers: ManifestOffers,
+        open_objects: OpenObjects,
+        sequences: SequenceAllocator,
+    ) -> None:
+        self._context = context
+        self._manifests = manifests
+        self._holdings = holdings
+        self._images = images
+        self._offers = offers
         self._open_objects = open_objects
         self._sequences = sequences
-        self._ledgers = state.config.list_ledgers(state.site)
-        self._step_time = state.start_time
-        self._resume_time = state.start_time
+        self._ledgers = context.config.list_ledgers(context.site)
+        self._step_time = context.start_time
+        self._resume_time = context.start_time
         """When this process started or last resumed from a pause."""
 
     def seal_due_objects(self, now: float) -> list[Manifest]:
@@ -65,7 +82,7 @@ class Sealer:
         idle_s = now - open_object.progress_time
         if submission is None or not self._is_manifest_due(open_object, submission, idle_s, now):
             open_object.due_time = None
-            if idle_s >= self._state.config.cluster.seal_timeout_s:
+            if idle_s >= self._context.config.cluster.seal_timeout_s:
                 # An empty image or a partial reference is useless, and a later declaration opens it again.
                 self._open_objects.close_object(open_object)
             return None
@@ -80,7 +97,7 @@ class Sealer:
     def _is_manifest_due(
         self, open_object: OpenObject, submission: Submission, idle_s: float, now: float
     ) -> bool:
-        contents, settings = open_object.contents, self._state.config.cluster
+        contents, settings = open_object.contents, self._context.config.cluster
         file_count, declared_count = len(submission.files), len(submission.assignments)
         has_new_files = file_count > len(contents.entries)
         if has_new_files and file_count == declared_count:
@@ -90,7 +107,7 @@ class Sealer:
             return False
         if contents.is_sealed:
             return has_new_files or not submission.abandoned_names.isdisjoint(contents.missing_names)
-        age_s = self._state.timeline.estimate_age(open_object.key, submission.exposure, now)
+        age_s = self._context.timeline.estimate_age(open_object.key, submission.exposure, now)
         is_deadline_near = age_s >= settings.deadline_s * (1 - DEADLINE_RESERVE_SHARE)
         return has_new_files and (
             idle_s >= settings.seal_timeout_s
@@ -100,13 +117,13 @@ class Sealer:
 
     def _compute_turn_time(self, open_object: OpenObject, submission: Submission, due_time: float) -> float:
         """After a start or a pause, this replica waits in case another has sealed an older object."""
-        node_name, peers = self._state.node_name, self._state.view.responsive_peers
+        node_name, peers = self._context.node_name, self._context.view.responsive_peers
         ranking = sorted(self._ledgers, key=lambda name: name != submission.declaring_ledger)
         ledgers = [name for name in ranking if name == node_name or name in peers]
         has_just_resumed = len(self._ledgers) > 1 and self._resume_time > due_time - STALL_TIMEOUT_S
         is_declared_since = open_object.declaration_time > self._resume_time
         turn_count = ledgers.index(node_name) + (has_just_resumed and not is_declared_since)
-        if (turn_count or not is_declared_since) and self._state.find_unknown_manifests():
+        if (turn_count or not is_declared_since) and self._offers.find_unknown_manifests():
             turn_count += _CATCH_UP_TURN_COUNT
         # Replicas that disagree on which others respond can count the same turn. Their ranks never agree.
         offset_s = _RANK_OFFSET_S * ranking.index(node_name) if turn_count else 0.0
@@ -114,15 +131,15 @@ class Sealer:
 
     def _is_upload_blocked(self, submission: Submission) -> bool:
         """Whether no relay answers, or none has space for another file until a stored image is evicted."""
-        holdings = self._state.holdings
+        holdings = self._holdings
         if not holdings.reports:
             return True
         file_bytes = next((file.size for file in submission.files.values()), 0)
         is_full = all(report.free_bytes < file_bytes for report in holdings.reports.values())
-        return is_full and bool(holdings.stored - self._state.manifests.references)
+        return is_full and bool(holdings.stored - self._manifests.references)
 
     def _seal_submission(self, open_object: OpenObject, submission: Submission) -> Manifest:
-        state, key, contents = self._state, open_object.key, open_object.contents
+        key, contents = open_object.key, open_object.contents
         new_files = sorted(file for name, file in submission.files.items() if name not in contents.entries)
         missing_names, abandoned_names = list_absent_names(contents, submission)
         absent_names = tuple(sorted([*missing_names, *abandoned_names]))
@@ -136,7 +153,7 @@ class Sealer:
                 object_key=key,
                 exposure=submission.exposure,
                 entries=entries,
-                preceding_images=state.images.without_local_batch,
+                preceding_images=self._images.without_local_batch,
                 provenance=submission.provenance,
             )
         elif contents.is_sealed:
@@ -166,6 +183,6 @@ class Sealer:
         if absent_names:
             extra = {"image_id": key.object_id}
             logger.warning("sealing %s without %d files", key, len(absent_names), extra=extra)
-        state.manifests.add_manifest(manifest)
+        self._manifests.add_manifest(manifest)
         self._open_objects.refresh_contents(key)
         return manifest

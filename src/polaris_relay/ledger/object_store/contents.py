@@ -16,6 +16,11 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, Sequen
 CONTACT_TIMEOUT_S = 10.0
 ERROR_DURATION_S = 20.0
 """An error is reported for this long, which exceeds the interval at which the failed request is repeated."""
+_SET_NAMES = {
+    RecordKind.MANIFEST: "bucket_manifests",
+    RecordKind.BATCH: "bucket_batches",
+    RecordKind.DAMAGE: "bucket_damage",
+}
 
 
 class BucketContents:
@@ -36,7 +41,8 @@ class BucketContents:
         """Records that are listed, and cannot be restored."""
 
     def get_records(self, kind: RecordKind) -> SequenceSet:
-        return self._sets[f"bucket/{kind}"]
+        records: SequenceSet = getattr(self._sets, _SET_NAMES[kind])
+        return records
 
     @property
     def stored(self) -> SequenceSet:
@@ -68,7 +74,7 @@ class BucketContents:
     def update_records(self, kind: RecordKind, present: SequenceSet, absent: SequenceSet) -> None:
         if kind is RecordKind.MANIFEST:
             self.vanished = (self.vanished | (absent & self.get_records(kind))) - present
-        self._sets[f"bucket/{kind}"] = (self.get_records(kind) - absent) | present
+        setattr(self._sets, _SET_NAMES[kind], (self.get_records(kind) - absent) | present)
 
     def record_upload(self, sequence: SequenceNumber) -> None:
         """Record that every file of the object has just been uploaded, or was found intact."""

@@ -7,16 +7,17 @@ has the sequence number, the files and the placement of the sealed one.
 
 from msgspec.structs import replace
 
-from polaris_relay.ledger.images import OpenImage
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.images import ImageTracker, OpenImage
 from polaris_relay.ledger.ingest.pairing import has_lone_image, pair_entries
-from polaris_relay.ledger.ingest.pinning import get_active_pipeline
-from polaris_relay.ledger.references.knowledge import ReferenceKnowledge, has_reached_all_voters
+from polaris_relay.ledger.ingest.pipelines import PipelineSelector
+from polaris_relay.ledger.inventories import InventoryExchange
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
 from polaris_relay.ledger.references.selection import (
-    find_named_reference,
-    find_newest_reference,
-    list_reference_manifests,
+    ReferenceIndex,
 )
-from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.model.config import SiteRole
 from polaris_relay.model.manifest import (
     BatchManifest,
@@ -56,8 +57,24 @@ def _check_band(manifest: BatchManifest, reference: ReferenceManifest | None) ->
 
 
 class PinResolver:
-    def __init__(self, state: SiteState, knowledge: ReferenceKnowledge) -> None:
-        self._state = state
+    def __init__(
+        self,
+        context: LedgerContext,
+        manifests: ManifestIndex,
+        holdings: SiteHoldings,
+        inventories: InventoryExchange,
+        images: ImageTracker,
+        references: ReferenceIndex,
+        pipelines: PipelineSelector,
+        knowledge: ReferenceKnowledge,
+    ) -> None:
+        self._context = context
+        self._manifests = manifests
+        self._holdings = holdings
+        self._inventories = inventories
+        self._images = images
+        self._references = references
+        self._pipelines = pipelines
         self._knowledge = knowledge
         self._checked_references: tuple[SequenceSet, SequenceSet] | None = None
         self._retry_time = 0.0
@@ -71,63 +88,61 @@ class PinResolver:
 
     def list_outdated_images(self, now: float) -> list[OpenImage]:
         """Return the open images that are due to be resolved again."""
-        state = self._state
-        references = state.manifests.references, state.distributed
+        references = self._manifests.references, self._context.sets.distributed
         has_changed, is_retry_due = references != self._checked_references, now >= self._retry_time
         self._checked_references = references
         if is_retry_due:
             self._retry_time = now + _RETRY_INTERVAL_S
         return [
             image
-            for image in state.images.open_images.values()
+            for image in self._images.open_images.values()
             if has_changed or (is_retry_due and (image.waiting_reason or image.manifest.parent_image_id))
         ]
 
     def explain_wait(self, sequence: SequenceNumber) -> str | None:
-        if (image := self._state.images.open_images.get(sequence)) is None:
+        if (image := self._images.open_images.get(sequence)) is None:
             return None
-        if image.waiting_reason is None and (absent := image.inputs - self._state.holdings.receipts):
-            manifest = self._state.manifests.get_manifest(next(iter(absent)))
+        if image.waiting_reason is None and (absent := image.inputs - self._holdings.receipts):
+            manifest = self._manifests.get_manifest(next(iter(absent)))
             return f"this site does not hold {manifest.object_key} yet" if manifest else None
         return image.waiting_reason
 
     def _find_waiting_reason(self, image: OpenImage, now: float) -> str | None:
-        state, manifest = self._state, image.manifest
+        manifest = image.manifest
         if manifest.reference_selection is None:
             return None
         needs_history = manifest.reference_selection is ReferenceSelection.NEWEST
         if reason := self._knowledge.explain_uncertainty(now, needs_history=needs_history):
             return f"the reference cannot be checked: {reason}"
-        if manifest.reference_id is None or list_reference_manifests(state, manifest.reference_id):
+        if manifest.reference_id is None or self._references.list_manifests(manifest.reference_id):
             return None
-        if has_reached_all_voters(state) and now > image.open_time + UNKNOWN_REFERENCE_TIMEOUT_S:
+        if self._inventories.has_reached_all_voters() and now > image.open_time + UNKNOWN_REFERENCE_TIMEOUT_S:
             return None
         return f"reference {manifest.reference_id} is not registered at any site that answers"
 
     def _select_inputs(self, manifest: BatchManifest) -> BatchManifest:
-        state, reference_id = self._state, manifest.reference_id
+        reference_id = manifest.reference_id
         if manifest.reference_selection is None:
             return manifest
         if manifest.reference_selection is ReferenceSelection.NEWEST or reference_id is None:
-            reference = find_newest_reference(state, manifest.exposure, manifest)
-        elif (reference := find_named_reference(state, reference_id)) is None:
-            cause = "is retired" if list_reference_manifests(state, reference_id) else "was never registered"
+            reference = self._references.find_newest_reference(manifest.exposure, manifest)
+        elif (reference := self._references.find_named_reference(reference_id)) is None:
+            cause = "is retired" if self._references.list_manifests(reference_id) else "was never registered"
             problem = f"reference {reference_id} {cause}"
             return replace(
                 _apply_reference(manifest, None), reference_id=reference_id, reference_problem=problem
             )
         if reference is not None and manifest.pipeline_id is None:
-            manifest = replace(manifest, pipeline_id=get_active_pipeline(state))
+            manifest = replace(manifest, pipeline_id=self._pipelines.get_active_pipeline())
         return _check_band(_apply_reference(manifest, reference), reference)
 
     def _find_inputs(self, manifest: BatchManifest) -> SequenceSet:
-        state = self._state
         keys = {entry.reference.object_key for entry in manifest.batch_entries if entry.reference}
         keys |= {entry.file.object_key for entry in manifest.batch_entries} - {manifest.object_key}
         inputs = SequenceSet.from_numbers(
-            sequence for key in keys for sequence in state.catalog.list_sequences(key)
+            sequence for key in keys for sequence in self._context.catalog.list_sequences(key)
         )
         # The standby site takes back the files that it has evicted only if the primary site cannot publish.
-        if state.config.get_site(SiteRole.PRIMARY) in state.inventories.reachable_sites:
-            return inputs - state.holdings.evicted
+        if self._context.config.get_site(SiteRole.PRIMARY) in self._inventories.reachable_sites:
+            return inputs - self._holdings.evicted
         return inputs

@@ -2,7 +2,11 @@
 
 from collections.abc import Iterator
 
-from polaris_relay.ledger.site_state import SiteState
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.inventories import InventoryExchange
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.sequences import SequenceAllocator
+from polaris_relay.model.errors import NotFoundError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import (
     BatchManifest,
@@ -13,60 +17,70 @@ from polaris_relay.model.manifest import (
 )
 from polaris_relay.model.sequence import SequenceNumber
 
-RECOVERED_SET = "recovered-references"
-"""The references that this ledger had lost, and has read back from its relays."""
 
+class ReferenceIndex:
+    def __init__(
+        self, context: LedgerContext, manifests: ManifestIndex, inventories: InventoryExchange
+    ) -> None:
+        self._context = context
+        self._manifests = manifests
+        self._inventories = inventories
 
-def list_reference_manifests(state: SiteState, reference_id: str) -> list[Manifest]:
-    return state.manifests.list_manifests(ObjectKey(ObjectKind.REFERENCE, reference_id))
+    def list_manifests(self, reference_id: str) -> list[Manifest]:
+        return self._manifests.list_manifests(ObjectKey(ObjectKind.REFERENCE, reference_id))
 
+    def is_retired(self, reference_id: str) -> bool:
+        return any(isinstance(manifest, RetirementManifest) for manifest in self.list_manifests(reference_id))
 
-def is_retired(state: SiteState, reference_id: str) -> bool:
-    return any(
-        isinstance(manifest, RetirementManifest) for manifest in list_reference_manifests(state, reference_id)
-    )
+    def is_delivered(self, sequence: SequenceNumber) -> bool:
+        """Return whether a processing site holds the reference, so that no image waits for its files."""
+        inventories = map(self._inventories.get_inventory, self._context.config.processing_sites)
+        if sequence in self._context.sets.distributed or sequence in self._context.sets.recovered_references:
+            return True
+        return any(sequence in inventory.receipts for inventory in inventories)
 
+    def find_named_reference(self, reference_id: str) -> ReferenceManifest | None:
+        """Return the reference, or None if it is unknown or retired. It may have several manifests."""
+        manifests = self.list_manifests(reference_id)
+        if any(isinstance(manifest, RetirementManifest) for manifest in manifests):
+            return None
+        references = (manifest for manifest in manifests if isinstance(manifest, ReferenceManifest))
+        return max(references, key=lambda manifest: self.is_delivered(manifest.sequence), default=None)
 
-def is_delivered(state: SiteState, sequence: SequenceNumber) -> bool:
-    """Return whether a processing site holds the reference, so that an image need not wait for its files."""
-    inventories = map(state.inventories.get_inventory, state.config.processing_sites)
-    if sequence in state.distributed or sequence in state.sets[RECOVERED_SET]:
-        return True
-    return any(sequence in inventory.receipts for inventory in inventories)
+    def find_newest_reference(
+        self, exposure: Exposure, image: BatchManifest | None = None
+    ) -> ReferenceManifest | None:
+        """Return the newest delivered reference of the field and band that precedes the sealing of `image`.
 
+        The reference that the summit predicted for `image` counts as such. If there is none, any other
+        reference is better than an empty batch, although the batch may have to wait for its files.
+        """
+        fallback = None
+        for reference in self._iterate_references(exposure):
+            if image is not None and reference.object_id == image.reference_id:
+                return reference
+            is_later = image is not None and image.sequence in reference.preceding_images
+            if not is_later and self.is_delivered(reference.sequence):
+                return reference
+            fallback = fallback or reference
+        return fallback
 
-def find_named_reference(state: SiteState, reference_id: str) -> ReferenceManifest | None:
-    """Return the reference, or None if it is unknown or retired. A resubmitted one has several manifests."""
-    manifests = list_reference_manifests(state, reference_id)
-    if any(isinstance(manifest, RetirementManifest) for manifest in manifests):
-        return None
-    references = (manifest for manifest in manifests if isinstance(manifest, ReferenceManifest))
-    return max(references, key=lambda manifest: is_delivered(state, manifest.sequence), default=None)
+    def retire_reference(self, reference_id: str, sequences: SequenceAllocator) -> None:
+        """Any ledger may do this, any number of times. The files stay, because older alerts need cutouts."""
+        if not (manifests := self.list_manifests(reference_id)):
+            raise NotFoundError(f"site {self._context.site} knows no reference {reference_id!r}")
+        if not self.is_retired(reference_id):
+            sequence, reference = sequences.create_sequence(needs_batch=False), manifests[0]
+            self._manifests.add_manifest(
+                RetirementManifest(
+                    sequence=sequence, object_key=reference.object_key, exposure=reference.exposure
+                )
+            )
 
-
-def find_newest_reference(
-    state: SiteState, exposure: Exposure, image: BatchManifest | None = None
-) -> ReferenceManifest | None:
-    """Return the newest delivered reference of the field and band that was added before `image` was sealed.
-
-    The reference that the summit predicted for `image` counts as such. If there is none, any other reference
-    is better than an empty batch, although the batch may have to wait for its files.
-    """
-    fallback = None
-    for reference in _iterate_references(state, exposure):
-        if image is not None and reference.object_id == image.reference_id:
-            return reference
-        is_later = image is not None and image.sequence in reference.preceding_images
-        if not is_later and is_delivered(state, reference.sequence):
-            return reference
-        fallback = fallback or reference
-    return fallback
-
-
-def _iterate_references(state: SiteState, exposure: Exposure) -> Iterator[ReferenceManifest]:
-    """Yield the references of the field and band that are not retired, newest first."""
-    for row in state.catalog.find_references(exposure.field, exposure.band):
-        if not is_retired(state, row.object_key.object_id) and isinstance(
-            manifest := state.manifests.get_manifest(row.sequence), ReferenceManifest
-        ):
-            yield manifest
+    def _iterate_references(self, exposure: Exposure) -> Iterator[ReferenceManifest]:
+        """Yield the references of the field and band that are not retired, newest first."""
+        for row in self._context.catalog.find_references(exposure.field, exposure.band):
+            if not self.is_retired(row.object_key.object_id) and isinstance(
+                manifest := self._manifests.get_manifest(row.sequence), ReferenceManifest
+            ):
+                yield manifest

@@ -15,14 +15,19 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from polaris_relay.ledger.ingest.contents import get_object_contents
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.images import ImageTracker
+from polaris_relay.ledger.ingest.contents import ContentsIndex
 from polaris_relay.ledger.ingest.pairing import has_lone_image, pair_entries
-from polaris_relay.ledger.ingest.pinning import get_active_pipeline
+from polaris_relay.ledger.ingest.pipelines import PipelineSelector
+from polaris_relay.ledger.inventories import InventoryExchange
+from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.migration import infer_detectors
 from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
-from polaris_relay.ledger.references.selection import find_named_reference, find_newest_reference
+from polaris_relay.ledger.references.selection import (
+    ReferenceIndex,
+)
 from polaris_relay.ledger.sequences import SequenceAllocator
-from polaris_relay.ledger.site_state import SiteState
 from polaris_relay.ledger.supplements.coverage import Coverage
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import SiteRole
@@ -47,7 +52,6 @@ from polaris_relay.storage.batch_store import BatchStore
 
 logger = logging.getLogger(__name__)
 
-_EXAMINED_SET = "examined-for-owed-alerts"
 _SCAN_INTERVAL_S = 0.5
 _MANIFESTS_PER_SCAN = 8
 _PRIMARY_DELAY_S = 2.0
@@ -74,12 +78,24 @@ class SupplementChain(NamedTuple):
 class SupplementSealer:
     def __init__(
         self,
-        state: SiteState,
+        context: LedgerContext,
+        manifests: ManifestIndex,
+        inventories: InventoryExchange,
+        images: ImageTracker,
+        references: ReferenceIndex,
+        pipelines: PipelineSelector,
+        contents: ContentsIndex,
         batches: BatchStore,
         knowledge: ReferenceKnowledge,
         sequences: SequenceAllocator,
     ) -> None:
-        self._state = state
+        self._context = context
+        self._manifests = manifests
+        self._inventories = inventories
+        self._images = images
+        self._references = references
+        self._pipelines = pipelines
+        self._contents = contents
         self._batches = batches
         self._knowledge = knowledge
         self._sequences = sequences
@@ -89,16 +105,17 @@ class SupplementSealer:
 
     def handle_tick(self, now: float) -> None:
         """Examine the image manifests that have no batch of their own: late files and resubmissions."""
-        if now < self._scan_time or not self._state.replicas.is_active:
+        if now < self._scan_time or not self._context.replicas.is_active:
             return
         self._scan_time = now + _SCAN_INTERVAL_S
-        state = self._state
-        candidates = state.manifests.sequences - state.manifests.references - self._batches.decided
-        candidates = candidates - state.images.without_local_batch - state.sets[_EXAMINED_SET]
+        candidates = self._manifests.sequences - self._manifests.references - self._batches.decided
+        candidates = (
+            candidates - self._images.without_local_batch - self._context.sets.examined_for_owed_alerts
+        )
         queue = self._unscanned & candidates or candidates
         sequences = list(itertools.islice(reversed(queue), _MANIFESTS_PER_SCAN))
         self._unscanned = queue - SequenceSet.from_numbers(sequences)
-        delay_s = _PRIMARY_DELAY_S if state.role is SiteRole.PRIMARY else 0.0
+        delay_s = _PRIMARY_DELAY_S if self._context.role is SiteRole.PRIMARY else 0.0
         for sequence in sequences:
             if now >= self._due_times.setdefault(sequence, now + delay_s):
                 del self._due_times[sequence]
@@ -106,9 +123,8 @@ class SupplementSealer:
 
     def reprocess_image(self, image_id: str, request: ReprocessRequest, now: float) -> ReprocessReply:
         """Seal a supplementary image for every detector of the image that has no alerts yet."""
-        state = self._state
-        if not (manifests := state.manifests.list_manifests(ObjectKey(ObjectKind.IMAGE, image_id))):
-            raise NotFoundError(f"site {state.site} knows no image {image_id!r}")
+        if not (manifests := self._manifests.list_manifests(ObjectKey(ObjectKind.IMAGE, image_id))):
+            raise NotFoundError(f"site {self._context.site} knows no image {image_id!r}")
         parent_id = get_parent_id(manifests[0]) or image_id
         chain = self._load_chain(parent_id)
         if chain.is_pending:
@@ -124,9 +140,9 @@ class SupplementSealer:
         if not entries:
             return ReprocessReply(ReprocessState.COMPLETE, parent_id)
         self._check_preconditions(now)
-        pipeline_id = request.pipeline_id or get_active_pipeline(state)
-        if pipeline_id not in state.inventories.get_inventory(state.site).pipeline_ids:
-            raise ConflictError(f"not every relay of site {state.site} has pipeline {pipeline_id!r}")
+        pipeline_id = request.pipeline_id or self._pipelines.get_active_pipeline()
+        if pipeline_id not in self._inventories.get_inventory(self._context.site).pipeline_ids:
+            raise ConflictError(f"not every relay of site {self._context.site} has pipeline {pipeline_id!r}")
         if (reference := self._select_reference(parent, request.reference_id)) is None:
             raise NotFoundError(
                 f"no reference matches field={parent.exposure.field!r} band={parent.exposure.band!r} "
@@ -138,28 +154,29 @@ class SupplementSealer:
 
     def _examine_manifest(self, sequence: SequenceNumber, now: float) -> None:
         """Mark the manifest as examined only when the committed batches cover all of its science files."""
-        if (manifest := self._state.manifests.get_manifest(sequence)) is None:
+        if (manifest := self._manifests.get_manifest(sequence)) is None:
             return
         with contextlib.suppress(RetryableError):
             if isinstance(manifest, SupplementaryManifest) or self._publish_late_files(
                 manifest.object_id, now
             ):
-                self._state.sets.set_membership(_EXAMINED_SET, sequence, True)
+                self._context.sets.examined_for_owed_alerts = (
+                    self._context.sets.examined_for_owed_alerts.with_membership(sequence, True)
+                )
 
     def _publish_late_files(self, image_id: str, now: float) -> bool:
         """Seal a supplementary image if one is needed. Returns whether nothing remains to be done."""
-        state = self._state
         if self._batches.find_sequence(image_id) is None or (chain := self._load_chain(image_id)).is_pending:
             return False
         parent, coverage = chain.parent, Coverage(chain.batches)
         self._check_preconditions(now)
         if parent.exposure.is_calibration or not (entries := self._list_late_entries(parent, coverage, {})):
             return True
-        pinned = find_named_reference(state, parent.reference_id) if parent.reference_id else None
+        pinned = self._references.find_named_reference(parent.reference_id) if parent.reference_id else None
         # Without any reference, the batch names the files and the reason.
         reference = pinned or self._select_reference(parent, None)
         self._seal_supplement(
-            chain, coverage, entries, reference, parent.pipeline_id or get_active_pipeline(state)
+            chain, coverage, entries, reference, parent.pipeline_id or self._pipelines.get_active_pipeline()
         )
         return False
 
@@ -174,17 +191,16 @@ class SupplementSealer:
                 batches.append(batch)
             image_id = format_supplement_id(parent_id, next(numbers))
         key = ObjectKey(ObjectKind.IMAGE, image_id)
-        return SupplementChain(batches, key, not batches or bool(self._state.manifests.list_manifests(key)))
+        return SupplementChain(batches, key, not batches or bool(self._manifests.list_manifests(key)))
 
     def _list_late_entries(
         self, parent: ImageManifest, coverage: Coverage, detectors: dict[str, str]
     ) -> list[FileEntry]:
-        state = self._state
-        if parent.reference_id and (reference := find_named_reference(state, parent.reference_id)):
+        if parent.reference_id and (reference := self._references.find_named_reference(parent.reference_id)):
             detectors = infer_detectors(parent, reference) | detectors
         # A ledger can hold the batch before the manifest, and other bytes under the same ID must not mix in.
-        state.manifests.add_manifest(parent)
-        contents = get_object_contents(state, parent.object_key, parent.sequence)
+        self._manifests.add_manifest(parent)
+        contents = self._contents.merge_manifests(parent.object_key, parent.sequence)
         entries = (entry for name, entry in contents.entries.items() if name not in coverage.attempted)
         named = (
             replace(entry, detector=entry.detector or detectors.get(entry.file.name)) for entry in entries
@@ -196,16 +212,18 @@ class SupplementSealer:
             raise RetryableError(f"cannot select a reference: {reason}")
 
     def _select_reference(self, parent: ImageManifest, reference_id: str | None) -> ReferenceManifest | None:
-        state, exposure = self._state, parent.exposure
+        exposure = parent.exposure
         if reference_id is not None:
             validate_identifier(reference_id, "reference ID")
-            if (reference := find_named_reference(state, reference_id)) is None:
-                raise NotFoundError(f"reference {reference_id!r} is retired, or unknown at site {state.site}")
+            if (reference := self._references.find_named_reference(reference_id)) is None:
+                raise NotFoundError(
+                    f"reference {reference_id!r} is retired, or unknown at site {self._context.site}"
+                )
             return reference
-        pinned = find_named_reference(state, parent.reference_id) if parent.reference_id else None
+        pinned = self._references.find_named_reference(parent.reference_id) if parent.reference_id else None
         if pinned is not None and parent.reference_selection is ReferenceSelection.NAMED:
             return pinned
-        return find_newest_reference(state, exposure) or pinned
+        return self._references.find_newest_reference(exposure) or pinned
 
     def _seal_supplement(
         self,
@@ -232,7 +250,7 @@ class SupplementSealer:
             retried_extensions={detector: names for detector, names in extensions.items() if names},
             partner=parent.partner,  # That of the committed manifest, which is the same at every ledger.
         )
-        self._state.manifests.add_manifest(manifest)
+        self._manifests.add_manifest(manifest)
         extra = {"image_id": parent.object_id}
         logger.warning("sealed %s: detector_count=%d", chain.next_key, len(entries), extra=extra)
         return manifest

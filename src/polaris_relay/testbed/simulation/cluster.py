@@ -209,10 +209,10 @@ class SimulatedCluster:
             if ledger.disk.registers:
                 yield f"progress: {name} keeps the registers of {sorted(ledger.disk.registers)}"
             if isinstance(ledger.machine, LedgerCore):
-                state = ledger.machine.state
-                if state.find_unknown_manifests() or state.manifests.sequences - state.holdings.receipts:
+                core = ledger.machine
+                if core.offers.find_unknown_manifests() or core.manifests.sequences - core.holdings.receipts:
                     yield f"P2: {name} lacks a manifest or a receipt"
-                if state.images.without_local_batch:
+                if core.images.without_local_batch:
                     yield f"progress: {name} counts a published image as unprocessed"
 
     def _find_missing_copies(self, submission: Submission) -> Iterator[str]:

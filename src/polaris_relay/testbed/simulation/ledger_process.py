@@ -146,6 +146,8 @@ class LedgerProcess(BatchHolderProcess):
         self._checker.check_ledger_commit(self.name)
         if isinstance(self.machine, LedgerCore):
             for sequence, manifest in self.disk.manifests.items():
-                if sequence not in self._checker.saved_sequences and self.machine.state.is_saved(sequence):
+                if sequence not in self._checker.saved_sequences and self.machine.inventories.is_saved(
+                    sequence
+                ):
                     self._checker.check_saved(manifest)
         return messages

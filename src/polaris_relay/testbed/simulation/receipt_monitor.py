@@ -35,7 +35,7 @@ class ReceiptMonitor:
         for name, ledger in self._cluster.ledgers.items():
             if ledger.is_responsive and isinstance(ledger.machine, LedgerCore):
                 disks = [relay.disk for relay in self._cluster.relays.values() if relay.site == ledger.site]
-                manifests = map(ledger.disk.manifests.get, ledger.machine.state.holdings.receipts)
+                manifests = map(ledger.disk.manifests.get, ledger.machine.holdings.receipts)
                 for entry in (entry for manifest in filter(None, manifests) for entry in manifest.entries):
                     if not any(disk.is_complete(entry.file) for disk in disks):
                         yield name, entry.file

@@ -84,7 +84,7 @@ def _publish_before_commit(original: Original, publisher: Publisher, image: Any)
 
 
 def _continue_sequence(original: Original, allocator: SequenceAllocator, *, needs_batch: bool) -> object:
-    if newest := next(reversed(allocator._state.manifests.images), None):
+    if newest := next(reversed(allocator._manifests.images), None):
         allocator._next_numbers[True] = SequenceNumber(newest.epoch, newest.counter + 1)
     return original(allocator, needs_batch=needs_batch)
 
