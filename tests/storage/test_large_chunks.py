@@ -8,11 +8,11 @@ import sys
 from unittest.mock import Mock
 
 import pytest
+from blake3 import blake3
 from msgspec.structs import replace
 
-from polaris_relay.model.block_digests import convert_to_blake3_digests
 from polaris_relay.model.custody_messages import Forwarding, Refusal, Urgency
-from polaris_relay.model.identifiers import BLOCK_BYTES
+from polaris_relay.model.identifiers import BLOCK_BYTES, BLOCK_DIGEST_BYTES
 from polaris_relay.model.manifest import DetectorTask, Exposure
 from polaris_relay.runtime import memory_budget
 from polaris_relay.runtime.buffers import allocate_buffer
@@ -169,13 +169,17 @@ async def test_upload_is_forwarded_from_memory_only_after_its_digest_matched(ope
 
 async def test_blocks_with_the_digests_of_release_0_3_0_are_stored_and_recovered(open_store):
     store, (chunk, data) = await open_store(), create_chunk(0)
-    old_data = convert_to_blake3_digests(data)
+    blocks = [data.payload[start : start + BLOCK_BYTES] for start in range(0, chunk.size, BLOCK_BYTES)]
+    old_data = replace(
+        data, block_digests=b"".join(blake3(block).digest(BLOCK_DIGEST_BYTES) for block in blocks)
+    )
     assert old_data.block_digests != data.block_digests
     await store.write_chunk(chunk, old_data)
     await write_chunks(store, [1])
     store = await open_store()
     assert await list_held_blocks(store, SAMPLE) == list(range(2 * CHUNK_BLOCKS))
     chunk, data = SAMPLE.create_chunk(10, 20)
-    assert convert_to_blake3_digests(await store.read_chunk(chunk)) == convert_to_blake3_digests(data)
-    assert not is_chunk_valid(chunk, convert_to_blake3_digests(replace(data, payload=bytes(chunk.size))))
+    stored = await store.read_chunk(chunk)
+    assert stored.payload == data.payload and is_chunk_valid(chunk, stored)
+    assert not is_chunk_valid(chunk, replace(stored, payload=bytes(chunk.size)))
     assert (await write_chunks(store, [2, 3, 4])).is_complete

@@ -5,7 +5,6 @@ import time
 
 import pytest
 
-from polaris_relay.model.credentials import create_client_context, create_server_context
 from polaris_relay.model.custody_messages import Chunk, ChunkData, InventoryUpdate, Urgency
 from polaris_relay.model.errors import ConfigError, InvalidInputError
 from polaris_relay.model.network import Priority
@@ -13,7 +12,6 @@ from polaris_relay.model.wire import MAX_MESSAGE_BYTES
 from polaris_relay.runtime.encryption import create_codecs
 from polaris_relay.testbed.network.conditions import LinkChange
 from polaris_relay.transport.encrypted_stream import EncryptedStream
-from polaris_relay.transport.stream import TlsStream
 from tests.polling import wait_until
 from tests.transport.harness import (
     BACKUP,
@@ -162,22 +160,3 @@ async def test_each_stream_has_its_own_secret(
     assert {type(stream) for stream in channel.data_streams} == {EncryptedStream}
     assert {type(stream) for stream in channel.control_streams} == {EncryptedStream}
     assert len(set(dialer_secrets)) == len(dialer_secrets) > 1
-
-
-@pytest.mark.parametrize("context_name", ["_client_context", "_server_context"])
-async def test_peer_that_negotiates_no_keys_gets_its_chunks_on_tls(
-    stopped_cluster: MeshCluster, context_name: str
-) -> None:
-    names = ("base-relay-0", "main-relay-0")
-    await stopped_cluster.start_nodes(*names)
-    sender, receiver = (stopped_cluster.nodes[name] for name in names)
-    create_context = create_client_context if context_name == "_client_context" else create_server_context
-    for name in names:
-        connector = stopped_cluster.nodes[name].mesh._connector
-        setattr(connector, context_name, create_context(stopped_cluster.config, name))
-    chunk = create_chunk(0, block_count=64)
-    sender.handler.add_chunks(names[1], [chunk])
-    await wait_until(lambda: receiver.handler.received)
-    assert receiver.handler.received == {chunk: create_payload(chunk)}
-    channels = sender.mesh._table.channels
-    assert {type(stream) for channel in channels for stream in channel.data_streams} == {TlsStream}

@@ -21,7 +21,7 @@ from tests.transport.harness import create_chunk, requires_parity
 
 CHUNK = create_chunk(0)
 HEADERS = [
-    frames.Hello("link", 7, True),
+    frames.Hello("link", 7, True, bytes(32)),
     frames.Feedback(1.0, None, 5, [1, 2], [3], Priority.BULK, ["link"], 4, 1e6),
     frames.LinkReport({"link": frames.LinkRoute(LinkEstimate(None, 0.1), ("base",))}),
     Fragment("source", "destination", 1, bytes(16), Priority.ALERT, 0, 2, 9, True, False, 1.0),

@@ -1,4 +1,4 @@
-"""Both kinds of stream, over TCP, on both event loops' terms: order, writability, progress and closing."""
+"""A stream over TCP, on both event loops' terms: order, writability, progress and closing."""
 
 import asyncio
 import os
@@ -16,9 +16,8 @@ from polaris_relay.runtime.buffers import is_page_aligned
 from polaris_relay.runtime.encryption import create_codecs, create_stream_secret
 from polaris_relay.runtime.framing import MAX_PAYLOAD_BYTES
 from polaris_relay.transport import encrypted_stream, sockets
-from polaris_relay.transport.encrypted_stream import EncryptedStream
+from polaris_relay.transport.encrypted_stream import EncryptedStream, StreamCallbacks
 from polaris_relay.transport.frames import Frame, Padding, encode_frame
-from polaris_relay.transport.stream import StreamCallbacks, TlsStream
 from tests.polling import wait_until
 
 SECRET = create_stream_secret()
@@ -26,13 +25,10 @@ LARGE_FRAME = Frame(Padding(), os.urandom(MAX_PAYLOAD_BYTES), 1)
 
 
 class Endpoint:
-    def __init__(self, connection, stream_type=EncryptedStream, *, is_dialer=False):
+    def __init__(self, connection, *, is_dialer=False):
         self.frames, self.errors, self.received_bytes, self.writable_count = [], [], 0, 0
         callbacks = StreamCallbacks(self.handle_received, self.handle_writable, self.handle_error)
-        if stream_type is TlsStream:
-            self.stream = TlsStream(connection, callbacks)
-        else:
-            self.stream = EncryptedStream(connection, SECRET, callbacks, is_dialer=is_dialer)
+        self.stream = EncryptedStream(connection, SECRET, callbacks, is_dialer=is_dialer)
 
     def handle_received(self, byte_count, frames):
         assert threading.current_thread() is threading.main_thread()
@@ -60,9 +56,9 @@ async def connect_tls(config):
     )
 
 
-async def connect_endpoints(config, stream_type):
+async def connect_endpoints(config):
     dialed, accepted = await connect_tls(config)
-    return Endpoint(dialed, stream_type, is_dialer=True), Endpoint(accepted, stream_type)
+    return Endpoint(dialed, is_dialer=True), Endpoint(accepted)
 
 
 @pytest.fixture
@@ -86,15 +82,14 @@ def encrypt_frames(*frames):
     return bytearray(b"".join(buffer for frame in frames for buffer in encode_frame(frame, encoder)))
 
 
-@pytest.mark.parametrize("stream_type", [TlsStream, EncryptedStream])
 @pytest.mark.parametrize("run_loop", [asyncio.run, uvloop.run])
-def test_large_and_small_frames_arrive_in_order_in_both_directions(config, stream_type, run_loop):
+def test_large_and_small_frames_arrive_in_order_in_both_directions(config, run_loop):
     sizes = [MAX_PAYLOAD_BYTES, 10, 600_000, 0, 100_000, *[200_000] * 20, *[600_000] * 20]
     sizes += [*[5000] * 500, MAX_PAYLOAD_BYTES]
     expected = [Frame(Padding(), os.urandom(size), index) for index, size in enumerate(sizes)]
 
     async def exchange_frames():
-        endpoints = await connect_endpoints(config, stream_type)
+        endpoints = await connect_endpoints(config)
         for frame in expected:
             for endpoint in endpoints:
                 endpoint.stream.write_frame(frame)
@@ -109,9 +104,8 @@ def test_large_and_small_frames_arrive_in_order_in_both_directions(config, strea
     run_loop(exchange_frames())
 
 
-@pytest.mark.parametrize("stream_type", [TlsStream, EncryptedStream])
-async def test_stream_closed_during_a_large_write_ends_without_a_callback(config, stream_type):
-    sender, receiver = await connect_endpoints(config, stream_type)
+async def test_stream_closed_during_a_large_write_ends_without_a_callback(config):
+    sender, receiver = await connect_endpoints(config)
     for _ in range(20):
         sender.stream.write_frame(LARGE_FRAME)
     sender.stream.close()
@@ -156,7 +150,7 @@ async def test_altered_frame_fails_the_stream_and_is_not_delivered(raw_peer, fra
 
 
 async def test_small_frames_of_one_iteration_share_a_call_and_precede_a_large_frame(config, monkeypatch):
-    sender, receiver = await connect_endpoints(config, EncryptedStream)
+    sender, receiver = await connect_endpoints(config)
     send = mock.Mock(wraps=encrypted_stream.immediate_calls.send_immediately)
     monkeypatch.setattr(encrypted_stream.immediate_calls, "send_immediately", send)
     small_frames = [Frame(Padding(), bytes([index])) for index in range(20)]

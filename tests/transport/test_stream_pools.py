@@ -18,7 +18,7 @@ def count_required_streams(node: VirtualNode, channel: Channel) -> int:
 def deliver_chunks(node: VirtualNode, channel: Channel, chunk_count: int, urgency: Urgency) -> None:
     node.handler.add_chunks(channel.spec.peer, [create_chunk(index, urgency) for index in range(chunk_count)])
     node.take_frames(channel)
-    node.receive_feedback(channel, acknowledged_ids=list(channel.transfers), accepts_stream_end=True)
+    node.receive_feedback(channel, acknowledged_ids=list(channel.transfers))
 
 
 @pytest.fixture
@@ -29,17 +29,14 @@ def node() -> VirtualNode:
     return node
 
 
-@pytest.mark.parametrize(("accepts_stream_end", "expected_count"), [(True, 1), (False, 4)])
-def test_dialer_retires_the_streams_that_the_peer_stops_requesting_if_the_peer_supports_it(
-    node: VirtualNode, accepts_stream_end: bool, expected_count: int
-) -> None:
+def test_dialer_retires_the_streams_that_the_peer_stops_requesting(node: VirtualNode) -> None:
     channel = node.get_channel("main-relay-1", PRIMARY)
     for node.now in range(300):
-        node.receive_feedback(channel, accepts_stream_end=accepts_stream_end, stream_count=4)
+        node.receive_feedback(channel, stream_count=4)
     assert len(channel.data_streams) == 4
     for node.now in range(300, 312):
-        node.receive_feedback(channel, accepts_stream_end=accepts_stream_end)
-    assert len(channel.data_streams) == expected_count
+        node.receive_feedback(channel)
+    assert len(channel.data_streams) == 1
 
 
 def test_pool_stays_open_between_images_and_shrinks_after_the_last(node: VirtualNode) -> None:

@@ -2,7 +2,7 @@
 
 A block digest is XXH3-128, which takes a fifth of the time of BLAKE3 and keeps the interpreter lock. Only
 the file's BLAKE3 digest identifies content. Release 0.3.0 used the first 16 bytes of a block's BLAKE3
-digest, so its chunks and partial files have that kind, and its relays accept no other.
+digest, so the partial files that it stored have that kind.
 """
 
 from blake3 import blake3
@@ -33,13 +33,6 @@ def has_valid_blocks(data: ChunkData) -> bool:
         in (_compute_blake3_digest(block), xxh3_128_digest(block))
         for index, block in enumerate(blocks)
     )
-
-
-def convert_to_blake3_digests(data: ChunkData) -> ChunkData:
-    """Return `data` for a relay of release 0.3.0. Damaged data stays invalid, so the relay refuses it."""
-    if not has_valid_blocks(data):
-        return ChunkData(bytes(len(data.block_digests)), data.payload)
-    return ChunkData(b"".join(map(_compute_blake3_digest, _split_blocks(data.payload))), data.payload)
 
 
 def _split_blocks(payload: Buffer) -> list[memoryview]:

@@ -182,7 +182,6 @@ class Channel:
             urgent_links=urgent_links if self.spec.link is None else [],
             stream_count=self._count_sending_streams(),
             capacity_bytes_per_s=self.estimator.capacity,
-            accepts_stream_end=True,
             stall_timeout_s=self.monitor.announced_stall_timeout_s,
         )
         if self.write_control(Frame(feedback)):
@@ -204,7 +203,7 @@ class Channel:
             self.estimator.add_sample(feedback.send_time, feedback.received_bytes, self.rtt_s)
         if not self.spec.is_dialer:
             self.retirement.close_streams()
-        elif feedback.accepts_stream_end:
+        else:
             self.retirement.retire_surplus(self.count_required_streams(is_control=False), now)
 
     def is_accepted(self, priority: Priority) -> bool:

@@ -13,8 +13,6 @@ import ssl
 import time
 from collections.abc import Callable
 
-from msgspec.structs import replace
-
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.credentials import (
     create_client_context,
@@ -44,7 +42,7 @@ from polaris_relay.transport.peering import ChannelSpec
 logger = logging.getLogger(__name__)
 
 ALPN_PROTOCOL = "polaris-gcm/1"
-"""A node that negotiates it accepts a `Hello` with a stream secret."""
+"""Names the format of the frames that follow the `Hello`."""
 
 _DIAL_INTERVAL_S = 0.2
 """Attempts overlap, because the kernel would repeat a lost SYN only after a second or more."""
@@ -136,6 +134,10 @@ class Connector:
         name, role = get_peer_identity(connection)
         if name not in self._table.by_peer or role.value != self._config.nodes[name].role.value:
             raise ProtocolError(f"the certificate is not that of a peer node: name={name} role={role}")
+        if connection.selected_alpn_protocol() != ALPN_PROTOCOL:
+            raise ProtocolError(
+                f"the peer runs a release before 0.4.0: name={name} expected_alpn={ALPN_PROTOCOL}"
+            )
         return name
 
     async def _refuse_if_replaced(
@@ -180,8 +182,7 @@ class Connector:
         """
         session_id, was_up = secrets.randbits(63), False
         openings = {True: TaskSet(), False: TaskSet()}
-        hellos = {is_control: Hello(channel.spec.link, session_id, is_control) for is_control in openings}
-        openings[True].start_task(self._open_stream(channel, hellos[True], connection))
+        openings[True].start_task(self._open_stream(channel, session_id, connection, is_control=True))
         ended_count = channel.ended_session_count
         try:
             while channel.ended_session_count == ended_count and (openings[True] or channel.session_id):
@@ -191,14 +192,16 @@ class Connector:
                     for _ in range(
                         channel.count_required_streams(is_control=is_control) - open_count - len(tasks)
                     ):
-                        tasks.start_task(self._open_stream(channel, hellos[is_control], None))
+                        tasks.start_task(self._open_stream(channel, session_id, None, is_control=is_control))
                 is_optimistic = False
                 await asyncio.sleep(_POOL_CHECK_INTERVAL_S)
         finally:
             await asyncio.gather(*(tasks.close() for tasks in openings.values()))
         return was_up
 
-    async def _open_stream(self, channel: Channel, hello: Hello, connection: socket.socket | None) -> None:
+    async def _open_stream(
+        self, channel: Channel, session_id: int, connection: socket.socket | None, *, is_control: bool
+    ) -> None:
         spec, ended_count = channel.spec, channel.ended_session_count
         try:
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
@@ -208,10 +211,9 @@ class Connector:
                 if (name := self._authenticate_peer(secured)) != spec.peer:
                     raise ProtocolError(f"wrong node at {spec.address}: expected={spec.peer} actual={name}")
                 await self._refuse_if_replaced(name, secured, None)
-                if secured.selected_alpn_protocol() == ALPN_PROTOCOL:
-                    hello = replace(hello, stream_secret=create_stream_secret())
                 if channel.ended_session_count != ended_count:
                     raise ConnectionError("the session ended during the handshake")
+                hello = Hello(spec.link, session_id, is_control, create_stream_secret())
                 # The send buffer is empty. Nothing awaits from here on, so the session cannot end meanwhile.
                 secured.sendall(b"".join(encode_frame(Frame(hello))))
                 self._on_stream(channel, secured, hello)

@@ -1,5 +1,8 @@
 """One stream of frames that are encrypted with AES-GCM. Threads move its large frames.
 
+A stream drives its socket directly. An asyncio transport would copy each byte twice more, and its buffers
+would hide how much data is waiting, which is what the scheduler decides by.
+
 Each direction has one owner at a time: the event loop, or a thread of a shared pool. The event loop handles a
 small frame itself, without blocking or releasing the interpreter lock. An idle stream has no thread.
 
@@ -8,20 +11,24 @@ Invariants:
 - The descriptor stays open while a thread owns a direction.
 """
 
+import asyncio
 import contextlib
 import select
 import socket
 import ssl
+import struct
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.runtime.blocking_sockets import detach_tls, interrupt_calls, set_kernel_timeout
 from polaris_relay.runtime.encryption import create_codecs
 from polaris_relay.transport import immediate_calls, read_selector
+from polaris_relay.transport.congestion import CongestionControl
 from polaris_relay.transport.frames import Frame, consume_bytes, encode_frame
-from polaris_relay.transport.stream import READ_BUDGET_BYTES, SocketStream, StreamCallbacks
+from polaris_relay.transport.sockets import enlarge_receive_buffer, set_tcp_option
 
 MIN_THREADED_BYTES = 512 * 1024
 """For a smaller frame, passing it to a thread and back costs more than encrypting and copying it."""
@@ -31,18 +38,43 @@ _PROGRESS_INTERVAL_S = 0.05
 """A thread reports the bytes of an incomplete frame at this interval, and leaves a stream that is idle."""
 _MAX_UNDELIVERED_COUNT = 4
 """A thread that is this many reports ahead of the event loop stops reading, which bounds their memory."""
+_READ_BUDGET_BYTES = 512 * 1024
+"""Bytes read in one callback before other streams get their turn."""
+_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
 _executor = ThreadPoolExecutor(4096, "stream")
 """It starts a thread only if none is idle, so its size follows the number of busy streams."""
 
 
-class EncryptedStream(SocketStream):
+class StreamCallbacks(NamedTuple):
+    """They run on the event loop, never inside a call of the stream's methods, and never after `close`."""
+
+    on_received: Callable[[int, list[Frame]], None]
+    """Gets the bytes read since the last call, and the frames that they complete. May raise ProtocolError."""
+    on_writable: Callable[[], None]
+    on_error: Callable[[Exception], None]
+    """Must close the stream."""
+
+
+class EncryptedStream:
     def __init__(
         self, connection: ssl.SSLSocket, stream_secret: bytes, callbacks: StreamCallbacks, *, is_dialer: bool
     ) -> None:
         """`connection` has just carried `stream_secret`. The stream takes its socket, and ends TLS."""
         self._encoder, self._decoder = create_codecs(stream_secret, is_dialer=is_dialer)
-        super().__init__(detach_tls(connection), callbacks)
+        self._connection = detach_tls(connection)
+        self.is_writable = True
+        """Whether less than the unsent limit is waiting, here and in the kernel."""
+        self.congestion = CongestionControl(self._connection)
+        self._descriptor = self._connection.fileno()
+        self._callbacks = callbacks
+        self._unsent: deque[memoryview] = deque()
+        self._unsent_limit_bytes = 0
+        self._is_closed = False
+        self._poller = select.poll()
+        self._poller.register(self._descriptor, select.POLLOUT)
+        self._loop = asyncio.get_running_loop()
+        enlarge_receive_buffer(self._connection)
         self._unsent_frames: deque[Frame] = deque()
         """Frames for the sending thread, not yet encrypted."""
         self._joined_frames = bytearray()
@@ -53,7 +85,13 @@ class EncryptedStream(SocketStream):
         self._connection.setblocking(True)
         self._watch_socket()
 
+    def set_unsent_limit(self, limit_bytes: int) -> None:
+        if limit_bytes != self._unsent_limit_bytes:
+            self._unsent_limit_bytes = limit_bytes
+            set_tcp_option(self._connection, "TCP_NOTSENT_LOWAT", limit_bytes)
+
     def write_frame(self, frame: Frame) -> None:
+        """Queue `frame`, whether or not the stream is writable. Its payload must not change afterwards."""
         if not self.is_writable:
             self._unsent_frames.append(frame)
         elif len(frame.payload) >= MIN_THREADED_BYTES:
@@ -69,12 +107,16 @@ class EncryptedStream(SocketStream):
                 self._loop.call_soon(self._flush_frames)
 
     def close(self) -> None:
+        """Reset the connection, so that its unsent data does not occupy the link later."""
+        self._is_closed = True
+        if self._connection.fileno() < 0:
+            return  # Another stream may have the descriptor by now.
+        read_selector.remove_reader(self._loop, self._descriptor)
         if self._thread_count:
-            self._is_closed = True
-            read_selector.remove_reader(self._loop, self._descriptor)
             interrupt_calls(self._connection)
-        else:
-            super().close()
+            return
+        with self._connection, contextlib.suppress(OSError):
+            self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
 
     def _flush_frames(self) -> None:
         if self._is_closed or not self._joined_frames:
@@ -131,6 +173,19 @@ class EncryptedStream(SocketStream):
             self.is_writable = True
             self._callbacks.on_writable()
 
+    def _handle_readable(self) -> None:
+        if self._is_closed:
+            return
+        try:
+            self._callbacks.on_received(*self._read_frames())
+        except (OSError, ProtocolError) as error:
+            self._callbacks.on_error(error)
+
+    def _drop_sent_bytes(self, byte_count: int) -> None:
+        self._unsent[0] = self._unsent[0][byte_count:]
+        if not self._unsent[0]:
+            self._unsent.popleft()
+
     def _watch_socket(self) -> None:
         read_selector.add_reader(self._loop, self._descriptor, self._handle_readable)
 
@@ -146,7 +201,7 @@ class EncryptedStream(SocketStream):
 
     def _read_frames(self) -> tuple[int, list[Frame]]:
         total_bytes, frames = 0, []
-        while total_bytes < READ_BUDGET_BYTES:
+        while total_bytes < _READ_BUDGET_BYTES:
             byte_count, frame = self._receive_bytes(immediate_calls.receive_immediately)
             total_bytes += byte_count
             if frame:

@@ -27,8 +27,8 @@ class Hello(_Header, frozen=True, tag=0):
     link: str | None
     session_id: int
     is_control: bool
-    stream_secret: bytes | None = None
-    """If set, TLS ends with this frame, and all later frames are encrypted with keys that derive from it."""
+    stream_secret: bytes
+    """TLS ends with this frame, and all later frames are encrypted with keys that derive from it."""
 
     def __repr__(self) -> str:
         """Omit `stream_secret`, so that no log line or traceback can contain it."""
@@ -51,10 +51,10 @@ class Feedback(_Header, frozen=True, tag=1):
     stream_count: int
     """Data streams that the sender needs. Only the dialer can open them."""
     capacity_bytes_per_s: _Number | None
-    accepts_stream_end: bool = False
-    """False from versions that would fail the channel on a StreamEnd frame."""
+    reserved: bool = True
+    """Never read. A dialer of release 0.4.0 retires surplus streams only if it is true."""
     stall_timeout_s: _Number | None = None
-    """The silence that the sender's heartbeat rate cannot explain. None from versions with a fixed rate."""
+    """The silence that the sender's heartbeat rate cannot explain. None for the default rate."""
 
 
 class LinkRoute(msgspec.Struct, frozen=True, array_like=True):

@@ -13,7 +13,6 @@ import time
 from collections.abc import Callable, Iterable
 
 from polaris_relay.model.api import LinkStatus
-from polaris_relay.model.block_digests import convert_to_blake3_digests
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.credentials import get_peer_generation
 from polaris_relay.model.custody_messages import Chunk, ChunkData
@@ -27,8 +26,8 @@ from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelStatus, ChannelTable, sum_sent_bytes
 from polaris_relay.transport.chunk_handler import ChunkHandler
 from polaris_relay.transport.chunk_receiver import ChunkReceiver
-from polaris_relay.transport.connector import ALPN_PROTOCOL, Connector
-from polaris_relay.transport.encrypted_stream import EncryptedStream
+from polaris_relay.transport.connector import Connector
+from polaris_relay.transport.encrypted_stream import EncryptedStream, StreamCallbacks
 from polaris_relay.transport.frames import (
     ChunkHeader,
     Feedback,
@@ -44,7 +43,6 @@ from polaris_relay.transport.link_state import LinkStateTable
 from polaris_relay.transport.router import MessageRouter
 from polaris_relay.transport.scheduler import Scheduler
 from polaris_relay.transport.sockets import is_bbr_available
-from polaris_relay.transport.stream import SocketStream, StreamCallbacks, TlsStream
 
 logger = logging.getLogger(__name__)
 
@@ -78,8 +76,6 @@ class Mesh:
         self._router = MessageRouter(config, node_name, self._table, self._link_state, random.Random())
         self._scheduler = Scheduler(self._table, self._router, chunk_handler, self._start_read)
         self._connector = Connector(config, node_name, self._table, self.generations, self._add_stream)
-        self._blake3_peers: set[str] = set()
-        """Peers of release 0.3.0, which accept only BLAKE3 block digests."""
         self._session_generations: dict[Channel, int] = {}
         """The generation in the peer's certificate, for each channel's latest session."""
         announce = functools.partial(self._write_feedback, self._table.channels)
@@ -154,22 +150,13 @@ class Mesh:
         if channel.session_id is None:
             channel.start_session(hello.session_id, time.monotonic())
             self._session_generations[channel] = get_peer_generation(connection)
-        if connection.selected_alpn_protocol() == ALPN_PROTOCOL:
-            self._blake3_peers.discard(channel.spec.peer)
-        else:
-            self._blake3_peers.add(channel.spec.peer)
-        stream: SocketStream
+        stream: EncryptedStream
         callbacks = StreamCallbacks(
             on_received=lambda byte_count, frames: self._handle_frames(channel, stream, byte_count, frames),
             on_writable=functools.partial(self.notify_chunks, channel.spec.peer),
             on_error=lambda error: self._handle_stream_error(channel, stream, error),
         )
-        if hello.stream_secret is None:
-            stream = TlsStream(connection, callbacks)
-        else:
-            stream = EncryptedStream(
-                connection, hello.stream_secret, callbacks, is_dialer=channel.spec.is_dialer
-            )
+        stream = EncryptedStream(connection, hello.stream_secret, callbacks, is_dialer=channel.spec.is_dialer)
         if hello.is_control:
             channel.control_streams.append(stream)
             self._write_feedback([channel])
@@ -177,7 +164,7 @@ class Mesh:
             channel.data_streams[stream] = 0
             self.notify_chunks(channel.spec.peer)
 
-    def _handle_stream_error(self, channel: Channel, stream: SocketStream, error: Exception) -> None:
+    def _handle_stream_error(self, channel: Channel, stream: EncryptedStream, error: Exception) -> None:
         if not channel.retirement.close_stream(stream):
             self._fail_channel(channel, error)
 
@@ -190,7 +177,7 @@ class Mesh:
         self._refresh_view()
 
     def _handle_frames(
-        self, channel: Channel, stream: SocketStream, byte_count: int, frames: list[Frame]
+        self, channel: Channel, stream: EncryptedStream, byte_count: int, frames: list[Frame]
     ) -> None:
         now = time.monotonic()
         if not self.generations.accept_generation(channel.spec.peer, self._session_generations[channel]):
@@ -204,7 +191,7 @@ class Mesh:
                 self._request_acknowledgement(channel)
         self._request_scheduling(self._router.queue.list_waiting_peers())
 
-    def _handle_frame(self, channel: Channel, stream: SocketStream, frame: Frame, now: float) -> bool:
+    def _handle_frame(self, channel: Channel, stream: EncryptedStream, frame: Frame, now: float) -> bool:
         """Return False to refuse the frame. Raises ProtocolError if the peer may not send it."""
         header, peer = frame.header, channel.spec.peer
         if isinstance(header, Feedback):
@@ -295,8 +282,6 @@ class Mesh:
         data = None
         try:
             data = None if self._handler is None else await self._handler.read_chunk(chunk)
-            if data is not None and channel.spec.peer in self._blake3_peers:
-                data = await asyncio.to_thread(convert_to_blake3_digests, data)
         finally:
             self._scheduler.handle_chunk_read(channel, transfer_id, data, time.monotonic())
             self.notify_chunks(channel.spec.peer)
