@@ -3,6 +3,8 @@
 burst    seconds to deliver an image of 189 files, after an idle interval
 goodput  unique verified Mb/s of bulk data; with --flap-s, in each uptime between silent cuts of --cut-s
 alert    seconds to deliver a message from ledger to ledger, from main to base unless --forward
+collapse seconds to deliver a message to main, --delay-s after a fall to --changed-rate-mbps in an image
+relay    seconds to deliver a message to main just after a relay was paused, at base and at main in turn
 failure  seconds until both ledgers know of a silent cut: two-way, forward and reverse in turn
 """
 
@@ -12,6 +14,7 @@ import contextlib
 import itertools
 import json
 import os
+import signal
 import statistics
 import sys
 import tempfile
@@ -32,7 +35,7 @@ from polaris_relay.testbed.network.addresses import reserve_address_block
 from polaris_relay.testbed.network.conditions import LinkChange, LinkConditions
 from polaris_relay.testbed.network.netns import NetnsEmulator, check_netns_support
 
-LINK = "base-main-primary"
+LINK, BACKUP_LINK = "base-main-primary", "base-main-backup"
 FILE_COUNT = 189
 NODE_PROGRAM = Path(__file__).with_name("transport_node.py")
 
@@ -42,6 +45,7 @@ class Benchmark:
         self.options = options
         self.network = network
         self.cut_directions = itertools.cycle((None, "forward", "reverse"))
+        self.paused_relays = itertools.cycle(("base-relay-0", "main-relay-0"))
         self.processes: dict[str, asyncio.subprocess.Process] = {}
 
     async def call_node(self, name: str, *command: object) -> Any:
@@ -84,7 +88,9 @@ class Benchmark:
 
     async def measure_goodput(self) -> float:
         if self.options.flap_s:
-            await self.network.change_link(LINK, LinkChange(state="blackhole"))
+            await self.network.change_link(
+                LINK, LinkChange(state="down" if self.options.reset else "blackhole")
+            )
             await asyncio.sleep(self.options.cut_s or self.options.flap_s)
         start_bytes, start_time = sum(await self.list_statistics("main", "bulk_bytes")), time.monotonic()
         await self.network.change_link(LINK, LinkChange(state="up"))
@@ -94,7 +100,30 @@ class Benchmark:
 
     async def measure_alert(self) -> float:
         await asyncio.sleep(self.options.interval_s)
-        source, destination = sorted(("base-ledger", "main-ledger"), reverse=not self.options.forward)
+        return await self.time_message(
+            *sorted(("base-ledger", "main-ledger"), reverse=not self.options.forward)
+        )
+
+    async def measure_collapse(self) -> float:
+        await self.network.change_link(LINK, LinkChange(rate_mbps=self.options.rate_mbps))
+        await self.measure_burst()
+        await asyncio.sleep(2)
+        await self.send_files(Urgency.FRESH, FILE_COUNT, int(self.options.image_mb * 1e6 / FILE_COUNT))
+        await asyncio.sleep(0.1)
+        await self.network.change_link(LINK, LinkChange(rate_mbps=self.options.changed_rate_mbps))
+        await asyncio.sleep(self.options.delay_s)
+        return await self.time_message("base-ledger", "main-ledger")
+
+    async def measure_relay(self) -> float:
+        await asyncio.sleep(self.options.interval_s)
+        process = self.processes[next(self.paused_relays)]
+        process.send_signal(signal.SIGSTOP)
+        try:
+            return await self.time_message("base-ledger", "main-ledger")
+        finally:
+            process.send_signal(signal.SIGCONT)
+
+    async def time_message(self, source: str, destination: str) -> float:
         index = len(await self.get_statistic(destination, "arrival_times"))
         start_time = time.monotonic()
         await self.call_node(source, "send_message", destination, Priority.ALERT, self.options.message_bytes)
@@ -130,6 +159,8 @@ async def start_benchmark(options: argparse.Namespace) -> AsyncIterator[Benchmar
         options.reorder_percent,
         options.mtu,
     )
+    if options.backup_mbps:
+        conditions[BACKUP_LINK] = replace(conditions[LINK], rate_mbps=options.backup_mbps)
     async with contextlib.AsyncExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory())
         addresses = stack.enter_context(contextlib.closing(reserve_address_block(directory)))
@@ -158,7 +189,7 @@ async def run_benchmark(options: argparse.Namespace) -> None:
     async with start_benchmark(options) as benchmark:
         if options.measure == "goodput" or options.bulk:
             await benchmark.start_bulk()
-        if options.changed_rate_mbps:
+        if options.changed_rate_mbps and options.measure != "collapse":
             await asyncio.sleep(10)
             await benchmark.network.change_link(LINK, LinkChange(rate_mbps=options.changed_rate_mbps))
         measure = getattr(benchmark, f"measure_{options.measure}")
@@ -183,7 +214,7 @@ async def run_benchmark(options: argparse.Namespace) -> None:
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("measure", choices=("burst", "goodput", "alert", "failure"))
+    parser.add_argument("measure", choices=("burst", "goodput", "alert", "collapse", "relay", "failure"))
     defaults = {
         "rate-mbps": 1000.0,
         "changed-rate-mbps": 0.0,
@@ -195,6 +226,8 @@ def parse_options() -> argparse.Namespace:
         "relays": 2,
         "count": 5,
         "interval-s": 5.0,
+        "delay-s": 1.0,
+        "backup-mbps": 0.0,
         "flap-s": 0.0,
         "cut-s": 0.0,
         "image-mb": 60.0,
@@ -204,6 +237,7 @@ def parse_options() -> argparse.Namespace:
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=type(default), default=default, help="default: %(default)s")
     parser.add_argument("--bulk", action="store_true", help="saturate the link with bulk data meanwhile")
+    parser.add_argument("--reset", action="store_true", help="each cut also resets the connections")
     parser.add_argument("--forward", action="store_true")
     return parser.parse_args()
 

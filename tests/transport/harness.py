@@ -4,7 +4,6 @@ import asyncio
 import random
 from collections import deque
 
-import pytest
 from msgspec.structs import replace
 
 from polaris_relay.model.config import ClusterConfig, NodeRole
@@ -13,7 +12,6 @@ from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, Obj
 from polaris_relay.model.network import Envelope, Message, NetworkView, Priority
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.network.emulator import NetworkEmulator
-from polaris_relay.transport.fragments import MAX_CODED_BYTES
 from polaris_relay.transport.mesh import Mesh
 from tests.polling import wait_until
 
@@ -24,8 +22,6 @@ CONFIG = replace(
 )
 RELAY_LINKS = {name for name, link in CONFIG.links.items() if link.role == "relay"}
 PRIMARY, BACKUP = "base-main-primary", "base-main-backup"
-
-requires_parity = pytest.mark.skipif(not MAX_CODED_BYTES, reason="no Reed-Solomon library for this Python")
 
 
 def create_message(size: int = 8, seed: int = 0) -> Message:

@@ -29,7 +29,7 @@ def channel(node: VirtualNode) -> Channel:
 def test_pool_is_open_before_the_first_image_unless_the_link_measured_slow(
     node: VirtualNode, channel: Channel
 ) -> None:
-    assert channel.count_required_streams(is_control=False) == FAST_CHANNEL_STREAM_COUNT
+    assert channel.count_required_streams(is_control=False) == FAST_CHANNEL_STREAM_COUNT + 8
     channel.estimator.capacity = 1e6
     node.now = 10.0
     node.receive_feedback(channel)

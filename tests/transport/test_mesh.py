@@ -81,7 +81,7 @@ async def test_traffic_survives_a_silent_cut_of_the_primary_link(cluster: MeshCl
     relay.handler.add_chunks("main-relay-0", [chunk])
     relay.mesh.notify_chunks("main-relay-0")
     await wait_until(lambda: len(receiver.messages) == 2 and relay.handler.lost)
-    assert receiver.messages == [vote, batch]
+    assert receiver.messages in ([vote, batch], [batch, vote])
     assert relay.handler.lost == [chunk]
     assert not cluster.nodes["main-relay-0"].handler.received
 

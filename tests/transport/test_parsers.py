@@ -17,7 +17,7 @@ from polaris_relay.model.wire import MAX_MESSAGE_BYTES, decode_message, encode_m
 from polaris_relay.runtime.framing import MAX_PAYLOAD_BYTES, FrameDecoder
 from polaris_relay.transport import fragments, frames
 from polaris_relay.transport.frames import Fragment, Frame, consume_bytes, encode_frame
-from tests.transport.harness import create_chunk, requires_parity
+from tests.transport.harness import create_chunk
 
 CHUNK = create_chunk(0)
 HEADERS = [
@@ -127,32 +127,24 @@ def test_only_compressible_messages_are_compressed() -> None:
     assert fragments.decompress_message(fragments.compress_message(b"R22_S11" * 500)) == b"R22_S11" * 500
 
 
-@requires_parity
-@without_deadline
-@given(st.integers(fragments.SMALL_MESSAGE_BYTES + 1, 900_000), st.integers())
-def test_any_half_of_the_coded_fragments_restores_the_message(size: int, seed: int) -> None:
-    rng, reassembler = random.Random(seed), fragments.Reassembler()
-    body = rng.randbytes(size)
-    payloads = fragments.encode_with_parity(body)
-    count = len(payloads) // 2
-    first = create_fragment(body, 0, count, is_coded=True)
+def test_parity_and_padding_of_release_0_4_are_ignored() -> None:
+    reassembler = fragments.Reassembler()
     results = [
-        reassembler.add_fragment(msgspec.structs.replace(first, index=index), payloads[index], 0.0)
-        for index in rng.sample(range(len(payloads)), count)
+        reassembler.add_fragment(create_fragment(b"abc", index, 2, is_coded=True), payload, 0.0)
+        for index, payload in ((2, b"xx"), (1, b"c "), (3, b"yy"), (0, b"ab"))
     ]
-    assert results == [None] * (count - 1) + [body]
+    assert results == [None, None, None, b"abc"]
 
 
-@requires_parity
 @without_deadline
 @given(MUTATIONS, st.sampled_from([0, 11, 100, 20_000]))
-def test_corrupted_coded_fragment_never_yields_other_bytes(mutations: dict[int, int], size: int) -> None:
+def test_corrupted_fragment_never_yields_other_bytes(mutations: dict[int, int], size: int) -> None:
     body, reassembler = random.Random(0).randbytes(20_000), fragments.Reassembler()
-    *_, intact, corrupted = fragments.encode_with_parity(body)
+    intact, corrupted = map(bytes, fragments.split_body(body, is_raced=True))
     with contextlib.suppress(ProtocolError):
-        reassembler.add_fragment(create_fragment(body, 2, 2, is_coded=True), intact[:size], 0.0)
+        reassembler.add_fragment(create_fragment(body, 0, 2), intact[:size], 0.0)
         payload = mutate_bytes(corrupted, mutations)[:size]
-        assert reassembler.add_fragment(create_fragment(body, 3, 2, is_coded=True), payload, 0.0) == body
+        assert reassembler.add_fragment(create_fragment(body, 1, 2), payload, 0.0) == body
 
 
 def test_reassembly_past_the_message_limit_is_refused() -> None:

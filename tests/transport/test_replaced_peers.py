@@ -10,6 +10,7 @@ from polaris_relay.model.credentials import create_client_context
 from polaris_relay.model.errors import ConfigError
 from polaris_relay.model.generations import GenerationTable
 from polaris_relay.node.http_server import create_application, serve_application
+from polaris_relay.transport.connector import ALPN_PROTOCOL
 from polaris_relay.transport.frames import Frame, ReplacementNotice, encode_frame
 from tests.polling import wait_until
 from tests.transport.harness import create_message
@@ -51,6 +52,7 @@ async def test_only_a_current_peer_can_report_a_replacement(stopped_cluster, is_
     mesh.generations.accept_generation("base-ledger", int(is_sender_replaced))
     node = mesh._config.nodes["base-relay-0"]
     context = create_client_context(mesh._config, "base-ledger")
+    context.set_alpn_protocols([ALPN_PROTOCOL])
     reader, writer = await asyncio.open_connection(
         node.host, node.port, ssl=context, server_hostname="base-relay-0"
     )

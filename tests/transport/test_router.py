@@ -5,7 +5,7 @@ from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.network import Message, Priority
 from polaris_relay.transport.frames import Fragment, Frame
 from polaris_relay.transport.transfer import MAX_QUEUED_BYTES, FragmentQueue
-from tests.transport.harness import BACKUP, PRIMARY, create_message, requires_parity
+from tests.transport.harness import BACKUP, PRIMARY, create_message
 from tests.transport.virtual_node import VirtualNode
 
 FRAGMENT = Fragment("base-ledger", "main-ledger", 1, b"", Priority.CONTROL, 0, 1, 0, False, False, 0.0)
@@ -16,7 +16,6 @@ def deliver_frames(receiver: VirtualNode, frames: list[Frame]) -> list[Message]:
     return [envelope.message for envelope in envelopes if envelope]
 
 
-@requires_parity
 @pytest.mark.parametrize("size", [10, 17_000, 1_500_000])
 def test_either_relay_alone_delivers_an_urgent_message_exactly_once(size: int) -> None:
     ledger, message, relays = (
@@ -77,14 +76,28 @@ def test_only_unacknowledged_fragments_move_to_the_backup_link() -> None:
     assert deliver_frames(VirtualNode("main-relay-0"), [delivered, *resent]) == [message]
 
 
-@requires_parity
-def test_slow_route_carries_a_quarter_of_the_parity() -> None:
+def test_batch_takes_every_link_and_only_a_fast_one_carries_spare_copies() -> None:
+    relay, message = VirtualNode("base-relay-0"), create_message(100_000)
+    primary, backup = relay.table.by_peer["main-relay-0"]
+    backup.estimator.capacity = 1.25e6
+    relay.router.send_message("main-relay-0", message, Priority.ALERT, 0.0)
+    for channel, expected_bytes in ((primary, 300_000), (backup, 100_000)):
+        frames = relay.take_frames(channel)
+        assert sum(len(frame.payload) for frame in frames) == pytest.approx(expected_bytes, rel=0.002)
+        assert deliver_frames(VirtualNode("main-relay-0"), frames) == [message]
+
+
+def test_fragments_that_one_link_delivered_are_not_sent_on_the_other_or_routed_again() -> None:
     relay = VirtualNode("base-relay-0")
-    channel = relay.get_channel("main-relay-0", PRIMARY)
-    channel.estimator.capacity = 1.25e6
-    relay.router.clear_routes()
-    relay.router.send_message("main-relay-0", create_message(400_000), Priority.ALERT, 0.0)
-    assert sum(len(frame.payload) for frame in relay.take_frames(channel)) == pytest.approx(508_000, abs=200)
+    primary, backup = relay.table.by_peer["main-relay-0"]
+    relay.receive_feedback(backup, lowest_accepted=Priority.CONTROL)
+    relay.router.send_message("main-relay-0", create_message(100_000), Priority.ALERT, 0.0)
+    assert relay.take_frames(primary)
+    relay.receive_feedback(primary, acknowledged_ids=list(primary.transfers))
+    relay.receive_feedback(backup)
+    assert not relay.take_frames(backup)
+    relay.scheduler.end_session(backup)
+    assert not relay.take_frames(primary)
 
 
 def test_gateway_cannot_send_in_the_name_of_a_ledger() -> None:
@@ -95,5 +108,5 @@ def test_gateway_cannot_send_in_the_name_of_a_ledger() -> None:
 def test_full_bulk_queue_refuses_bulk_and_admits_alerts() -> None:
     queue, payload = FragmentQueue(), bytes(MAX_QUEUED_BYTES // 100)
     fragments = [replace(FRAGMENT, priority=Priority.BULK, index=index) for index in range(200)]
-    assert 90 <= sum(queue.add_fragment("peer", fragment, payload) for fragment in fragments) <= 100
-    assert queue.add_fragment("peer", replace(FRAGMENT, priority=Priority.ALERT), payload)
+    assert 90 <= sum(queue.add_fragment("peer", [None], fragment, payload) for fragment in fragments) <= 100
+    assert queue.add_fragment("peer", [None], replace(FRAGMENT, priority=Priority.ALERT), payload)

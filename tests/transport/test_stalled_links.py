@@ -42,12 +42,12 @@ def send_message(node: VirtualNode) -> list[str]:
 
 @pytest.mark.parametrize(
     ("stalled_links", "expected"),
-    [([PRIMARY], [BACKUP]), ([PRIMARY, BACKUP], ["base-archive"]), ([PRIMARY, BACKUP, "base-archive"], [])],
+    [([PRIMARY], []), ([PRIMARY, BACKUP], ["base-archive"]), ([PRIMARY, BACKUP, "base-archive"], [])],
 )
 def test_message_in_flight_is_sent_again_only_on_another_route(
     relay: VirtualNode, stalled_links: list[str], expected: list[str]
 ) -> None:
-    assert send_message(relay) == [PRIMARY]
+    assert send_message(relay) == [PRIMARY, BACKUP]
     relay.stall_links(*stalled_links)
     assert list_delivering_links(relay) == expected
     assert PRIMARY in relay.router.view.live_links
@@ -63,7 +63,7 @@ def test_one_byte_ends_a_stall(relay: VirtualNode) -> None:
     for channel in relay.table.by_link[PRIMARY]:
         channel.handle_bytes(1, 1.0)
     relay.router.clear_routes()
-    assert send_message(relay) == [PRIMARY]
+    assert send_message(relay) == [PRIMARY, BACKUP]
 
 
 def test_stall_that_the_other_end_reports_is_avoided_and_not_reported_back(relay: VirtualNode) -> None:

@@ -69,7 +69,7 @@ def test_partner_pool_for_a_standin_image_is_independent_of_earlier_traffic(
     channel.rate_controller._load.has_overflowed = has_overflowed
     node.receive_feedback(channel)
     node.handler.add_chunks("main-relay-0", [create_chunk(index, block_count=5) for index in range(47)])
-    assert count_required_streams(node, channel) == FAST_CHANNEL_STREAM_COUNT
+    assert count_required_streams(node, channel) == FAST_CHANNEL_STREAM_COUNT + 8
 
 
 def test_short_partner_pool_is_open_without_traffic() -> None:

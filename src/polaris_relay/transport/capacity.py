@@ -131,6 +131,8 @@ class CapacityEstimator:
     def __init__(self) -> None:
         self.peak_rate = 0.0
         """Highest rate over two round trips since `capacity` was measured, in bytes per second."""
+        self.recent_rate = 0.0
+        """Rate over the last two round trips, in bytes per second."""
         self.capacity: float | None = None
         """Mean rate of the best of the last saturated intervals, in bytes per second."""
         self.delivered_bytes = 0
@@ -156,7 +158,8 @@ class CapacityEstimator:
         while len(self._points) > 1 and self._points[1].peer_time <= horizon:
             self._points.popleft()
         if self._points[0].peer_time <= horizon:
-            self.peak_rate = max(self.peak_rate, point.compute_rate(self._points[0]))
+            self.recent_rate = point.compute_rate(self._points[0])
+            self.peak_rate = max(self.peak_rate, self.recent_rate)
         if self.capacity is not None:
             # A retransmission releases a burst to the receiver, so a peak can be twice the capacity.
             self.capacity = max(self.capacity, self.peak_rate / 2)

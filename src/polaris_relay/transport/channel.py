@@ -13,13 +13,14 @@ from collections import Counter, deque
 from polaris_relay.model.config import Settings
 from polaris_relay.model.network import Priority
 from polaris_relay.transport.capacity import (
+    FAST_CHANNEL_STREAM_COUNT,
     LINK_STREAM_COUNT,
     LONG_RTT_S,
     MAX_STREAM_COUNT,
     SLOW_LINK_BYTES_PER_S,
     CapacityEstimator,
 )
-from polaris_relay.transport.frames import ChunkHeader, Feedback, Frame, LinkReport, Padding
+from polaris_relay.transport.frames import ChunkHeader, Feedback, Fragment, Frame, LinkReport, Padding
 from polaris_relay.transport.link_monitor import LinkMonitor
 from polaris_relay.transport.peering import ChannelSpec
 from polaris_relay.transport.rate_control import BbrRateController, RateController, SenderState
@@ -33,6 +34,11 @@ _MAX_CHUNK_PADDING_FRAMES_PER_S = 250
 _CHUNK_TRANSMISSION_S = 0.15
 """On a link that is not slow, a stream has transmitted a chunk this long after the write."""
 _SLOW_LINK_STREAMS_PER_S = 4
+_LINK_MESSAGE_STREAM_COUNT = 16
+"""Streams of a fast link on which a batch finds no chunk ahead of it, even after the rate has collapsed."""
+_MIN_BATCH_BYTES = 64 * 1024
+"""A smaller message, such as a manifest, takes a few packets on each stream and needs no empty link."""
+_OVERDUE_RTT_COUNT = 4
 _PROBE_PAYLOAD = bytes(64 * 1024)
 _PROBE_DURATION_S = 4.0
 _UNMEASURED_PROBE_DURATION_S = 30.0
@@ -80,6 +86,7 @@ class Channel:
         """Size of `transfers` by class."""
         self._transfer_counts = [0] * len(Priority)
         self._demand = StreamDemand()
+        self._throttled_streams: set[Stream] = set()
         self._unwritten_bytes = [0] * len(Priority)
         self._ready_ids: list[deque[int]] = [deque() for _ in Priority]
         self._received_bytes = 0
@@ -133,7 +140,10 @@ class Channel:
         if is_control:
             return 1 if self.spec.link is None else 4 if self.spec.is_partner else 3
         requested_count = self.peer_feedback.stream_count if self.peer_feedback else 0
-        stream_count = min(max(self._count_sending_streams(), requested_count), MAX_STREAM_COUNT)
+        stream_count = min(
+            max(self._count_sending_streams(), requested_count),
+            MAX_STREAM_COUNT + self._count_message_streams(),
+        )
         if (self.estimator.capacity or math.inf) * self.spec.partner_count < SLOW_LINK_BYTES_PER_S:
             # The handshakes of a whole pool would overflow a slow link's queue, and delay those of the
             # streams that chunks wait for.
@@ -145,14 +155,33 @@ class Channel:
         is_rate_known = self.estimator.capacity is not None or self.rate_controller.has_overflowed
         rate = self.estimator.peak_rate if is_rate_known else math.inf
         minimum_count = count_minimum_streams(self.spec, self.rtt_s, rate)
-        return max(minimum_count, min(self.limits.stream_count, self._demand.stream_count))
+        stream_count = max(minimum_count, min(self.limits.stream_count, self._demand.stream_count))
+        return stream_count + self._count_message_streams() * (stream_count >= FAST_CHANNEL_STREAM_COUNT)
+
+    def _count_message_streams(self) -> int:
+        """Return the streams that a pool keeps free of chunks. A smaller pool has idle ones anyway."""
+        return math.ceil(_LINK_MESSAGE_STREAM_COUNT / self.spec.partner_count)
 
     def _count_chunk_streams(self) -> int:
-        return min(self.limits.stream_count, len(self.data_streams))
+        open_count = len(self.data_streams)
+        usable_count = max(
+            open_count - self._count_message_streams(), min(open_count, FAST_CHANNEL_STREAM_COUNT)
+        )
+        return min(self.limits.stream_count, usable_count)
 
-    def _count_urgent_streams(self) -> int:
-        """Urgent messages also take the streams that chunks leave idle, where nothing is ahead of them."""
-        return max(self.limits.stream_count, math.ceil(LINK_STREAM_COUNT / self.spec.partner_count))
+    def _find_chunk_streams(self) -> set[Stream]:
+        """Return the streams with unacknowledged data below the class ALERT."""
+        return {
+            item.stream for item in self.transfers.values() if item.stream and item.priority > Priority.ALERT
+        }
+
+    def _list_usable_streams(self, priority: Priority) -> list[Stream]:
+        if priority > Priority.ALERT:
+            return [] if self._throttled_streams else list(self.data_streams)[: self._count_chunk_streams()]
+        chunk_streams = self._find_chunk_streams() if self.rtt_s > LONG_RTT_S else set()
+        return [stream for stream in self.data_streams if stream not in chunk_streams] or list(
+            self.data_streams
+        )
 
     def update_limits(self, sibling_rate: float = 0.0) -> None:
         self.limits = self.rate_controller.compute_limits(sibling_rate)
@@ -218,6 +247,38 @@ class Channel:
             return self.pending_bytes[Priority.FRESH] > 0
         return self._unwritten_bytes[Priority.FRESH] > 0
 
+    def has_undelivered_batch(self) -> bool:
+        return self.pending_bytes[Priority.ALERT] > 0 and any(
+            isinstance(item.header, Fragment)
+            and item.priority is Priority.ALERT
+            and item.header.body_bytes >= _MIN_BATCH_BYTES
+            and not (item.is_delivered or item.header.copy_index)
+            for item in self.transfers.values()
+        )
+
+    def is_slow(self, now: float) -> bool:
+        """Return whether a long link has measured slow, or is as slow now while chunks are long overdue."""
+        slow_rate = SLOW_LINK_BYTES_PER_S / self.spec.partner_count
+        if self.rtt_s <= LONG_RTT_S:
+            return False
+        if self._throttled_streams or (self.estimator.capacity or math.inf) < slow_rate:
+            return True
+        overdue_time = now - _OVERDUE_RTT_COUNT * self.rtt_s
+        overdue_bytes = sum(
+            item.size for item in self.transfers.values() if item.stream and item.write_time < overdue_time
+        )
+        return self.estimator.recent_rate < min(slow_rate, overdue_bytes / (now - overdue_time))
+
+    def throttle_chunks(self, *, is_throttled: bool) -> None:
+        """Slow down or release the streams that carry only chunks. No chunk is written meanwhile."""
+        if is_throttled == bool(self._throttled_streams):
+            return
+        urgent_streams = {item.stream for item in self.transfers.values() if item.priority <= Priority.ALERT}
+        self._throttled_streams = self._find_chunk_streams() - urgent_streams if is_throttled else set()
+        self.rate_controller.throttle_streams(
+            self._throttled_streams, self.data_streams, self._count_chunk_streams()
+        )
+
     def has_capacity(self, priority: Priority) -> bool:
         """Return whether a new transfer would be written promptly. Lower classes never count against it."""
         limits = self.limits
@@ -242,6 +303,8 @@ class Channel:
             state = SenderState.APPLICATION_LIMITED if self.transfers else SenderState.IDLE
         else:
             state = SenderState.BLOCKED
+        if self._throttled_streams:
+            state = SenderState.IDLE  # The rate says nothing of the link.
         self.rate_controller.observe_sender(
             state, self.data_streams, self.lowest_written_priority, self._count_chunk_streams(), now
         )
@@ -256,7 +319,11 @@ class Channel:
             return
         is_bulk_tail = not any(self._unwritten_bytes) and self.has_capacity(Priority.BULK)
         if is_bulk_tail or any(self.pending_bytes[: Priority.BULK]):
-            streams = [stream for stream, size in self.data_streams.items() if size and stream.is_writable]
+            streams = [
+                stream
+                for stream, size in self.data_streams.items()
+                if size and stream.is_writable and stream not in self._throttled_streams
+            ]
             for stream in streams:
                 stream.write_frame(Frame(Padding()))
             has_messages = any(self.pending_bytes[: Priority.FRESH])
@@ -308,12 +375,9 @@ class Channel:
     def write_transfers(self, now: float) -> None:
         """Write each ready transfer to the writable stream with the fewest unacknowledged bytes."""
         for priority, ready_ids in enumerate(self._ready_ids[: self.lowest_written_priority + 1]):
-            stream_count = (
-                self._count_urgent_streams() if priority <= Priority.ALERT else self.limits.stream_count
-            )
+            usable_streams = self._list_usable_streams(Priority(priority)) if ready_ids else []
             while ready_ids:
-                active_streams = list(self.data_streams)[:stream_count]
-                streams = [stream for stream in active_streams if stream.is_writable]
+                streams = [stream for stream in usable_streams if stream.is_writable]
                 if not streams:
                     return
                 self._write_transfer(

@@ -25,7 +25,6 @@ _BBR_INFO = struct.Struct("=12xI4x")
 _MIN_STARTUP_GAIN = 2 * 256
 _SO_MAX_PACING_RATE = 47
 _UNLIMITED_PACING_RATE = 2**32 - 1
-_MIN_PACING_BYTES_PER_S = 32 * 1024
 _MIN_LINK_PACING_BYTES_PER_S = 500_000
 """Below this rate, delayed acknowledgements look like a queue, which would keep a low limit low."""
 
@@ -225,7 +224,7 @@ class CongestionControl:
             set_tcp_option(self._connection, "TCP_CONGESTION", b"bbr")
 
     def set_pacing_limit(self, rate_bytes_per_s: float) -> None:
-        limit = int(min(max(rate_bytes_per_s, _MIN_PACING_BYTES_PER_S), _UNLIMITED_PACING_RATE))
+        limit = int(min(rate_bytes_per_s, _UNLIMITED_PACING_RATE))
         if limit != self._pacing_limit and is_bbr_available():
             self._pacing_limit = limit
             self._connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, struct.pack("=I", limit))

@@ -1,11 +1,11 @@
-"""Compression, fragmentation, erasure coding and reassembly of messages. Sans-I/O.
+"""Compression, fragmentation and reassembly of messages. Sans-I/O.
 
 Invariants:
 - Equal messages yield equal fragments, so the fragments of a retry complete an earlier attempt.
 - A message is delivered only if it matches its digest.
 """
 
-import sys
+import math
 from dataclasses import dataclass, field
 
 import zstandard
@@ -16,16 +16,13 @@ from polaris_relay.model.wire import MAX_MESSAGE_BYTES
 from polaris_relay.runtime.framing import Buffer
 from polaris_relay.transport.frames import Fragment
 
-_IS_PARITY_SUPPORTED = sys.version_info < (3, 13)
-"""The library has no wheel for later versions. Without it a node sends no parity, and ignores it."""
-if _IS_PARITY_SUPPORTED:
-    import reed_solomon_leopard
-
 SMALL_MESSAGE_BYTES = 16_000
-"""A fragment of this size fits one TLS record with its header."""
-MAX_CODED_BYTES = 4 * 1024**2 if _IS_PARITY_SUPPORTED else 0
+MAX_RACED_BYTES = 4 * 1024**2
+"""An urgent message to another site is sent redundantly up to this size, which is ten typical batches."""
 _PLAIN_FRAGMENT_BYTES = 64 * 1024
-_MAX_CODED_COUNT = 64
+_RACED_FRAGMENT_BYTES = 14_000
+"""Fits TCP's initial window of ten packets, so even an unused stream delivers it in half a round trip."""
+_MAX_RACED_COUNT = 64
 """Each fragment costs a system call and a header on every hop."""
 _MIN_COMPRESSED_BYTES = 512
 _MAX_PARTIAL_BYTES = 3 * MAX_MESSAGE_BYTES
@@ -55,27 +52,11 @@ def decompress_message(body: bytes) -> bytes:
         raise ProtocolError(f"invalid compressed message: size={len(body)}: {error}") from error
 
 
-def split_body(body: bytes) -> list[Buffer]:
-    offsets = range(0, len(body), _PLAIN_FRAGMENT_BYTES)
-    return [memoryview(body)[offset : offset + _PLAIN_FRAGMENT_BYTES] for offset in offsets]
-
-
-def encode_with_parity(body: bytes) -> list[Buffer]:
-    """Return Reed-Solomon fragments of which any half restores `body`."""
-    count = min(-(-len(body) // SMALL_MESSAGE_BYTES), _MAX_CODED_COUNT)
-    size = -(-len(body) // (2 * count)) * 2  # The code's symbols have two bytes.
-    originals = [body[index * size : (index + 1) * size].ljust(size) for index in range(count)]
-    return [*originals, *reed_solomon_leopard.encode(originals, count)]
-
-
-def _restore_originals(payloads: dict[int, bytes]) -> dict[int, bytes]:
-    count = len(payloads)
-    originals = {index: payload for index, payload in payloads.items() if index < count}
-    parity = {index - count: payload for index, payload in payloads.items() if index >= count}
-    try:
-        return originals | (reed_solomon_leopard.decode(count, count, originals, parity) if parity else {})
-    except ValueError as error:
-        raise ProtocolError(f"invalid parity fragments: required_count={count}: {error}") from error
+def split_body(body: bytes, *, is_raced: bool = False) -> list[Buffer]:
+    size = _PLAIN_FRAGMENT_BYTES
+    if is_raced and len(body) > SMALL_MESSAGE_BYTES:
+        size = max(_RACED_FRAGMENT_BYTES, math.ceil(len(body) / _MAX_RACED_COUNT))
+    return [memoryview(body)[offset : offset + size] for offset in range(0, len(body), size)]
 
 
 @dataclass
@@ -97,7 +78,7 @@ class Reassembler:
 
     def add_fragment(self, fragment: Fragment, payload: Buffer, now: float) -> bytes | None:
         """Return the encoded message if `fragment` completes it. Raises ProtocolError if it is invalid."""
-        if fragment.index >= fragment.required_count and not _IS_PARITY_SUPPORTED:
+        if fragment.index >= fragment.required_count:
             return None
         key = (fragment.source, fragment.digest, fragment.required_count, fragment.is_erasure_coded)
         self._evict_partials(now)
@@ -130,8 +111,7 @@ class Reassembler:
 
 
 def _restore_message(fragment: Fragment, payloads: dict[int, bytes]) -> bytes:
-    originals = _restore_originals(payloads)
-    body = b"".join(originals[index] for index in sorted(originals))[: fragment.body_bytes]
+    body = b"".join(payloads[index] for index in sorted(payloads))[: fragment.body_bytes]
     if compute_digest(body) != fragment.digest:
         raise ProtocolError(f"message digest mismatch: source={fragment.source} size={len(body)}")
     return decompress_message(body) if fragment.is_compressed else body

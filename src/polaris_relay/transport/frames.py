@@ -68,7 +68,7 @@ class LinkReport(_Header, frozen=True, tag=2):
 
 
 class Fragment(_Header, frozen=True, tag=3):
-    """Part of a message. Any `required_count` distinct fragments restore it."""
+    """Part of a message. The fragments with an `index` below `required_count` restore it."""
 
     source: str
     destination: str
@@ -81,9 +81,12 @@ class Fragment(_Header, frozen=True, tag=3):
     """Size of the message after compression and before padding."""
     is_compressed: bool
     is_erasure_coded: bool
+    """Only release 0.4.0 sets it. It pads the last part, and adds parity fragments, which are ignored."""
     sent_time: _Time
     hop_count: int = 0
     source_generation: _Generation = 0
+    copy_index: Annotated[int, msgspec.Meta(ge=0, lt=256)] = 0
+    """Above zero for a spare copy, which leaves the source through another relay and skips slow links."""
 
 
 class ChunkHeader(_Header, frozen=True, tag=4):

@@ -87,7 +87,7 @@ class Mesh:
         self._channels_to_acknowledge: set[Channel] = set()
         self._urgent_links: list[str] = []
         self._stalled_channels: set[Channel] = set()
-        self._is_view_pending = False
+        self._is_view_pending = self._was_relay_paused = False
 
     async def start(self) -> None:
         """Listen and start dialing. Returns before any peer is connected."""
@@ -200,6 +200,8 @@ class Mesh:
             self._handle_fragment(channel, header, frame.payload, now)
         elif isinstance(header, ChunkHeader) and self._receiver and self._is_relay(peer):
             sent_time = channel.monitor.convert_peer_time(header.sent_time, now)
+            if header.chunk.urgency.priority is Priority.FRESH:
+                self._scheduler.policy.handle_fresh_chunk(sent_time - header.chunk.age_s, now)
             return self._receiver.accept_chunk(
                 peer, header.chunk, ChunkData(header.block_digests, frame.payload), sent_time
             )
@@ -267,7 +269,7 @@ class Mesh:
         peers, self._peers_to_schedule = self._peers_to_schedule, {}
         for peer in peers:
             self._scheduler.schedule_peer(peer, time.monotonic())
-        urgent_links = self._scheduler.list_urgent_links(time.monotonic())
+        urgent_links = self._scheduler.policy.list_urgent_links(time.monotonic())
         if urgent_links != self._urgent_links:
             self._urgent_links = urgent_links
             self._write_feedback(
@@ -315,6 +317,9 @@ class Mesh:
         for channel in self._table.channels:
             if channel.session_id is not None:
                 self._check_channel(channel, now)
+        if self._was_relay_paused != self._scheduler.policy.is_relay_paused(now):
+            self._was_relay_paused = not self._was_relay_paused
+            self._request_scheduling(self._table.by_peer)
         self._table.sample_link_rates(now)
         stalled_channels = {channel for channel in self._table.channels if channel.monitor.is_stalled}
         if now >= self._next_estimate_time or stalled_channels != self._stalled_channels:

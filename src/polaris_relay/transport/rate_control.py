@@ -19,6 +19,9 @@ from polaris_relay.transport.transfer import Stream
 
 _RESTART_SAMPLE_COUNT = 3
 """A restart during loss recovery costs a few round trips, which a short burst would not regain."""
+_MIN_STREAM_BYTES_PER_S = 32 * 1024
+_THROTTLED_LINK_BYTES_PER_S = 250_000
+"""A stream resumes only after its last packet's pacing interval, which is 0.4 s with 64 throttled streams."""
 _MAX_MODEL_AGE_S = 8.0
 """After 10 s, BBR's PROBE_RTT would stop all streams together for 0.2 s and two round trips.
 
@@ -69,6 +72,11 @@ class RateController:
 
     def prepare_write(self, stream: Stream, priority: Priority, stream_count: int, now: float) -> None:
         """Tune `stream`, one of `stream_count` that share the channel's rate, for a transfer."""
+
+    def throttle_streams(
+        self, throttled: Collection[Stream], streams: Collection[Stream], stream_count: int
+    ) -> None:
+        """Pace `throttled` so that they leave the link empty. If there are none, release all `streams`."""
 
     def observe_sender(
         self,
@@ -141,6 +149,16 @@ class BbrRateController(RateController):
                 # On a slow link, a stream's next write can be seconds away.
                 self._limit_streams(streams, priority, stream_count)
 
+    def throttle_streams(
+        self, throttled: Collection[Stream], streams: Collection[Stream], stream_count: int
+    ) -> None:
+        for stream in throttled:
+            stream.congestion.set_pacing_limit(
+                _THROTTLED_LINK_BYTES_PER_S / self._partner_count / len(throttled)
+            )
+        if not throttled:
+            self._limit_streams(streams, Priority.FRESH, stream_count)
+
     def end_session(self) -> None:
         self._load.clear_session()
 
@@ -150,7 +168,9 @@ class BbrRateController(RateController):
 
     def _limit_streams(self, streams: Collection[Stream], priority: Priority, stream_count: int) -> None:
         for stream in streams:
-            stream.congestion.set_pacing_limit(self.get_pacing_limit(priority) / stream_count)
+            stream.congestion.set_pacing_limit(
+                max(self.get_pacing_limit(priority) / stream_count, _MIN_STREAM_BYTES_PER_S)
+            )
 
     def _sample_load(self, streams: Collection[Stream], now: float) -> None:
         """Restart the blocked streams if the link is underused."""

@@ -2,15 +2,17 @@
 
 Relays forward fragments one by one, and only the destination reassembles them. An urgent message of one
 fragment travels as unacknowledged copies on control streams. Any other fragment is a transfer: it is
-acknowledged on each hop, and routed again if its channel fails. A stalled channel or link is used only if
-there is no other route.
+acknowledged on each hop, and routed again if its channel fails.
+
+An urgent message races: it leaves its site through several relays and takes every link of a hop, so it waits
+for no failure to be detected. Between routes, a stalled one is used only if there is no other.
 
 Invariants:
 - Only a relay can pass on a fragment whose source is another node.
 - A node forwards or delivers the copies of a message once, as long as it remembers the message ID.
 """
 
-import math
+import itertools
 import random
 from collections import Counter, OrderedDict
 
@@ -26,15 +28,14 @@ from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelTable
 from polaris_relay.transport.frames import Fragment, Frame
 from polaris_relay.transport.link_state import LinkStateTable
-from polaris_relay.transport.routing import estimate_transfer_s, find_tree_path, list_neighbors
+from polaris_relay.transport.routing import find_tree_path, list_neighbors
 from polaris_relay.transport.transfer import FragmentQueue
 
 _REMEMBERED_ID_COUNT = 10_000
 _REMEMBERED_ID_TIMEOUT_S = 20.0
 """A copy that arrives past either limit is delivered again, which every protocol allows."""
-_MAX_PARITY_DURATION_S = 0.1
-"""All parity is sent only where it occupies the route for less time than a retransmission would take."""
-_SLOW_ROUTE_PARITY_RATIO = 0.25
+_RACED_COPY_COUNT = 3
+"""At 1% loss, every copy of some fragment loses a packet in 22% of batches with two, and in 2% with three."""
 
 
 class MessageRouter:
@@ -80,8 +81,8 @@ class MessageRouter:
         link = self.view.live_links.get(channel.spec.link or "")
         return channel.monitor.is_stalled or (link is not None and link.is_stalled)
 
-    def list_channels(self, peer: str) -> list[Channel]:
-        """Return the live channels to `peer`, starting with the one that messages take."""
+    def _list_channels(self, peer: str) -> list[Channel]:
+        """Return the live channels to `peer`, starting with the best one for messages."""
         return sorted(self._table.list_live_channels(peer), key=self.is_stalled)
 
     def has_responsive_hop(self, destination: str) -> bool:
@@ -98,9 +99,12 @@ class MessageRouter:
             self.counters["unroutable_fragments"] += 1
             return
         body = fragments.compress_message(data) or data
-        parity_ratio = self._choose_parity_ratio(destination, len(body)) if priority <= Priority.ALERT else 0
-        is_coded = parity_ratio > 0
-        payloads = fragments.encode_with_parity(body) if is_coded else fragments.split_body(body)
+        is_raced = (
+            priority <= Priority.ALERT
+            and self._config.nodes[destination].site != self._site
+            and len(body) <= fragments.MAX_RACED_BYTES
+        )
+        payloads = fragments.split_body(body, is_raced=is_raced)
         first = Fragment(
             source=self._node_name,
             destination=destination,
@@ -108,15 +112,16 @@ class MessageRouter:
             digest=fragments.compute_digest(body),
             priority=priority,
             index=0,
-            required_count=len(payloads) // 2 if is_coded else len(payloads),
+            required_count=len(payloads),
             body_bytes=len(body),
             is_compressed=body is not data,
-            is_erasure_coded=is_coded,
+            is_erasure_coded=False,
             sent_time=now,
             source_generation=self._config.nodes[self._node_name].generation,
         )
-        for index, payload in enumerate(payloads[: math.ceil(first.required_count * (1 + parity_ratio))]):
-            self.forward_fragment(replace(first, index=index), payload)
+        for copy_index in range(_RACED_COPY_COUNT if is_raced and len(payloads) > 1 else 1):
+            for index, payload in enumerate(payloads):
+                self.forward_fragment(replace(first, index=index, copy_index=copy_index), payload)
 
     def validate_fragment(self, peer: str, fragment: Fragment) -> None:
         """Raise ProtocolError unless `peer` may send `fragment` to this node."""
@@ -160,15 +165,15 @@ class MessageRouter:
         if _is_sent_as_copies(fragment, payload):
             hops = [peer for peer in hops[:2] if not self._write_copies(peer, fragment, payload)]
         else:
-            hops = [hops[(fragment.index + sum(fragment.digest)) % len(hops)]]
+            hops = [hops[(fragment.index + fragment.copy_index + sum(fragment.digest)) % len(hops)]]
         for peer in hops:
-            if not self.queue.add_fragment(peer, fragment, payload):
+            if not self.queue.add_fragment(peer, self._choose_links(peer, fragment), fragment, payload):
                 self.counters["unqueued_fragments"] += 1
 
     def _write_copies(self, peer: str, fragment: Fragment, payload: Buffer) -> bool:
         """Write two copies on the best link and one on each other. False if the best link is congested."""
         results = []
-        for index, channel in enumerate(self.list_channels(peer)):
+        for index, channel in enumerate(self._list_channels(peer)):
             results.append(channel.write_control(Frame(fragment, payload), 2 if index == 0 else 1))
             channel.sent_bytes[fragment.priority.name] += len(payload) if results[-1] else 0
         return results[0]
@@ -178,17 +183,12 @@ class MessageRouter:
         while len(self._finished_ids) > _REMEMBERED_ID_COUNT or next(iter(self._finished_ids.values())) < now:
             self._finished_ids.popitem(last=False)
 
-    def _choose_parity_ratio(self, destination: str, size: int) -> float:
-        """Return the number of parity fragments to send per data fragment."""
-        site = self._config.nodes[destination].site
-        if site == self._site or not fragments.SMALL_MESSAGE_BYTES < size <= fragments.MAX_CODED_BYTES:
-            return 0.0
-        view = self._select_view(site)
-        total_s, delay_s = (
-            estimate_transfer_s(self._config, view, self._site, site, count) for count in (size, 0)
-        )
-        is_fast = total_s is not None and delay_s is not None and total_s - delay_s < _MAX_PARITY_DURATION_S
-        return 1.0 if is_fast else _SLOW_ROUTE_PARITY_RATIO
+    def _choose_links(self, peer: str, fragment: Fragment) -> list[str | None]:
+        channels = self._list_channels(peer)
+        others = channels[1:] if fragment.priority <= Priority.ALERT else []
+        return [
+            channel.spec.link for channel in (*channels[:1], *itertools.filterfalse(self.is_stalled, others))
+        ]
 
     def _select_view(self, site: str) -> NetworkView:
         """Return the view without its stalled links, unless `site` is reachable only through one."""

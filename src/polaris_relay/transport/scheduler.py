@@ -2,11 +2,8 @@
 
 Invariants:
 - Classes are served in strict order. Within a class, messages precede chunks, and chunks precede duplicates.
-- Messages and fresh chunks take the peer's best channel. Bulk chunks take every live channel.
+- Fresh chunks take the peer's best channel. Bulk chunks take every live channel, when the policy allows.
 - Only messages leave a stalled channel, so that a batch has the alternative route to itself.
-- No bulk transfer starts on a link while this relay or a sibling has urgent transfers on it.
-  Fresh chunks from the primary site to an archive go first, but do not count as urgent. Nor do those that
-  a fast long channel has transmitted.
 - A chunk is taken from the handler only when a channel can send it.
 """
 
@@ -14,6 +11,7 @@ from collections.abc import Callable
 
 from polaris_relay.model.custody_messages import Chunk, ChunkData
 from polaris_relay.model.network import Priority
+from polaris_relay.transport.bulk_policy import BulkPolicy
 from polaris_relay.transport.capacity import LONG_RTT_S
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelTable
@@ -40,29 +38,29 @@ class Scheduler:
         start_read: Callable[[Channel, int, Chunk], None],
     ) -> None:
         """The driver answers each `start_read(channel, transfer_id, chunk)` with `handle_chunk_read`."""
+        self.policy = BulkPolicy(table)
         self._table = table
         self._router = router
         self._handler = handler
         self._start_read = start_read
 
-    def list_urgent_links(self, now: float) -> list[str]:
-        return [link for link in self._table.by_link if self._has_urgent_transfers(link, now)]
-
     def schedule_peer(self, peer: str, now: float) -> None:
         """Start every transfer to `peer` that the channels have capacity for."""
         channels = self._table.list_live_channels(peer)
-        message_channel = min(channels, key=self._router.is_stalled, default=None)
         for channel in channels:
+            channel.throttle_chunks(is_throttled=self.policy.is_link_throttled(channel, now))
             channel.lowest_written_priority = Priority.FRESH
             channel.write_transfers(now)
             for priority in _PRIORITIES:
-                if priority is Priority.BULK and self._is_allowed(channel, priority, now):
+                if not channel.is_accepted(priority):
+                    break
+                if priority is Priority.BULK:
+                    if self.policy.is_link_paused(channel, now):
+                        break
                     channel.lowest_written_priority = priority
                     channel.write_transfers(now)
-                while channel.has_capacity(priority) and self._is_allowed(channel, priority, now):
-                    transfer = None
-                    if channel is message_channel:
-                        transfer = self._router.queue.take_transfer(peer, priority)
+                while channel.has_capacity(priority):
+                    transfer = self._take_fragment(channel, priority, now)
                     if transfer is None and (channel is channels[0] or priority is Priority.BULK):
                         transfer = self._take_transfer(channel, priority, now)
                     if transfer is None:
@@ -92,16 +90,16 @@ class Scheduler:
             self._table.by_link[link][0].estimator.peak_rate if link and is_secondary else 0.0
         )
         for transfer in _remove_written(channel, feedback.acknowledged_ids):
-            (transfer.original or transfer).is_delivered = True
             if isinstance(transfer.header, Fragment):
-                self._router.queue.release_fragment(transfer.header, transfer.size)
+                self._router.queue.handle_acknowledged(transfer, transfer.header)
+            (transfer.original or transfer).is_delivered = True
         self._return_transfers(channel.spec.peer, _remove_written(channel, feedback.refused_ids))
 
     def end_session(self, channel: Channel) -> None:
         """Close `channel`, route its fragments again, and report its chunks as lost."""
         peer, transfers = channel.spec.peer, channel.end_session()
         self._router.clear_routes()
-        self._return_transfers(peer, transfers + self._take_queued(peer, Priority.BULK))
+        self._return_transfers(peer, transfers + self._take_queued(channel, Priority.BULK))
 
     def reroute_stalled_fragments(self) -> None:
         """Route the urgent fragments of each stalled channel again, if they have another route."""
@@ -114,12 +112,14 @@ class Scheduler:
                 and self._router.has_responsive_hop(transfer.header.destination)
             ]
             peer, transfers = channel.spec.peer, _remove_written(channel, transfer_ids)
-            self._return_transfers(peer, transfers + self._take_queued(peer, Priority.ALERT))
+            self._return_transfers(peer, transfers + self._take_queued(channel, Priority.ALERT))
 
-    def _take_queued(self, peer: str, lowest_priority: Priority) -> list[Transfer]:
+    def _take_queued(self, channel: Channel, lowest_priority: Priority) -> list[Transfer]:
         transfers = []
         for priority in _PRIORITIES[: lowest_priority + 1]:
-            while transfer := self._router.queue.take_transfer(peer, priority):
+            while transfer := self._router.queue.take_transfer(
+                channel.spec.peer, channel.spec.link, priority
+            ):
                 transfers.append(transfer)
         return transfers
 
@@ -127,8 +127,8 @@ class Scheduler:
         for transfer in transfers:
             header = transfer.header
             if isinstance(header, Fragment):
-                self._router.queue.release_fragment(header, transfer.size)
-                self._router.forward_fragment(header, transfer.payload)
+                if self._router.queue.handle_lost(transfer, header):
+                    self._router.forward_fragment(header, transfer.payload)
             elif (
                 isinstance(header, ChunkHeader)
                 and self._handler
@@ -136,25 +136,22 @@ class Scheduler:
             ):
                 self._handler.handle_chunk_lost(peer, header.chunk)
 
-    def _has_urgent_transfers(self, link: str, now: float) -> bool:
-        is_fresh_urgent = link not in self._table.archival_links
-        return any(
-            channel.pending_bytes[Priority.ALERT] or (is_fresh_urgent and channel.is_sending_fresh(now))
-            for channel in self._table.by_link[link]
-        )
-
-    def _is_allowed(self, channel: Channel, priority: Priority, now: float) -> bool:
-        link = channel.spec.link
-        if priority is Priority.BULK and link is not None:
-            reports = (sibling.peer_feedback for sibling in self._table.local)
-            if self._has_urgent_transfers(link, now) or any(
-                report and link in report.urgent_links for report in reports
+    def _take_fragment(self, channel: Channel, priority: Priority, now: float) -> Transfer | None:
+        """Drop the spare copies on a slow link, where they would take longer than a retransmission."""
+        queue, spec = self._router.queue, channel.spec
+        while transfer := queue.take_transfer(spec.peer, spec.link, priority):
+            header = transfer.header
+            if not (
+                isinstance(header, Fragment) and header.copy_index and self.policy.is_link_slow(channel, now)
             ):
-                return False
-        return channel.is_accepted(priority)
+                return transfer
+            queue.handle_lost(transfer, header)
+        return None
 
     def _take_transfer(self, channel: Channel, priority: Priority, now: float) -> Transfer | None:
         if self._handler is None or priority < Priority.FRESH:
+            return None
+        if priority is Priority.BULK and self.policy.is_relay_paused(now):
             return None
         peer = channel.spec.peer
         pending_priority = self._handler.get_pending_priority(peer)

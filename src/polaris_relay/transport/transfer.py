@@ -38,7 +38,7 @@ class Transfer:
     """Set on a tail duplicate."""
     is_duplicated: bool = False
     is_delivered: bool = False
-    """Whether this transfer or its duplicate has been acknowledged."""
+    """Whether this transfer, its duplicate, or its fragment on another link has been acknowledged."""
 
     @property
     def cost_bytes(self) -> int:
@@ -52,39 +52,62 @@ def _get_fragment_key(fragment: Fragment) -> tuple[object, ...]:
         fragment.destination,
         fragment.digest,
         fragment.priority,
-        fragment.is_erasure_coded,
+        fragment.required_count,
         fragment.index,
+        fragment.copy_index,
     )
 
 
 class FragmentQueue:
-    """Fragments by next hop and class. A fragment counts from `add_fragment` until `release_fragment`."""
+    """Fragments by next hop, link and class.
+
+    A fragment has one transfer on each link that it takes. It counts until the first is acknowledged, or the
+    last is lost.
+    """
 
     def __init__(self) -> None:
-        self._queues: dict[tuple[str, Priority], deque[Transfer]] = {}
-        self._keys: set[tuple[object, ...]] = set()
+        self._queues: dict[tuple[str, str | None, Priority], deque[Transfer]] = {}
+        self._transfers: dict[tuple[object, ...], set[Transfer]] = {}
         self._queued_bytes = dict.fromkeys(Priority, 0)
 
-    def add_fragment(self, peer: str, fragment: Fragment, payload: Buffer) -> bool:
+    def add_fragment(self, peer: str, links: list[str | None], fragment: Fragment, payload: Buffer) -> bool:
         """Return False if the class is full, or an identical fragment is already queued or in flight."""
-        key = _get_fragment_key(fragment)
-        if key in self._keys or self._queued_bytes[fragment.priority] + len(payload) > MAX_QUEUED_BYTES:
+        key, priority = _get_fragment_key(fragment), fragment.priority
+        if key in self._transfers or self._queued_bytes[priority] + len(payload) > MAX_QUEUED_BYTES:
             return False
-        self._keys.add(key)
-        self._queued_bytes[fragment.priority] += len(payload)
-        transfer = Transfer(fragment, fragment.priority, len(payload), payload)
-        self._queues.setdefault((peer, fragment.priority), deque()).append(transfer)
+        self._queued_bytes[priority] += len(payload)
+        for link in links:
+            transfer = Transfer(fragment, priority, len(payload), payload)
+            self._transfers.setdefault(key, set()).add(transfer)
+            self._queues.setdefault((peer, link, priority), deque()).append(transfer)
         return True
 
     def list_waiting_peers(self) -> list[str]:
-        return [peer for peer, _ in self._queues]
+        return [peer for peer, _, _ in self._queues]
 
-    def take_transfer(self, peer: str, priority: Priority) -> Transfer | None:
-        queue = self._queues.get((peer, priority))
-        if queue is not None and len(queue) == 1:
-            del self._queues[peer, priority]
-        return queue.popleft() if queue else None
+    def take_transfer(self, peer: str, link: str | None, priority: Priority) -> Transfer | None:
+        """Return the oldest transfer whose fragment no other link has delivered."""
+        while queue := self._queues.get((peer, link, priority)):
+            if len(queue) == 1:
+                del self._queues[peer, link, priority]
+            if not (transfer := queue.popleft()).is_delivered:
+                return transfer
+        return None
 
-    def release_fragment(self, fragment: Fragment, size: int) -> None:
-        self._keys.remove(_get_fragment_key(fragment))
-        self._queued_bytes[fragment.priority] -= size
+    def handle_acknowledged(self, transfer: Transfer, fragment: Fragment) -> None:
+        if not transfer.is_delivered:
+            self._queued_bytes[transfer.priority] -= transfer.size
+            for other in self._transfers.pop(_get_fragment_key(fragment)):
+                other.is_delivered = True
+
+    def handle_lost(self, transfer: Transfer, fragment: Fragment) -> bool:
+        """Return whether `fragment` must be routed again, because no other link carries or delivered it."""
+        if transfer.is_delivered:
+            return False
+        key = _get_fragment_key(fragment)
+        self._transfers[key].remove(transfer)
+        if self._transfers[key]:
+            return False
+        del self._transfers[key]
+        self._queued_bytes[transfer.priority] -= transfer.size
+        return True

@@ -10,10 +10,8 @@ import random
 from cachetools import FIFOCache
 from msgspec.structs import replace
 
-from polaris_relay.custody.relay.bulk_pause import BulkPause
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody
 from polaris_relay.custody.relay.ledger_group import LedgerGroup
-from polaris_relay.custody.relay.link_reservation import LinkReservation
 from polaris_relay.custody.relay.sender import FileSender
 from polaris_relay.custody.relay.share_reporter import ShareReporter, StoreState
 from polaris_relay.custody.relay.task_scheduler import TaskScheduler
@@ -71,8 +69,6 @@ class RelayCore:
         self._instructions: list[Instruction] = []
         self._urgencies = UrgencyTracker(config.cluster)
         self._sender = FileSender(config, node_name, self._urgencies, outbox, self._instructions, rng)
-        self._reservation = LinkReservation(config, self._site)
-        self._bulk_pause = BulkPause()
         self._tasks = TaskScheduler(config, node_name, self._urgencies, outbox, self._instructions)
         self._reporter = ShareReporter(
             config,
@@ -101,8 +97,6 @@ class RelayCore:
         """Start moving a file that the camera uploaded and that is now durable."""
         self._unreported_files[file] = None
         order = SchedulingKey(urgency, readout_monotonic)
-        if order.is_fresh:
-            self._bulk_pause.handle_fresh_data(readout_monotonic, now)
         self._sender.push_file(FileCustody(file, file.all_blocks), forwarding, order, self._site, now)
 
     def handle_chunk_stored(
@@ -121,9 +115,6 @@ class RelayCore:
             return
         claimed = SchedulingKey(chunk.urgency, sent_time - chunk.age_s)
         order = self._urgencies.rank_object(chunk.file.object_key, claimed, now)
-        if order.is_fresh:
-            self._reservation.handle_fresh_chunk(chunk, order.readout_monotonic, now)
-            self._bulk_pause.handle_fresh_data(order.readout_monotonic, now)
         self._sender.push_file(custody, chunk.forwarding, order, self._config.nodes[peer].site, now)
         task = chunk.forwarding.task
         if (
@@ -156,15 +147,12 @@ class RelayCore:
 
     def handle_view(self, view: NetworkView, now: float) -> None:
         self._sender.handle_view(view, now)
-        self._reservation.handle_view(view)
         previous, self._live_ledgers = self._live_ledgers, view.live_peers.intersection(self._ledgers.names)
         for ledger in sorted(self._live_ledgers - previous):
             self._reporter.handle_ledger_connected(ledger, now)
 
     def handle_tick(self, now: float) -> None:
         self._sender.handle_tick(now)
-        self._reservation.handle_tick(now)
-        self._bulk_pause.handle_tick(now, has_unfinished_tasks=self._tasks.has_unfinished_tasks)
         self._reporter.handle_tick(now)
 
     def get_query_order(self, key: ObjectKey, now: float) -> float:
@@ -174,10 +162,7 @@ class RelayCore:
 
     def get_pending_priority(self, peer: str) -> Priority | None:
         queue = self._sender.queues.get(peer)
-        if queue is None or self._reservation.is_reserved(peer):
-            return None
-        priority = queue.get_pending_priority()
-        return None if priority is Priority.BULK and self._bulk_pause.is_active else priority
+        return None if queue is None else queue.get_pending_priority()
 
     def is_forwarded(self, chunk: Chunk) -> bool:
         """Return whether a received chunk will be sent on once it is stored."""
@@ -224,7 +209,6 @@ class RelayCore:
                 self._tasks.handle_request(envelope.source, request, envelope.sent_time, now)
             case ImageResolved(object_key):
                 self._urgencies.mark_resolved(object_key)
-                self._reservation.handle_image_resolved(object_key, now)
                 self._tasks.cancel_queued_tasks(object_key)
                 self._sender.demote_object(object_key, Urgency.BACKLOG)
             case ShareQuery() as query:

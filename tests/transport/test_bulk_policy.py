@@ -1,0 +1,68 @@
+import math
+
+import pytest
+
+from polaris_relay.model.custody_messages import Urgency
+from polaris_relay.model.network import Priority
+from polaris_relay.transport.bulk_policy import MAX_ARRIVAL_PAUSE_S
+from polaris_relay.transport.frames import Fragment
+from tests.transport.harness import BACKUP, PRIMARY, create_chunk, create_message
+from tests.transport.virtual_node import VirtualNode
+
+PEER = "main-relay-0"
+
+
+@pytest.mark.parametrize("peer", [PEER, "base-relay-1"])
+@pytest.mark.parametrize(
+    ("arrival_time", "now", "is_paused"),
+    [(0.5, 0.7, True), (0.5, 0.8, False), (2.9, 2.95, True), (2.9, MAX_ARRIVAL_PAUSE_S, False)],
+)
+def test_bulk_chunks_wait_only_while_a_recent_image_arrives(peer, arrival_time, now, is_paused):
+    node = VirtualNode("base-relay-0")
+    node.scheduler.policy.handle_fresh_chunk(readout_time=0.0, now=arrival_time)
+    node.handler.add_chunks(peer, [create_chunk(0, Urgency.BACKLOG)])
+    node.now = now
+    assert bool(node.take_frames(node.table.by_peer[peer][0])) is not is_paused
+
+
+def start_image():
+    """Return a relay whose only link has a fresh chunk on every stream that chunks may use."""
+    node = VirtualNode("base-relay-0", data_stream_count=40)
+    node.scheduler.end_session(node.get_channel(PEER, BACKUP))
+    channel = node.get_channel(PEER, PRIMARY)
+    channel.estimator.peak_rate = 6e7
+    node.receive_feedback(channel)
+    node.handler.add_chunks(PEER, [create_chunk(index) for index in range(100)])
+    assert len(node.take_frames(channel)) == 100
+    return node, channel, {transfer.stream for transfer in channel.transfers.values()}
+
+
+def send_message(node, channel, size):
+    node.router.send_message(PEER, create_message(size), Priority.ALERT, node.now)
+    node.take_frames(channel)
+    node.take_frames(channel)
+    return {key: item for key, item in channel.transfers.items() if isinstance(item.header, Fragment)}
+
+
+def test_batch_on_a_collapsed_link_has_its_own_streams_and_throttles_the_others():
+    node, channel, chunk_streams = start_image()
+    node.now = 1.0
+    transfers = send_message(node, channel, 350_000)
+    assert sum(transfer.size for transfer in transfers.values()) == pytest.approx(350_000, abs=200)
+    assert chunk_streams.isdisjoint(transfer.stream for transfer in transfers.values())
+    assert sum(stream.congestion.pacing_limit for stream in chunk_streams) <= 125_000
+    node.handler.add_chunks(PEER, [create_chunk(100)])
+    assert not node.take_frames(channel)
+    node.receive_feedback(channel, acknowledged_ids=list(transfers))
+    assert len(node.take_frames(channel)) == 1
+    assert all(stream.congestion.pacing_limit == math.inf for stream in chunk_streams)
+
+
+@pytest.mark.parametrize(
+    ("now", "recent_rate", "size"), [(0.3, 0.0, 350_000), (1.0, 6e7, 350_000), (1.0, 0.0, 20_000)]
+)
+def test_young_chunks_a_fast_link_or_a_small_message_throttle_nothing(now, recent_rate, size):
+    node, channel, chunk_streams = start_image()
+    node.now, channel.estimator.recent_rate = now, recent_rate
+    assert send_message(node, channel, size)
+    assert all(stream.congestion.pacing_limit == math.inf for stream in chunk_streams)
