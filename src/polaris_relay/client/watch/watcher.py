@@ -73,7 +73,6 @@ class DirectoryWatcher:
             item.submission_id: item for item in self._journal.list_pending_images(self._directory)
         }
         self._held_ids: set[str] = set()
-        self._reported_ids: set[str] = set()
         self._unsaved_images: asyncio.Queue[PendingImage] = asyncio.Queue()
         self._retry_delays_s: dict[str, float] = {}
 
@@ -99,12 +98,16 @@ class DirectoryWatcher:
             with self._retry_on_error(image, upload_queue.append):
                 if status := await self._submit_image(image, Milestone.HELD):
                     self._held_ids.add(image.submission_id)
-                    self._report_image(image, status, on_held)
+                    if not _is_sealed(image, status):
+                        self._schedule_retry(image, upload_queue.append)
+                        return
+                    if image.files:
+                        on_held(status)
                 self._unsaved_images.put_nowait(image)
 
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._client.open_connections())
-            tasks.create_task(self._confirm_saved_images(on_held))
+            tasks.create_task(self._confirm_saved_images())
             while True:
                 pending, held_ids = list(self._pending.values()), set(self._held_ids)
                 images = await asyncio.to_thread(planner.plan_images, pending, held_ids, time.monotonic())
@@ -116,27 +119,18 @@ class DirectoryWatcher:
                     upload.add_done_callback(uploads.discard)
                 await asyncio.sleep(_SCAN_INTERVAL_S)
 
-    def _report_image(
-        self, image: PendingImage, status: ObjectStatus, on_held: Callable[[ObjectStatus], None]
-    ) -> None:
-        if image.files and image.submission_id not in self._reported_ids and _is_sealed(image, status):
-            self._reported_ids.add(image.submission_id)
-            on_held(status)
-
-    async def _confirm_saved_images(self, on_held: Callable[[ObjectStatus], None]) -> None:
+    async def _confirm_saved_images(self) -> None:
         """Wait for one image at a time, so that a long outage puts a constant load on the summit."""
         while True:
             image = await self._unsaved_images.get()
             with self._retry_on_error(image, self._unsaved_images.put_nowait):
                 is_held = image.submission_id in self._held_ids
-                if is_held and (status := await self._submit_image(image, Milestone.SAVED)):
-                    self._report_image(image, status, on_held)
-                    if Milestone.SAVED not in status.milestones or not _is_sealed(image, status):
-                        self._schedule_retry(image, self._unsaved_images.put_nowait)
-                        continue
+                status = await self._submit_image(image, Milestone.SAVED) if is_held else None
+                if status and not (Milestone.SAVED in status.milestones and _is_sealed(image, status)):
+                    self._schedule_retry(image, self._unsaved_images.put_nowait)
+                    continue
                 await asyncio.to_thread(self._journal.update_image, image, [], is_saved=True)
                 self._held_ids.discard(image.submission_id)
-                self._reported_ids.discard(image.submission_id)
                 self._retry_delays_s.pop(image.submission_id, None)
                 del self._pending[image.submission_id]
 
