@@ -12,7 +12,6 @@ import argparse
 import asyncio
 import contextlib
 import multiprocessing
-import os
 import ssl
 import statistics
 import tempfile
@@ -26,6 +25,7 @@ import msgspec
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.model.tokens import issue_token
+from polaris_relay.runtime.query_process import lower_cpu_priority
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.listing_history import format_image_id, write_listing_history
@@ -40,7 +40,7 @@ class ListedImage(msgspec.Struct):
 
 
 def run_listers(urls: list[str], tokens: list[str], ca_path: Path, history: int, count: Synchronized) -> None:
-    os.nice(19)
+    lower_cpu_priority()
     expected = [ListedImage(format_image_id(index)) for index in reversed(range(history))][:LISTED_COUNT]
 
     async def repeat_listing(session: aiohttp.ClientSession, url: str, token: str) -> None:
@@ -102,6 +102,9 @@ async def run_benchmark(directory: Path, arguments: argparse.Namespace) -> None:
             )
             process.start()
             try:
+                completed_count = count.value
+                while count.value == completed_count and process.is_alive():
+                    await asyncio.sleep(0.1)
                 loaded += [await measure_latency() for _ in range(arguments.images)]
                 if not process.is_alive():
                     raise AssertionError("a listing has failed")

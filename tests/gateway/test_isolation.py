@@ -8,6 +8,7 @@ import ssl
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import aiohttp
 import pytest
@@ -108,6 +109,8 @@ async def test_listings_of_a_large_catalog_run_where_no_alert_waits_for_them(tmp
         gateway_name = cluster.config.list_nodes("main", NodeRole.GATEWAY)[0]
         pids = [find_query_process(cluster, name) for name in ("main-ledger", gateway_name)]
         assert [os.getpriority(os.PRIO_PROCESS, pid) for pid in pids] == [19, 19]
+        for path in filter(Path.exists, (Path(f"/proc/{pid}/autogroup") for pid in pids)):
+            assert path.read_text().split()[-1] == "19"
         tokens = [issue_token(cluster.config, f"lister-{index}") for index in range(10)]
         headers = [{"Authorization": f"Bearer {token}"} for token in tokens]
         connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=cluster.ca_path))

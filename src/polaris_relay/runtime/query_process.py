@@ -7,6 +7,8 @@ the node knows the secret of that server, and both ends run the same code, so ar
 
 import asyncio
 import contextlib
+import ctypes
+import gc
 import logging
 import os
 import pickle
@@ -16,7 +18,9 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import AsyncIterator, Callable
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import aiohttp
@@ -29,6 +33,12 @@ from polaris_relay.runtime.http import create_error_middleware
 _HOST = "127.0.0.1"
 _SECRET_HEADER = "Polaris-Query-Secret"
 _NICENESS = 19
+_AUTOGROUP_ATTEMPTS = 50
+_AUTOGROUP_INTERVAL_S = 0.1
+"""Linux accepts one change of an autogroup in this time from all unprivileged processes together."""
+_PR_SET_PDEATHSIG = 1
+_COLLECTION_THRESHOLD = 100_000
+"""Allocations between garbage collections. A listing creates about this many objects, and no cycle."""
 _LISTEN_BACKLOG = 4096
 _MAX_REQUEST_BYTES = 64 * 1024**2
 _TIMEOUT = aiohttp.ClientTimeout(sock_read=300.0)
@@ -126,7 +136,12 @@ def serve_queries(create_target: Callable[..., object]) -> None:
     """
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # A terminal sends it to the parent too.
     descriptor, secret, arguments = pickle.load(sys.stdin.buffer)
-    os.nice(_NICENESS)  # After the imports, which would take minutes at this priority on a busy host.
+    if sys.platform == "linux":
+        # The thread below can wait long for a core, and a restarted node must find this process gone.
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    lower_cpu_priority()  # After the imports, which would take minutes at this priority on a busy host.
+    gc.freeze()
+    gc.set_threshold(_COLLECTION_THRESHOLD)
     threading.Thread(target=_exit_with_parent, daemon=True).start()
 
     async def create_application() -> web.Application:
@@ -147,6 +162,25 @@ def serve_queries(create_target: Callable[..., object]) -> None:
     options: dict[str, Any] = {"handle_signals": False, "handler_cancellation": True, "access_log": None}
     listener = socket.socket(fileno=descriptor)
     web.run_app(create_application(), sock=listener, backlog=_LISTEN_BACKLOG, print=None, **options)
+
+
+def lower_cpu_priority() -> None:
+    """Let every other process of the host go first.
+
+    Where Linux schedules each session as one *autogroup*, a nice value counts only within the session. The
+    process therefore starts a session, and lowers the priority of that too.
+    """
+    os.nice(_NICENESS)
+    os.setsid()
+    for _ in range(_AUTOGROUP_ATTEMPTS):
+        try:
+            Path("/proc/self/autogroup").write_text(str(_NICENESS))
+        except BlockingIOError:
+            time.sleep(_AUTOGROUP_INTERVAL_S)
+            continue
+        except OSError:
+            pass
+        return
 
 
 def _exit_with_parent() -> None:
