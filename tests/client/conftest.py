@@ -1,3 +1,5 @@
+import asyncio
+import itertools
 import socket
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
@@ -14,6 +16,24 @@ from polaris_relay.node.upload_stream import UploadStreamServer
 from polaris_relay.runtime.memory_budget import MemoryBudget
 
 NODE_NAMES = ["summit-ledger", "summit-relay-0", "summit-relay-1", "base-gateway-0", "main-gateway-0"]
+
+
+class FileSink:
+    """An UploadSink that passes each file of a batch to `store_file` too."""
+
+    def __init__(self, store_file):
+        self.store_file, self.batch_sizes = store_file, []
+
+    async def store_batch(self, files):
+        async def store_content(start, content):
+            async def yield_content():
+                if content:
+                    yield content
+
+            await self.store_file(start, yield_content(), lambda: start.digest)
+
+        self.batch_sizes.append(len(files))
+        return await asyncio.gather(*itertools.starmap(store_content, files), return_exceptions=True)
 
 
 @pytest.fixture
@@ -66,10 +86,10 @@ async def serve_relay(serve_node):
     servers = []
 
     async def start_relay(name, store_file, check_health):
-        async def read_file(start, parts):
-            await store_file(start.ticket, b"".join([bytes(part) async for part in parts]), start.digest)
+        async def read_file(start, parts, get_digest):
+            await store_file(start.ticket, b"".join([bytes(part) async for part in parts]), get_digest())
 
-        servers.append(server := UploadStreamServer(read_file, MemoryBudget()))
+        servers.append(server := UploadStreamServer(FileSink(read_file), MemoryBudget()))
         routes = [
             web.get(UPLOAD_STREAM_PATH, server.offer_stream),
             web.post(UPLOAD_STREAM_PATH, server.start_stream),

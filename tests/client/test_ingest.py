@@ -103,6 +103,12 @@ async def summit(serve_node, serve_relay) -> ScriptedSummit:
 
 
 @pytest.fixture
+def unbatched_uploads(monkeypatch):
+    """Each file takes an upload slot, as a large one does."""
+    monkeypatch.setattr("polaris_relay.client.upload.MAX_BATCH_FILES", 1)
+
+
+@pytest.fixture
 async def client(config, tmp_path):
     async with AsyncIngestClient(config, tmp_path / "journal") as ingest_client:
         yield ingest_client
@@ -129,6 +135,7 @@ async def test_files_go_to_the_next_relay_when_the_first_is_paused(client, summi
 
 
 @pytest.mark.parametrize("has_idle_sibling", [True, False])
+@pytest.mark.usefixtures("unbatched_uploads")
 async def test_slow_relay_loses_files_only_to_a_sibling_that_has_finished_a_share(
     client, summit, serve_relay, tmp_path, has_idle_sibling
 ):
@@ -249,6 +256,7 @@ async def test_cancellation_closes_a_connection_that_is_stuck_in_its_handshake(c
 
 
 @pytest.mark.parametrize(("second_age_s", "expected_group_count"), [(0, 1), (3600, 2)])
+@pytest.mark.usefixtures("unbatched_uploads")
 async def test_overlapping_images_share_upload_slots_and_one_health_check(
     client, summit, serve_relay, tmp_path, second_age_s, expected_group_count
 ):
@@ -275,6 +283,7 @@ async def test_overlapping_images_share_upload_slots_and_one_health_check(
     await uploads
 
 
+@pytest.mark.usefixtures("unbatched_uploads")
 async def test_science_image_overtakes_queued_calibration_frames(client, summit, serve_relay, tmp_path):
     names, is_released = [], asyncio.Event()
 
@@ -296,6 +305,7 @@ async def test_science_image_overtakes_queued_calibration_frames(client, summit,
     assert is_science == sorted(is_science, reverse=True)
 
 
+@pytest.mark.usefixtures("unbatched_uploads")
 async def test_files_of_a_relay_that_falls_silent_are_uploaded_again(client, summit, serve_relay, paths):
     accepted_names = []
 

@@ -9,8 +9,10 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 from aiohttp import web
+from blake3 import blake3
 
 from polaris_relay.client.connections import ConnectionPool, Request
+from polaris_relay.client.local_files import LocalFile
 from polaris_relay.model.errors import ConflictError, InvalidInputError, RetryableError
 from polaris_relay.model.upload_messages import UPLOAD_PART_BYTES, UPLOAD_STREAM_PATH, FilePart, FileStart
 from polaris_relay.node import upload_stream
@@ -19,6 +21,7 @@ from polaris_relay.runtime import framing
 from polaris_relay.runtime.framing import RawFrame
 from polaris_relay.runtime.http import create_error_middleware
 from polaris_relay.runtime.memory_budget import MemoryBudget, MemoryUse
+from tests.client.conftest import FileSink
 from tests.polling import wait_until
 
 RELAY = "summit-relay-0"
@@ -27,14 +30,15 @@ RELAY = "summit-relay-0"
 class MemoryRelay:
     def __init__(self):
         self.parts, self.interrupted_tickets, self.stream_count = {}, [], 0
+        self.sink = FileSink(self.store_file)
         self.memory = MemoryBudget()
-        self.server = UploadStreamServer(self.store_file, self.memory)
+        self.server = UploadStreamServer(self.sink, self.memory)
 
     async def start_stream(self, request):
         self.stream_count += 1
         return await self.server.start_stream(request)
 
-    async def store_file(self, start, parts):
+    async def store_file(self, start, parts, get_digest):
         if start.ticket == "conflict":
             raise ConflictError("other bytes")
         if start.ticket == "stall":
@@ -44,6 +48,7 @@ class MemoryRelay:
         except ConnectionError as error:
             self.interrupted_tickets.append(start.ticket)
             raise RetryableError("interrupted") from error
+        assert get_digest() == blake3(b"".join(self.parts[start.ticket])).hexdigest()
 
 
 @pytest.fixture
@@ -72,21 +77,36 @@ async def pool(config):
 
 @pytest.fixture
 def upload(pool, tmp_path):
-    async def upload_content(ticket, content, timeout_s=30, size=None):
+    async def upload_content(ticket, content, timeout_s=30, edit_file=lambda path: None):
         (tmp_path / ticket).write_bytes(content)
-        start = FileStart(ticket, len(content) if size is None else size, "")
-        await pool.upload_file(RELAY, start, tmp_path / ticket, timeout_s)
+        file = LocalFile(tmp_path / ticket)
+        edit_file(file.path)
+        if error := (await pool.upload_files(RELAY, [(ticket, file)], timeout_s))[0]:
+            raise error
 
     return upload_content
 
 
-async def test_files_of_any_size_share_one_stream_and_arrive_in_whole_parts(relay, upload):
+@pytest.mark.parametrize("version", [1, 2])
+async def test_files_of_any_size_share_one_stream_and_arrive_in_whole_parts(
+    relay, upload, monkeypatch, version
+):
+    monkeypatch.setattr(upload_stream, "STREAM_VERSION", version)
     for size in (0, 1, 320_000, UPLOAD_PART_BYTES, 2 * UPLOAD_PART_BYTES + 1):
         content = os.urandom(size)
         await upload(str(size), content)
         offsets = range(0, size, UPLOAD_PART_BYTES)
         assert relay.parts[str(size)] == [content[offset : offset + UPLOAD_PART_BYTES] for offset in offsets]
-    assert relay.stream_count == 1
+    assert relay.stream_count == 1 and bool(relay.sink.batch_sizes) == (version == 2)
+
+
+async def test_each_file_of_a_batch_has_its_own_outcome(relay, pool, tmp_path):
+    contents = {"first": b"1", "conflict": b"22", "empty": b"", "last": b"333"}
+    for name, content in contents.items():
+        (tmp_path / name).write_bytes(content)
+    errors = await pool.upload_files(RELAY, [(name, LocalFile(tmp_path / name)) for name in contents], 30)
+    assert [error and type(error) for error in errors] == [None, ConflictError, None, None]
+    assert relay.parts == {"first": [b"1"], "empty": [], "last": [b"333"]} and relay.sink.batch_sizes == [4]
 
 
 async def test_refusal_of_a_large_file_reaches_the_client_with_its_type(relay, upload):
@@ -110,9 +130,13 @@ async def test_relay_that_stops_reading_or_answering_times_out(relay, pool, uplo
         await upload("stall", bytes(size), timeout_s=0.2)
 
 
-async def test_file_whose_size_changed_is_not_stored(relay, upload):
+@pytest.mark.parametrize("size", [100, 2 * UPLOAD_PART_BYTES])
+@pytest.mark.parametrize(
+    "edit_file", [lambda path: os.truncate(path, 7), lambda path: os.utime(path, (0, 0))]
+)
+async def test_file_that_changed_is_not_stored(relay, upload, size, edit_file):
     with pytest.raises(InvalidInputError, match="changed during ingest"):
-        await upload("file", b"content", size=100)
+        await upload("file", bytes(size), edit_file=edit_file)
     assert not relay.parts
 
 

@@ -10,22 +10,20 @@ import http.client
 import ssl
 import time
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import TypeVar
 from urllib.parse import urlencode
 
 import msgspec
 
-from polaris_relay.client.node_connection import Connection
+from polaris_relay.client.node_connection import Connection, TicketedFile
 from polaris_relay.model.api import Milestone, ObjectStatus
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.credentials import create_client_context
-from polaris_relay.model.errors import AuthenticationError, ProtocolError, RetryableError
+from polaris_relay.model.errors import AuthenticationError, PolarisError, ProtocolError, RetryableError
 from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.identifiers import ObjectKey
-from polaris_relay.model.upload_messages import FileStart
 
 DEFAULT_TIMEOUT_S = 5.0
 _SUBSTITUTION_DELAY_S = 0.5
@@ -112,10 +110,12 @@ class ConnectionPool:
             while is_upload and connections:
                 connections.pop().close()
 
-    async def upload_file(self, node_name: str, start: FileStart, path: Path, timeout_s: float) -> None:
-        """Return when the relay has made the file durable. `timeout_s` limits each socket operation."""
-        await self._use_connection(
-            node_name, lambda connection: connection.upload_file(start, path, timeout_s), is_upload=True
+    async def upload_files(
+        self, node_name: str, files: Sequence[TicketedFile], timeout_s: float
+    ) -> list[PolarisError | None]:
+        """Return each file's error, or None if it is durable. `timeout_s` limits each socket operation."""
+        return await self._use_connection(
+            node_name, lambda connection: connection.upload_files(files, timeout_s), is_upload=True
         )
 
     async def send_request(self, node_name: str, request: Request) -> bytes:

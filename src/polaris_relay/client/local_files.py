@@ -1,11 +1,14 @@
 """Reads and hashes the client's own files."""
 
+import contextlib
 import os
+from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
 
 from blake3 import blake3
 
+from polaris_relay.model.durable import open_descriptor
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.runtime.buffers import allocate_buffer
@@ -15,30 +18,74 @@ _SAMPLE_BYTES = 8192
 _FINGERPRINT_BYTES = 8
 
 
-def read_parts(path: Path, size: int, part_bytes: int) -> Iterator[memoryview]:
-    """Yield the content of `path`. Raises InvalidInputError if its size is not `size`."""
-    try:
-        with path.open("rb", buffering=0) as file:
-            for offset in range(0, size, part_bytes):
-                part = allocate_buffer(min(part_bytes, size - offset))
-                read_bytes = 0
-                while read_bytes < len(part) and (byte_count := file.readinto(part[read_bytes:])):
-                    read_bytes += byte_count
-                if (actual_size := os.fstat(file.fileno()).st_size) != size or read_bytes != len(part):
-                    raise InvalidInputError(
-                        f"{path} changed during ingest: expected_size={size} actual_size={actual_size}"
-                    )
+class LocalFile:
+    """A file that is hashed by whichever call reads it first. Methods block.
+
+    They raise InvalidInputError if the file is unreadable, or has been modified since construction.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        with self._convert_errors():
+            status = os.stat(path)
+        self.size, self._mtime_ns = status.st_size, status.st_mtime_ns
+        self.digest: bytes | None = None
+
+    def read_content(self, buffer: memoryview) -> bytes:
+        """Fill `buffer`, which has the file's size, and return the digest."""
+        with self._convert_errors(), open_descriptor(self.path) as descriptor:
+            self._read_part(descriptor, buffer, 0)
+        return self._record_digest(blake3(buffer).digest())
+
+    def read_parts(self, part_bytes: int) -> Iterator[memoryview]:
+        """Yield the content in one reused buffer. `digest` is set before the last part is yielded."""
+        hasher, buffer = blake3(), allocate_buffer(min(part_bytes, self.size))
+        with self._convert_errors(), open_descriptor(self.path) as descriptor:
+            for offset in range(0, max(self.size, 1), part_bytes):
+                part = buffer[: self.size - offset]
+                self._read_part(descriptor, part, offset)
+                hasher.update(part)
+                if offset + len(part) == self.size:
+                    self._record_digest(hasher.digest())
                 yield part
-    except OSError as error:
-        raise InvalidInputError(f"cannot read {path}: {error.strerror}") from error
+
+    def compute_digest(self) -> bytes:
+        if self.digest is None:
+            deque(self.read_parts(READ_BYTES), maxlen=0)
+        assert self.digest is not None
+        return self.digest
+
+    def _read_part(self, descriptor: int, part: memoryview, offset: int) -> None:
+        read_bytes = 0
+        while read_bytes < len(part) and (
+            count := os.preadv(descriptor, [part[read_bytes:]], offset + read_bytes)
+        ):
+            read_bytes += count
+        if read_bytes < len(part) or offset + len(part) == self.size:
+            status = os.fstat(descriptor)
+            if read_bytes < len(part) or (status.st_size, status.st_mtime_ns) != (self.size, self._mtime_ns):
+                raise InvalidInputError(
+                    f"{self.path} changed during ingest: "
+                    f"expected_size={self.size} actual_size={status.st_size}"
+                )
+
+    def _record_digest(self, digest: bytes) -> bytes:
+        if self.digest not in (None, digest):
+            raise InvalidInputError(f"{self.path} changed during ingest: two reads gave different digests")
+        self.digest = digest
+        return digest
+
+    @contextlib.contextmanager
+    def _convert_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            raise InvalidInputError(f"cannot read {self.path}: {error.strerror}") from error
 
 
 def compute_file_key(object_key: ObjectKey, path: Path) -> FileKey:
-    size = path.stat().st_size
-    hasher = blake3()
-    for part in read_parts(path, size, READ_BYTES):
-        hasher.update(part)
-    return FileKey(object_key, path.name, size, hasher.digest())
+    file = LocalFile(path)
+    return FileKey(object_key, path.name, file.size, file.compute_digest())
 
 
 def read_fingerprint(path: Path) -> tuple[bytes, int]:

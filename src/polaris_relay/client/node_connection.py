@@ -3,33 +3,38 @@
 import http.client
 import math
 import ssl
-from collections.abc import Mapping
-from pathlib import Path
-from typing import cast
+from collections.abc import Mapping, Sequence
+from typing import TypeVar, cast
 
 import msgspec
 
-from polaris_relay.client.local_files import read_parts
+from polaris_relay.client.local_files import LocalFile
 from polaris_relay.model.config import NodeConfig
 from polaris_relay.model.credentials import get_peer_generation
-from polaris_relay.model.errors import ProtocolError
+from polaris_relay.model.errors import PolarisError, ProtocolError
 from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_error, get_error_type
 from polaris_relay.model.upload_messages import (
     UPLOAD_PART_BYTES,
     UPLOAD_STREAM_PATH,
+    BatchReply,
+    FileBatch,
     FilePart,
     FileStart,
     Reply,
 )
 from polaris_relay.model.wire import decode_untrusted
 from polaris_relay.runtime.blocking_sockets import FrameSocket, detach_tls, interrupt_calls
+from polaris_relay.runtime.buffers import allocate_buffer
 from polaris_relay.runtime.framing import RawFrame
 
 _CONNECT_TIMEOUT_S = 3.5
 """Allows two SYN retransmissions. It is short because `abort` cannot interrupt a TCP connect."""
-_PART_HEADER = msgspec.msgpack.encode(FilePart())
 _reply_decoder = msgspec.msgpack.Decoder(Reply)
+_batch_reply_decoder = msgspec.msgpack.Decoder(BatchReply)
+
+T = TypeVar("T")
+TicketedFile = tuple[str, LocalFile]
 
 
 class Connection(http.client.HTTPConnection):
@@ -48,6 +53,7 @@ class Connection(http.client.HTTPConnection):
         self._generations = generations
         self._peer_generation = 0
         self._upload_stream: FrameSocket | None = None
+        self._stream_version = 0
         self._is_aborted = False
 
     def abort(self) -> None:
@@ -86,26 +92,25 @@ class Connection(http.client.HTTPConnection):
                 self.sock, *encryption.create_codecs(stream_secret, is_dialer=True)
             )
             self._upload_stream.set_timeout(timeout_s)
-            self._receive_reply(self._upload_stream)
+            self._stream_version = _receive_header(self._upload_stream, _reply_decoder).stream_version
         self._prepare_socket(timeout_s)
         self._upload_stream.set_timeout(timeout_s)
         return self._upload_stream
 
-    def upload_file(self, start: FileStart, path: Path, timeout_s: float) -> None:
-        parts = read_parts(path, start.size, UPLOAD_PART_BYTES)
+    def upload_files(self, files: Sequence[TicketedFile], timeout_s: float) -> list[PolarisError | None]:
+        """Return the relay's error for each file, or None if it is durable."""
         stream = self.open_upload_stream(timeout_s)
-        stream.send_frame(RawFrame(msgspec.msgpack.encode(start), next(parts, b"")))
-        for part in parts:
-            stream.send_frame(RawFrame(_PART_HEADER, part))
-        self._receive_reply(stream)
-
-    def _receive_reply(self, stream: FrameSocket) -> None:
-        try:
-            reply = decode_untrusted(_reply_decoder, stream.receive_frame().header)
-        except ProtocolError as error:
-            raise ConnectionError(error) from error  # As for a TLS record that fails authentication.
-        if reply.status >= 300:
-            raise get_error_type(reply.status)(f"{self._node_name}: {reply.error}")
+        if self._stream_version == 1:  # It needs each digest before the content.
+            for _, file in files:
+                file.compute_digest()
+        if self._stream_version == 1 or sum(file.size for _, file in files) > UPLOAD_PART_BYTES:
+            replies = [_send_file(stream, ticket, file) for ticket, file in files]
+        else:
+            replies = _send_batch(stream, files)
+        return [
+            get_error_type(reply.status)(f"{self._node_name}: {reply.error}") if reply.status >= 300 else None
+            for reply in replies
+        ]
 
     def _prepare_socket(self, timeout_s: float | None) -> None:
         """Connect if necessary. Raises ConnectionError if the peer has been replaced."""
@@ -125,3 +130,31 @@ class Connection(http.client.HTTPConnection):
             self._peer_generation = get_peer_generation(tls_socket)
         if not self._generations.accept_generation(self._node_name, self._peer_generation):
             raise ConnectionError(f"a replaced host answers there: generation={self._peer_generation}")
+
+
+def _send_file(stream: FrameSocket, ticket: str, file: LocalFile) -> Reply:
+    for index, part in enumerate(file.read_parts(UPLOAD_PART_BYTES)):
+        digest = (file.digest or b"").hex()
+        header = FilePart(digest) if index else FileStart(ticket, file.size, digest)
+        stream.send_frame(RawFrame(msgspec.msgpack.encode(header), part))
+    return _receive_header(stream, _reply_decoder)
+
+
+def _send_batch(stream: FrameSocket, files: Sequence[TicketedFile]) -> list[Reply]:
+    payload = unfilled = allocate_buffer(sum(file.size for _, file in files))
+    starts = []
+    for ticket, file in files:
+        starts.append(FileStart(ticket, file.size, file.read_content(unfilled[: file.size]).hex()))
+        unfilled = unfilled[file.size :]
+    stream.send_frame(RawFrame(msgspec.msgpack.encode(FileBatch(starts)), payload))
+    replies = _receive_header(stream, _batch_reply_decoder).replies
+    if len(replies) != len(files):
+        raise ConnectionError(f"wrong number of replies: expected={len(files)} actual={len(replies)}")
+    return replies
+
+
+def _receive_header(stream: FrameSocket, decoder: "msgspec.msgpack.Decoder[T]") -> T:
+    try:
+        return decode_untrusted(decoder, stream.receive_frame().header)
+    except ProtocolError as error:
+        raise ConnectionError(error) from error  # As for a TLS record that fails authentication.

@@ -1,4 +1,4 @@
-"""Hashes local files and uploads them to the summit's relays."""
+"""Uploads local files to the summit's relays. Each file is read once, and small files travel in batches."""
 
 import asyncio
 import contextlib
@@ -6,47 +6,36 @@ import enum
 import logging
 import os
 import time
-from collections import Counter
-from collections.abc import Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from weakref import WeakValueDictionary
 
 from polaris_relay.client.connections import ConnectionPool, UnreachableError
-from polaris_relay.client.local_files import compute_file_key
+from polaris_relay.client.local_files import LocalFile
 from polaris_relay.client.progress import ProgressCallback, run_with_progress
 from polaris_relay.model.api import Upload
-from polaris_relay.model.errors import ConflictError, RetryableError
+from polaris_relay.model.errors import ConflictError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.scheduling import StragglerDetector
-from polaris_relay.model.upload_messages import FileStart
+from polaris_relay.model.upload_messages import MAX_BATCH_FILES
 
 logger = logging.getLogger(__name__)
 
 
-_MIN_UPLOADS_PER_RELAY = 4
-"""Enough to overlap one file's fsync with the next transfers, and few enough that files finish in turn."""
-MAX_UPLOADS_PER_RELAY = 8
-"""For small files, whose time is mostly the wait for a sync (journal/ingest-client.md)."""
-_TARGET_BYTES_PER_RELAY = 16 * 1024**2
+MAX_UPLOADS_PER_RELAY = 4
+"""Enough to overlap one upload's sync with the next transfers, and few enough that files finish in order."""
+MAX_BATCH_BYTES = 2 * 1024**2
+"""No file of a batch is forwarded before all are durable (journal/ingest-client.md)."""
 _MAX_HASH_THREADS = min(8, os.cpu_count() or 1)
-_FILE_BYTES_PER_HASH_THREAD = 1024**2
-"""On small files, several threads contend for the interpreter lock and delay the declaration by 0.1 s."""
 _HEALTH_CHECK_INTERVAL_S = 0.25
 _STALL_TIMEOUT_S = 10.0
 """Limit on the wait for a relay that passes its health checks, plus the time to sync the file."""
 _MIN_SYNC_BYTES_PER_S = 20e6
 STREAM_RELEASE_DELAY_S = 5.0
 """A client that waits this long after its upload closes its upload streams."""
-
-
-def _choose_concurrency(paths: list[Path]) -> tuple[int, int]:
-    """Return the number of hashing threads and of concurrent uploads per relay."""
-    mean_bytes = max(sum(path.stat().st_size for path in paths) // max(len(paths), 1), 1)
-    thread_count = min(max(mean_bytes // _FILE_BYTES_PER_HASH_THREAD, 1), _MAX_HASH_THREADS)
-    upload_count = _TARGET_BYTES_PER_RELAY // mean_bytes
-    return thread_count, min(max(upload_count, _MIN_UPLOADS_PER_RELAY), MAX_UPLOADS_PER_RELAY)
 
 
 @dataclass
@@ -71,16 +60,16 @@ class UploadScheduler:
     """
 
     def __init__(self) -> None:
-        self._queues: WeakValueDictionary[tuple[UploadClass, str, int], _RelayQueue] = WeakValueDictionary()
+        self._queues: WeakValueDictionary[tuple[UploadClass, str], _RelayQueue] = WeakValueDictionary()
         self._science_upload_count = 0
         self._is_science_idle = asyncio.Event()
         self._is_science_idle.set()
 
-    def get_queue(self, upload_class: UploadClass, relay_name: str, upload_count: int) -> _RelayQueue:
-        key = upload_class, relay_name, upload_count
+    def get_queue(self, upload_class: UploadClass, relay_name: str) -> _RelayQueue:
+        key = upload_class, relay_name
         queue = self._queues.get(key)
         if queue is None or queue.error:
-            queue = self._queues[key] = _RelayQueue(asyncio.Semaphore(upload_count))
+            queue = self._queues[key] = _RelayQueue(asyncio.Semaphore(MAX_UPLOADS_PER_RELAY))
         return queue
 
     @contextlib.contextmanager
@@ -127,7 +116,7 @@ class _ShareProgress:
 
 
 class FileUploader:
-    """The local files of one image or reference. Hashing starts on construction, in the order of `paths`."""
+    """The local files of one image or reference. They are uploaded in the order of `paths`."""
 
     def __init__(
         self,
@@ -141,12 +130,10 @@ class FileUploader:
         self.paths_by_name = {path.name: path for path in paths}
         self._connections = connections
         self._on_progress = on_progress
-        thread_count, self._upload_count = _choose_concurrency(list(self.paths_by_name.values()))
-        self._hash_executor = ThreadPoolExecutor(thread_count, thread_name_prefix="polaris-hash")
-        self._file_keys: dict[str, Future[FileKey]] = {
-            name: self._hash_executor.submit(compute_file_key, object_key, path)
-            for name, path in self.paths_by_name.items()
-        }
+        self._object_key = object_key
+        self._files = {name: LocalFile(path) for name, path in self.paths_by_name.items()}
+        self._hash_executor = ThreadPoolExecutor(_MAX_HASH_THREADS, thread_name_prefix="polaris-hash")
+        """For the files that the summit already has, and that no upload therefore reads."""
         self._scheduler = scheduler
         self._upload_class = upload_class
         self._relay_errors: dict[str, RetryableError] = {}
@@ -160,11 +147,18 @@ class FileUploader:
 
     async def check_digests(self, stored_files: Iterable[FileKey]) -> None:
         """Raise ConflictError if one of `stored_files` has the name of a local file and other bytes."""
-        for stored in stored_files:
-            if stored.name in self._file_keys and stored != (local := await self._get_file_key(stored.name)):
+        pairs = [(stored, self._files[stored.name]) for stored in stored_files if stored.name in self._files]
+        loop = asyncio.get_running_loop()
+        unread_files = {local for _, local in pairs if local.digest is None}
+        await asyncio.gather(
+            *(loop.run_in_executor(self._hash_executor, local.compute_digest) for local in unread_files)
+        )
+        for stored, local in pairs:
+            if (stored.size, stored.digest) != (local.size, local.digest):
+                local_digest = local.compute_digest()
                 raise ConflictError(
                     f"{stored.object_key} already has a file {stored.name!r} with other bytes: "
-                    f"stored_digest={stored.digest.hex()[:16]} local_digest={local.digest.hex()[:16]}"
+                    f"stored_digest={stored.digest.hex()[:16]} local_digest={local_digest.hex()[:16]}"
                 )
 
     async def check_plan(self, uploads: list[Upload]) -> None:
@@ -194,17 +188,17 @@ class FileUploader:
         shares = _ShareProgress(local_uploads)
         holders: dict[str, str | None] = {}
 
-        async def attempt_upload(upload: Upload) -> None:
-            is_first_attempt = upload.name not in holders
-            holders[upload.name] = await self._upload_file(upload, shares)
-            if holders[upload.name] and is_first_attempt:
+        def record_outcome(upload: Upload, holder: str | None) -> None:
+            if holder and upload.name not in holders:
                 shares.record_upload(upload)
+            holders[upload.name] = holder
+            if self._on_progress is not None:
+                total_count = len(self._files)
+                self._on_progress(total_count - len(local_uploads) + len(holders), total_count)
 
         with self._scheduler.track_upload(self._upload_class):
             while pending:
-                await run_with_progress(
-                    map(attempt_upload, pending), len(self.paths_by_name), self._on_progress
-                )
+                await self._upload_to_rank(pending, 0, shares, record_outcome)
                 # A relay that has stopped answering may not have forwarded the files that it took.
                 pending = [
                     upload for upload in local_uploads if holders[upload.name] in self._list_silent_relays()
@@ -217,36 +211,71 @@ class FileUploader:
     def _list_silent_relays(self) -> list[str]:
         return [name for name, error in self._relay_errors.items() if isinstance(error, UnreachableError)]
 
-    async def _get_file_key(self, name: str) -> FileKey:
-        future = self._file_keys[name]
-        return future.result() if future.done() else await asyncio.wrap_future(future)
+    def _create_batches(self, uploads: list[Upload], rank: int) -> list[list[Upload]]:
+        """Group `uploads` by their relay of `rank`. A file that exceeds MAX_BATCH_BYTES is a batch alone."""
+        batches: list[list[Upload]] = []
+        open_batches: dict[str, list[Upload]] = {}
+        batch_bytes: dict[str, int] = defaultdict(int)
+        for upload in uploads:
+            relay_name, size = upload.relays[rank], self._files[upload.name].size
+            batch_bytes[relay_name] += size
+            batch = open_batches.get(relay_name)
+            if batch is None or len(batch) == MAX_BATCH_FILES or batch_bytes[relay_name] > MAX_BATCH_BYTES:
+                batches.append(batch := [])
+                open_batches[relay_name], batch_bytes[relay_name] = batch, size
+            batch.append(upload)
+        return batches
 
-    async def _upload_file(self, upload: Upload, shares: _ShareProgress) -> str | None:
-        """Return the one of `upload.relays` that stored the file, if any."""
-        for relay_name in upload.relays:
-            queue = self._scheduler.get_queue(self._upload_class, relay_name, self._upload_count)
-            async with queue.semaphore:
-                await self._scheduler.wait_for_turn(self._upload_class)
-                file = await self._get_file_key(upload.name)
-                if queue.error:
-                    self._relay_errors[relay_name] = queue.error
-                substitutes = shares.list_substitutes(upload, relay_name) - self._relay_errors.keys()
-                if substitutes or relay_name in self._relay_errors:
-                    continue
-                try:
-                    await self._send_file(relay_name, file, upload)
-                    return relay_name
-                except RetryableError as error:
-                    logger.info("upload failed: %s", error, extra={"image_id": file.object_key.object_id})
-                    self._relay_errors[relay_name] = queue.error = error
-        return None
+    async def _upload_to_rank(
+        self,
+        uploads: list[Upload],
+        rank: int,
+        shares: _ShareProgress,
+        record_outcome: Callable[[Upload, str | None], None],
+    ) -> None:
+        """Try each upload's relays from index `rank` on, and record the one that stored the file, if any."""
 
-    async def _send_file(self, relay_name: str, file: FileKey, upload: Upload) -> None:
-        start = FileStart(upload.ticket, file.size, file.digest.hex())
-        timeout_s = _STALL_TIMEOUT_S + file.size / _MIN_SYNC_BYTES_PER_S
-        task = asyncio.create_task(
-            self._connections.upload_file(relay_name, start, self.paths_by_name[file.name], timeout_s)
-        )
-        later_relays = upload.relays[upload.relays.index(relay_name) + 1 :]
+        async def upload_batch(batch: list[Upload]) -> None:
+            stored_names = await self._try_relay(batch, batch[0].relays[rank], shares)
+            for upload in batch:
+                if upload.name in stored_names:
+                    record_outcome(upload, upload.relays[rank])
+            if remaining := [upload for upload in batch if upload.name not in stored_names]:
+                await self._upload_to_rank(remaining, rank + 1, shares, record_outcome)
+
+        for upload in uploads:
+            if rank == len(upload.relays):
+                record_outcome(upload, None)
+        batches = self._create_batches([upload for upload in uploads if rank < len(upload.relays)], rank)
+        await run_with_progress(map(upload_batch, batches), len(batches), None)
+
+    async def _try_relay(self, batch: list[Upload], relay_name: str, shares: _ShareProgress) -> set[str]:
+        """Return the names of the files that the relay stored."""
+        queue = self._scheduler.get_queue(self._upload_class, relay_name)
+        async with queue.semaphore:
+            await self._scheduler.wait_for_turn(self._upload_class)
+            if queue.error:
+                self._relay_errors[relay_name] = queue.error
+            substitutes = shares.list_substitutes(batch[0], relay_name) - self._relay_errors.keys()
+            if substitutes or relay_name in self._relay_errors:
+                return set()
+            try:
+                errors = await self._send_batch(relay_name, batch)
+            except RetryableError as batch_error:
+                errors = [batch_error] * len(batch)
+            for error in dict.fromkeys(filter(None, errors)):
+                if not isinstance(error, RetryableError):
+                    raise error
+                logger.info("upload failed: %s", error, extra={"image_id": self._object_key.object_id})
+                self._relay_errors[relay_name] = queue.error = error
+            return {upload.name for upload, error in zip(batch, errors, strict=True) if error is None}
+
+    async def _send_batch(self, relay_name: str, batch: list[Upload]) -> list[PolarisError | None]:
+        files = [(upload.ticket, self._files[upload.name]) for upload in batch]
+        timeout_s = _STALL_TIMEOUT_S + sum(file.size for _, file in files) / _MIN_SYNC_BYTES_PER_S
+        task = asyncio.create_task(self._connections.upload_files(relay_name, files, timeout_s))
+        later_relays = batch[0].relays[batch[0].relays.index(relay_name) + 1 :]
         substitute = next((name for name in later_relays if name not in self._relay_errors), None)
-        await self._connections.wait_while_healthy(relay_name, task, _HEALTH_CHECK_INTERVAL_S, substitute)
+        return await self._connections.wait_while_healthy(
+            relay_name, task, _HEALTH_CHECK_INTERVAL_S, substitute
+        )

@@ -19,8 +19,9 @@ BLOCK_DIGEST_BYTES = 16
 """Length of the truncated BLAKE3 digest of one block."""
 MAX_FILE_BYTES = 64 * 1024**3
 MAX_FILE_NAME_BYTES = 200
+DIGEST_BYTES = 32
 
-Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+Digest = Annotated[bytes, msgspec.Meta(min_length=DIGEST_BYTES, max_length=DIGEST_BYTES)]
 """BLAKE3 digest of a whole file."""
 
 _IDENTIFIER_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._+-]{0,127}")

@@ -2,24 +2,26 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 from aiohttp import StreamReader, web
 
-from polaris_relay.ledger.ingest.tickets import decode_ticket
+from polaris_relay.ledger.ingest.tickets import Ticket, decode_ticket
 from polaris_relay.model.api import DIGEST_HEADER, TICKET_HEADER
 from polaris_relay.model.credentials import CredentialRole
 from polaris_relay.model.errors import (
     ConflictError,
     InvalidInputError,
     NotFoundError,
+    PolarisError,
     RetryableError,
     StorageFullError,
 )
-from polaris_relay.model.identifiers import MAX_FILE_BYTES, FileKey, parse_digest
+from polaris_relay.model.identifiers import DIGEST_BYTES, MAX_FILE_BYTES, FileKey, parse_digest
 from polaris_relay.model.upload_messages import UPLOAD_PART_BYTES, UPLOAD_STREAM_PATH, FileStart
 from polaris_relay.node.http_server import OBJECT_KIND_PATTERN, get_object_key, get_query_number, require_role
 from polaris_relay.node.relay_driver import RelayDriver
+from polaris_relay.node.upload_service import UploadService
 from polaris_relay.node.upload_stream import STALL_TIMEOUT_S, UploadStreamServer, compute_upload_memory
 from polaris_relay.runtime.buffers import allocate_buffer
 from polaris_relay.runtime.framing import Buffer
@@ -27,10 +29,12 @@ from polaris_relay.storage.file_store import FileStore
 
 
 class RelayApi:
+    """Also the UploadSink of its upload streams."""
+
     def __init__(self, driver: RelayDriver, store: FileStore) -> None:
         self._driver = driver
         self._store = store
-        self._upload_streams = UploadStreamServer(self._store_file, store.memory)
+        self._upload_streams = UploadStreamServer(self, store.memory)
 
     async def close(self) -> None:
         await self._upload_streams.close()
@@ -59,33 +63,71 @@ class RelayApi:
             raise web.HTTPLengthRequired(text="an upload needs a Content-Length header")
         if size > MAX_FILE_BYTES:
             raise web.HTTPRequestEntityTooLarge(MAX_FILE_BYTES, size)
-        start = FileStart(
-            request.headers.get(TICKET_HEADER, ""), size, request.headers.get(DIGEST_HEADER, "")
-        )
+        digest = parse_digest(request.headers.get(DIGEST_HEADER, "")).hex()
+        start = FileStart(request.headers.get(TICKET_HEADER, ""), size, digest)
         async with self._store.memory.reserve_transfer(compute_upload_memory(size)):
-            await self._store_file(start, _read_parts(request.content, size))
+            await self.store_file(start, _read_parts(request.content, size), lambda: start.digest)
         return web.Response(status=204)
 
-    async def _store_file(self, start: FileStart, parts: AsyncIterator[Buffer]) -> None:
-        ticket = decode_ticket(start.ticket)
-        readout = time.monotonic() - ticket.age_s
-        file = FileKey(ticket.object_key, ticket.name, start.size, parse_digest(start.digest))
-        if ticket.digest not in (None, file.digest):
-            raise ConflictError(f"{file} is already stored with other bytes: digest={file.digest.hex()}")
-        uploads = self._driver.uploads
-        assert uploads is not None
-        log_write = uploads.log_upload(ticket.submission_id, file)
+    async def store_file(
+        self, start: FileStart, parts: AsyncIterator[Buffer], get_digest: Callable[[], str]
+    ) -> None:
+        ticket, start_time, uploads = decode_ticket(start.ticket), time.monotonic(), self._get_uploads()
+        file = FileKey(ticket.object_key, ticket.name, start.size, bytes(DIGEST_BYTES))
+        if start.digest:
+            file = _identify_file(ticket, start.size, start.digest)
+        log_writes = []
+
+        def log_upload() -> FileKey:
+            nonlocal file
+            file = _identify_file(ticket, start.size, get_digest())
+            log_writes.append(uploads.log_upload(ticket.submission_id, file))
+            return file
+
         try:
-            await self._store.write_file(file, parts)
+            await self._store.write_file(file, parts, log_upload)
         except (ConnectionError, TimeoutError) as error:
             raise RetryableError(f"the upload of {file} was interrupted") from error
         except RetryableError as error:
-            if not isinstance(error, StorageFullError):
-                uploads.record_write_error(file)
+            self._finish_upload(ticket, file, start_time, error)
             raise
-        uploads.report_upload(ticket.submission_id, file)
-        self._driver.handle_file_ingested(file, ticket.create_forwarding(file), ticket.urgency, readout)
-        await asyncio.shield(log_write)
+        self._finish_upload(ticket, file, start_time, None)
+        await asyncio.shield(log_writes[0])
+
+    async def store_batch(self, files: list[tuple[FileStart, Buffer]]) -> list[PolarisError | None]:
+        start_time, uploads = time.monotonic(), self._get_uploads()
+        errors: list[PolarisError | None] = [None] * len(files)
+        accepted: dict[int, tuple[Ticket, FileKey]] = {}
+        for index, (start, _) in enumerate(files):
+            try:
+                ticket = decode_ticket(start.ticket)
+                accepted[index] = ticket, _identify_file(ticket, start.size, start.digest)
+            except PolarisError as error:
+                errors[index] = error
+        log_writes = {uploads.log_upload(ticket.submission_id, file) for ticket, file in accepted.values()}
+        outcomes = await self._store.write_files(
+            [(file, files[index][1]) for index, (_, file) in accepted.items()]
+        )
+        for (index, (ticket, file)), outcome in zip(accepted.items(), outcomes, strict=True):
+            errors[index] = outcome
+            self._finish_upload(ticket, file, start_time, outcome)
+        for log_write in log_writes:
+            await asyncio.shield(log_write)
+        return errors
+
+    def _get_uploads(self) -> UploadService:
+        assert self._driver.uploads is not None
+        return self._driver.uploads
+
+    def _finish_upload(
+        self, ticket: Ticket, file: FileKey, start_time: float, error: PolarisError | None
+    ) -> None:
+        if error is None:
+            self._get_uploads().report_upload(ticket.submission_id, file)
+            forwarding, readout = ticket.create_forwarding(file), start_time - ticket.age_s
+            self._driver.handle_file_ingested(file, forwarding, ticket.urgency, readout)
+        elif isinstance(error, RetryableError) and not isinstance(error, StorageFullError):
+            self._get_uploads().record_write_error(file)
 
     async def _get_file(self, request: web.Request) -> web.StreamResponse:
         size = int(get_query_number(request, "size", MAX_FILE_BYTES) or 0)
@@ -97,6 +139,13 @@ class RelayApi:
             raise NotFoundError(f"this relay does not hold {file}")
         # web.FileResponse is unsuitable: it serves a sibling NAME.gz in place of NAME.
         return web.Response(body=path.open("rb"), content_type="application/octet-stream")
+
+
+def _identify_file(ticket: Ticket, size: int, digest: str) -> FileKey:
+    file = FileKey(ticket.object_key, ticket.name, size, parse_digest(digest))
+    if ticket.digest not in (None, file.digest):
+        raise ConflictError(f"{file} is already stored with other bytes: digest={file.digest.hex()}")
+    return file
 
 
 async def _read_parts(body: StreamReader, size: int) -> AsyncIterator[Buffer]:

@@ -6,19 +6,29 @@ Invariants:
 """
 
 import asyncio
+import itertools
 import logging
 import math
 import os
 import socket
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import Protocol
 
 import msgspec
 from aiohttp import web
 
 from polaris_relay.model.errors import InvalidInputError, PolarisError, ProtocolError, RetryableError
 from polaris_relay.model.http_errors import get_error_status
-from polaris_relay.model.upload_messages import UPLOAD_PART_BYTES, FilePart, FileStart, Reply
+from polaris_relay.model.upload_messages import (
+    STREAM_VERSION,
+    UPLOAD_PART_BYTES,
+    BatchReply,
+    FileBatch,
+    FilePart,
+    FileStart,
+    Reply,
+)
 from polaris_relay.model.wire import decode_untrusted
 from polaris_relay.node.http_server import DEFAULT_ERROR_STATUS
 from polaris_relay.runtime.blocking_sockets import FrameSocket, interrupt_calls
@@ -37,10 +47,20 @@ STALL_TIMEOUT_S = 30.0
 _BUFFERS_PER_UPLOAD = 3
 """The part that is being written, and the ciphertext and plaintext of the next."""
 
-_start_decoder = msgspec.msgpack.Decoder(FileStart)
+_start_decoder: msgspec.msgpack.Decoder[FileStart | FileBatch] = msgspec.msgpack.Decoder(
+    FileStart | FileBatch
+)
 _part_decoder = msgspec.msgpack.Decoder(FilePart)
 
-StoreFile = Callable[[FileStart, AsyncIterator[Buffer]], Awaitable[None]]
+
+class UploadSink(Protocol):
+    async def store_file(
+        self, start: FileStart, parts: AsyncIterator[Buffer], get_digest: Callable[[], str]
+    ) -> None:
+        """Return when the file is durable. `get_digest` is valid after the last of `parts`."""
+
+    async def store_batch(self, files: list[tuple[FileStart, Buffer]]) -> list[PolarisError | None]:
+        """Return the error of each whole file, or None if it is durable."""
 
 
 def compute_upload_memory(file_bytes: int) -> int:
@@ -48,8 +68,8 @@ def compute_upload_memory(file_bytes: int) -> int:
 
 
 class UploadStreamServer:
-    def __init__(self, store_file: StoreFile, memory: MemoryBudget) -> None:
-        self._store_file = store_file
+    def __init__(self, sink: UploadSink, memory: MemoryBudget) -> None:
+        self._sink = sink
         self._memory = memory
         self._tasks = TaskSet()
         self._streams: set[_UploadStream] = set()
@@ -93,9 +113,20 @@ class UploadStreamServer:
 
     async def _serve_stream(self, stream: "_UploadStream") -> None:
         try:
-            await stream.receive_files(self._store_file, self._memory)
+            await stream.receive_files(self._sink, self._memory)
         finally:
             self._streams.discard(stream)
+
+
+def _create_reply(error: PolarisError | None) -> Reply:
+    return Reply() if error is None else Reply(get_error_status(error, DEFAULT_ERROR_STATUS), str(error))
+
+
+def _split_batch(batch: FileBatch, payload: memoryview) -> list[Buffer]:
+    offsets = [0, *itertools.accumulate(file.size for file in batch.files)]
+    if offsets[-1] != len(payload):
+        raise ProtocolError(f"wrong size of a batch: expected={offsets[-1]} actual={len(payload)}")
+    return [payload[start:stop] for start, stop in itertools.pairwise(offsets)]
 
 
 class _UploadStream:
@@ -107,21 +138,22 @@ class _UploadStream:
         self._loop = asyncio.get_running_loop()
         self._remaining_bytes = 0
         """Of the current file. Only the thread changes it."""
+        self._digest = ""
         self._error: Exception | None = None
         """Set once a part could not be received. The stream then yields nothing more."""
 
     def interrupt(self) -> None:
         interrupt_calls(self._socket.connection)
 
-    async def receive_files(self, store_file: StoreFile, memory: MemoryBudget) -> None:
-        reply = Reply()
+    async def receive_files(self, sink: UploadSink, memory: MemoryBudget) -> None:
+        reply: Reply | BatchReply = Reply(stream_version=STREAM_VERSION)
         try:
             while True:
                 self.idle_time = self._loop.time()
                 part_bytes = await self._loop.run_in_executor(self._executor, self._wait_for_file, reply)
                 self.idle_time = math.inf
                 async with memory.reserve_transfer(compute_upload_memory(part_bytes)):
-                    reply = await self._receive_file(store_file)
+                    reply = await self._receive_upload(sink)
         except ProtocolError as error:
             logger.warning("upload stream closed: %s", error)
         except OSError as error:
@@ -131,12 +163,18 @@ class _UploadStream:
             self._executor.submit(self._socket.connection.close)
             self._executor.shutdown(wait=False)
 
-    async def _receive_file(self, store_file: StoreFile) -> Reply:
-        start, parts = await self._loop.run_in_executor(self._executor, self._start_file)
+    async def _receive_upload(self, sink: UploadSink) -> Reply | BatchReply:
+        start, parts = await self._loop.run_in_executor(self._executor, self._start_upload)
+        if isinstance(start, FileBatch):
+            try:
+                errors = await sink.store_batch(list(zip(start.files, parts, strict=True)))
+            except PolarisError as error:
+                errors = [error] * len(parts)
+            return BatchReply(list(map(_create_reply, errors)))
         try:
-            await store_file(start, self._iterate_parts(parts))
+            await sink.store_file(start, self._iterate_parts(parts), lambda: self._digest)
         except PolarisError as error:
-            reply = Reply(get_error_status(error, DEFAULT_ERROR_STATUS), str(error))
+            reply = _create_reply(error)
         else:
             reply = Reply()
         while self._remaining_bytes:  # The client reads the reply only after it has sent a refused file.
@@ -152,17 +190,20 @@ class _UploadStream:
             except (OSError, ProtocolError) as error:
                 raise ConnectionError(error) from error
 
-    def _wait_for_file(self, reply: Reply) -> int:
+    def _wait_for_file(self, reply: Reply | BatchReply) -> int:
         """Send `reply` for the previous file, and return the size of the next file's first part."""
         self._socket.set_timeout(_IDLE_TIMEOUT_S)
         self._socket.send_frame(RawFrame(msgspec.msgpack.encode(reply)))
         return self._socket.receive_prefix()
 
-    def _start_file(self) -> tuple[FileStart, list[Buffer]]:
+    def _start_upload(self) -> tuple[FileStart | FileBatch, list[Buffer]]:
+        """Return the header, with the files of a batch or the first part of a file."""
         self._socket.set_timeout(STALL_TIMEOUT_S)
         frame = self._socket.receive_frame()
         start = decode_untrusted(_start_decoder, frame.header)
-        self._remaining_bytes = start.size
+        if isinstance(start, FileBatch):
+            return start, _split_batch(start, memoryview(frame.payload))
+        self._remaining_bytes, self._digest = start.size, start.digest
         return start, [frame.payload] if self._count_part(frame.payload) else []
 
     def _receive_part(self) -> Buffer:
@@ -170,7 +211,7 @@ class _UploadStream:
             raise self._error
         try:
             frame = self._socket.receive_frame()
-            decode_untrusted(_part_decoder, frame.header)
+            self._digest = decode_untrusted(_part_decoder, frame.header).digest or self._digest
             return self._count_part(frame.payload)
         except (OSError, ProtocolError) as error:
             self._error = error

@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import fcntl
 import time
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from pathlib import Path
 
 from polaris_relay.model.block_digests import Buffer
@@ -149,9 +149,19 @@ class FileStore:
         """While `is_forwarding`, the first read of a chunk that was pushed here is served from memory."""
         self._store.is_forwarding = is_forwarding
 
-    async def write_file(self, file: FileKey, parts: AsyncIterator[Buffer]) -> None:
+    async def write_files(self, files: Sequence[tuple[FileKey, Buffer]]) -> list[PolarisError | None]:
+        """Store each file's content durably, as one batch. Returns what `write_file` would raise for each."""
+        whole_files = [WholeFile(file, content) for file, content in files]
+        return await self._pools.submit_call(
+            PoolName.URGENT_WRITE, self._whole_files.write_files, whole_files
+        )
+
+    async def write_file(
+        self, file: FileKey, parts: AsyncIterator[Buffer], identify_file: Callable[[], FileKey] | None = None
+    ) -> None:
         """Store `parts` durably as `file`. Each part is written while the next one arrives.
 
+        If the digest is known only after the last part, `identify_file` then returns `file` with that digest.
         Raises CorruptDataError if their size or digest differs. Other bytes under the name are kept too.
         """
         upload, pool = StagedFile(self._store, file), PoolName.URGENT_WRITE
@@ -171,8 +181,10 @@ class FileStore:
                     last_part = part
             if last_call is not None:
                 await asyncio.shield(last_call)
-            elif file.size < MIN_DIRECT_BYTES:
-                return await self._write_small_upload(file, last_part)
+            if identify_file is not None:
+                upload.file = identify_file()
+            if last_call is None and file.size < MIN_DIRECT_BYTES:
+                return await self._write_small_upload(upload.file, last_part)
             last_call = self._pools.submit_call(pool, upload.finish_file, last_part)
             await asyncio.shield(last_call)
         except BaseException:
