@@ -34,6 +34,11 @@ _MAX_WINDOW_BYTES = 256 * 1024**2
 A channel may exceed it by delivering that much in _WINDOW_RTT_COUNT round trips.
 """
 _CHUNK_DURATION_S = 0.1
+_MAX_CHUNK_DURATION_S = 0.4
+_STREAM_WAIT_S = 0.02
+"""A chunk costs about 1 ms of processor time at each end. Among many streams it may take longer than
+_CHUNK_DURATION_S, as long as one of them becomes writable at this interval."""
+_FAST_CHANNEL_BYTES_PER_S = 100e6
 _UNSENT_DURATION_S = 0.04
 _WINDOW_RTT_COUNT = 4
 """Head-of-line blocking delays an acknowledgement by two round trips. The rest lets the rate grow."""
@@ -81,7 +86,7 @@ def compute_limits(
         window_rate = max(rate, _MIN_STARTING_GAIN * rate_bytes_per_s)
         stream_count = max(stream_count, math.ceil(LINK_STREAM_COUNT / partner_count))
     # The streams that slow start adds do not shrink fresh chunks, so a stand-in file is still sent whole.
-    chunk_bytes = _compute_chunk_bytes(rate / stream_count)
+    chunk_bytes = _compute_chunk_bytes(rate, stream_count)
     if not has_overflowed and rtt_s > LONG_RTT_S:
         gain = min(rate_bytes_per_s * partner_count * rtt_s / _WINDOW_BYTES_PER_GAIN, _MAX_STARTING_GAIN)
         filled_count = int(gain * rate_bytes_per_s * rtt_s / _MIN_STREAM_WINDOW_BYTES)
@@ -94,14 +99,17 @@ def compute_limits(
         # A low rate may be that of one slow stream, so it must not confine a short channel to that stream.
         stream_count if rtt_s > LONG_RTT_S else max(stream_count, SHORT_CHANNEL_STREAM_COUNT),
         chunk_bytes,
-        bulk_chunk_bytes=_compute_chunk_bytes(max(rate, window_rate / _WINDOW_TO_CHUNK_RATE) / stream_count),
+        bulk_chunk_bytes=_compute_chunk_bytes(max(rate, window_rate / _WINDOW_TO_CHUNK_RATE), stream_count),
         window_bytes=min(max(int(window_rate * window_s), 2 * BLOCK_BYTES), max_window_bytes),
         unsent_bytes=int(min(max(stream_rate * _UNSENT_DURATION_S, 16 * 1024), MAX_PAYLOAD_BYTES)),
     )
 
 
-def _compute_chunk_bytes(stream_rate: float) -> int:
-    return max(int(min(stream_rate * _CHUNK_DURATION_S, MAX_PAYLOAD_BYTES) / BLOCK_BYTES), 1) * BLOCK_BYTES
+def _compute_chunk_bytes(rate: float, stream_count: int) -> int:
+    duration_s = _CHUNK_DURATION_S
+    if rate >= _FAST_CHANNEL_BYTES_PER_S:
+        duration_s = min(max(duration_s, stream_count * _STREAM_WAIT_S), _MAX_CHUNK_DURATION_S)
+    return max(int(min(rate / stream_count * duration_s, MAX_PAYLOAD_BYTES) / BLOCK_BYTES), 1) * BLOCK_BYTES
 
 
 def _count_useful_streams(rate_bytes_per_s: float, rtt_s: float, partner_count: int) -> int:

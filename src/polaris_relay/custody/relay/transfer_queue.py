@@ -179,7 +179,11 @@ class TransferQueue:
         if transfer is None or transfer.urgency.priority is not priority:
             return None
         start, stop = transfer.unsent.boundaries[:2]
-        stop = min(stop, start + (1 if transfer.is_probing else max(1, max_bytes // BLOCK_BYTES)))
+        max_blocks = 1 if transfer.is_probing else max(1, max_bytes // BLOCK_BYTES)
+        if stop - start > max_blocks:
+            # Chunks end at multiples of a power of two, so the next hop forwards them without joining two.
+            alignment = 1 << (max_blocks.bit_length() - 1)
+            stop = (start // alignment + 1) * alignment
         chunk = Chunk(
             transfer.file,
             start,
