@@ -40,7 +40,7 @@ def initialize_deployment(
     link_addresses: Annotated[list[str] | None, _LINK_ADDRESS_OPTION] = None,
     public_hosts: Annotated[list[str] | None, _PUBLIC_HOST_OPTION] = None,
     relays_per_site: Annotated[
-        int | None, typer.Option(min=1, max=200, help="[default: one per host]")
+        int | None, typer.Option(min=1, max=200, help="[default: as many on each host, and at least 4]")
     ] = None,
     gateways_per_site: Annotated[
         int | None, typer.Option(min=1, max=200, help="At base and main.  [default: 1]")

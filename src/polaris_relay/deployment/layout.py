@@ -1,5 +1,6 @@
 """Assigns the nodes of the standard topology to real hosts, ports and data directories."""
 
+import math
 from collections import Counter
 from dataclasses import dataclass, field
 
@@ -13,13 +14,15 @@ FIRST_PORT = 7400
 FIRST_HTTP_PORT = 8400
 DEFAULT_DATA_ROOT = "/var/lib/polaris"
 LOOPBACK_HOST = "127.0.0.1"
+MIN_RELAYS_PER_SITE = 4
+"""One relay's interpreter lock limits it to about half of 10 Gb/s (journal/data-path-designs.md)."""
 
 
 @dataclass(frozen=True)
 class HostLayout:
     hosts_by_site: dict[str, list[str]]
     relays_per_site: int | None = None
-    """Defaults to one relay on each host."""
+    """Defaults to the same number on each host, and to at least MIN_RELAYS_PER_SITE in all."""
     gateways_per_site: int = 1
     ledgers_per_site: int | None = None
     """Defaults to three at a site with at least three hosts, and otherwise to one."""
@@ -41,7 +44,7 @@ def create_config(layout: HostLayout) -> ClusterConfig:
     node_counts: Counter[str] = Counter()
     for site, site_config in STANDARD_SITES.items():
         hosts = list(dict.fromkeys(layout.hosts_by_site[site]))
-        relay_count = layout.relays_per_site or len(layout.hosts_by_site[site])
+        relay_count = layout.relays_per_site or _count_default_relays(layout.hosts_by_site[site])
         ledger_count = layout.ledgers_per_site or (3 if len(hosts) >= 3 else 1)
         planned = plan_nodes({site: site_config}, relay_count, layout.gateways_per_site, {site: ledger_count})
         role_counts: Counter[NodeRole] = Counter()
@@ -54,6 +57,11 @@ def create_config(layout: HostLayout) -> ClusterConfig:
     config = ClusterConfig(sites=STANDARD_SITES, nodes=nodes, links=STANDARD_LINKS)
     validate_config(config)
     return config
+
+
+def _count_default_relays(hosts: list[str]) -> int:
+    """A deployment on the loopback address is a trial, in which all sites share one machine."""
+    return len(hosts) * (1 if hosts[0].startswith("127.") else math.ceil(MIN_RELAYS_PER_SITE / len(hosts)))
 
 
 def select_listen_host(host: str) -> str:

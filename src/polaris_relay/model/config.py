@@ -100,7 +100,8 @@ class NodeConfig(_Table, frozen=True):
     link_addresses: dict[str, str] = {}
     """This node's "host" or "host:port" on each link. Defaults to `host` and `port`."""
     worker_count: PositiveInt | None = None
-    """Pipeline workers of a relay, or stream workers of a gateway. Defaults to the core count."""
+    """Pipeline workers of a relay, or stream workers of a gateway. Defaults to the core count, which the
+    relays of one host divide."""
     capacity_gb: PositiveFloat | None = None
     """Limit on a relay's stored files. Defaults to the size of the file system."""
     draining: bool = False

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.pipeline.pool import WorkerPool
-from polaris_relay.runtime.host import get_core_count
+from polaris_relay.runtime.host import count_pipeline_workers
 from polaris_relay.storage.file_store import FileStore
 
 
@@ -22,7 +22,7 @@ async def run_relay(config: ClusterConfig, node_name: str) -> None:
     async with contextlib.AsyncExitStack() as stack:
         pool, hot_worker_count = None, 0
         if node.site in config.processing_sites:
-            worker_count = node.worker_count or get_core_count()
+            worker_count = count_pipeline_workers(config, node_name)
             if config.sites[node.site].role is SiteRole.PRIMARY or config.cluster.standby_mode == "hot":
                 hot_worker_count = worker_count
             pool = WorkerPool(worker_count, config.pipelines, config.keywords)

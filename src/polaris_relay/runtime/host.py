@@ -1,8 +1,11 @@
 """The processor cores and file descriptors that this process may use."""
 
 import logging
+import math
 import os
 import resource
+
+from polaris_relay.model.config import ClusterConfig, NodeRole
 
 OPEN_FILE_LIMIT = 1_048_576
 
@@ -12,6 +15,13 @@ logger = logging.getLogger(__name__)
 def get_core_count() -> int:
     """Unlike os.cpu_count, this respects the affinity that a container or taskset has set."""
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def count_pipeline_workers(config: ClusterConfig, relay_name: str) -> int:
+    """By default, the relays of a site that share a host divide its cores."""
+    node = config.nodes[relay_name]
+    hosts = [config.nodes[name].host for name in config.list_nodes(node.site, NodeRole.RELAY)]
+    return node.worker_count or math.ceil(get_core_count() / hosts.count(node.host))
 
 
 def raise_open_file_limit() -> None:

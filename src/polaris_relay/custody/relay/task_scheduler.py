@@ -22,7 +22,7 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.model.network import Outbox
 from polaris_relay.model.scheduling import SchedulingKey
-from polaris_relay.runtime.host import get_core_count
+from polaris_relay.runtime.host import count_pipeline_workers
 
 MAX_CACHED_RESULT_BYTES = 64 * 1024**2
 _MIN_RESULT_BYTES = 32 * 1024
@@ -59,7 +59,7 @@ class TaskScheduler:
         self._unfinished: set[DetectorTask] = set()
         self._queue: list[tuple[SchedulingKey, int, RunTask]] = []
         self._arrival_indexes = itertools.count()
-        self._free_run_count = (config.nodes[node_name].worker_count or get_core_count()) + MAX_PREPARED_RUNS
+        self._free_run_count = count_pipeline_workers(config, node_name) + MAX_PREPARED_RUNS
         self._results: FIFOCache[DetectorTask, DetectorResult] = FIFOCache(
             MAX_CACHED_RESULT_BYTES, _measure_result
         )
