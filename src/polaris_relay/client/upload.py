@@ -6,7 +6,7 @@ import enum
 import logging
 import os
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -27,6 +27,7 @@ logger = logging.getLogger(__name__)
 
 MAX_UPLOADS_PER_RELAY = 4
 """Enough to overlap one upload's sync with the next transfers, and few enough that files finish in order."""
+_MIN_BATCH_BYTES = 256 * 1024
 MAX_BATCH_BYTES = 2 * 1024**2
 """No file of a batch is forwarded before all are durable (journal/ingest-client.md)."""
 _MAX_HASH_THREADS = min(8, os.cpu_count() or 1)
@@ -212,17 +213,23 @@ class FileUploader:
         return [name for name, error in self._relay_errors.items() if isinstance(error, UnreachableError)]
 
     def _create_batches(self, uploads: list[Upload], rank: int) -> list[list[Upload]]:
-        """Group `uploads` by their relay of `rank`. A file that exceeds MAX_BATCH_BYTES is a batch alone."""
+        """Group `uploads` by their relay of `rank`. A file that exceeds the limit is a batch alone.
+
+        A batch has at most half the bytes of the relay's earlier ones, so that forwarding starts early.
+        """
         batches: list[list[Upload]] = []
         open_batches: dict[str, list[Upload]] = {}
-        batch_bytes: dict[str, int] = defaultdict(int)
+        total_bytes, end_bytes = Counter[str](), Counter[str]()
         for upload in uploads:
             relay_name, size = upload.relays[rank], self._files[upload.name].size
-            batch_bytes[relay_name] += size
-            batch = open_batches.get(relay_name)
-            if batch is None or len(batch) == MAX_BATCH_FILES or batch_bytes[relay_name] > MAX_BATCH_BYTES:
-                batches.append(batch := [])
-                open_batches[relay_name], batch_bytes[relay_name] = batch, size
+            batch, start_bytes = open_batches.get(relay_name), total_bytes[relay_name]
+            total_bytes[relay_name] += size
+            if not batch or len(batch) == MAX_BATCH_FILES or total_bytes[relay_name] > end_bytes[relay_name]:
+                batch = open_batches[relay_name] = []
+                batches.append(batch)
+                end_bytes[relay_name] = start_bytes + min(
+                    max(start_bytes // 2, _MIN_BATCH_BYTES), MAX_BATCH_BYTES
+                )
             batch.append(upload)
         return batches
 
