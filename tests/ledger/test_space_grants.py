@@ -18,7 +18,13 @@ IMAGE_BYTES = FILE_COUNT * FILE_BYTES
 class Summit:
     def __init__(self):
         self.missing_counts = {}
-        self.grants = SpaceGrants(lambda key: self.missing_counts[int(key.object_id)])
+        self.stored_file_bytes = FILE_BYTES
+        self.grants = SpaceGrants(
+            self.count_missing, lambda key: (FILE_COUNT - self.count_missing(key)) * self.stored_file_bytes
+        )
+
+    def count_missing(self, key):
+        return self.missing_counts[int(key.object_id)]
 
     def list_granted(self, indexes, free_bytes, now=0.0, *, is_fresh=False, total_bytes=IMAGE_BYTES):
         granted = []
@@ -55,6 +61,11 @@ def test_stored_files_count_until_the_relays_have_reported_them(summit):
     summit.missing_counts[0] = 0
     assert summit.list_granted([2], 2500, now=0.1) == []
     assert summit.list_granted([2], 2500, now=0.2 + REPORT_DELAY_S) == [2]
+
+
+def test_image_whose_small_files_came_first_keeps_the_space_of_its_large_ones(summit):
+    summit.stored_file_bytes, summit.missing_counts[0] = 1, 1
+    assert summit.list_granted(range(2), 1900) == [0]
 
 
 def test_partial_image_precedes_a_fresh_one_which_precedes_the_backlog(summit):

@@ -22,7 +22,7 @@ def limit_summit(config):
 
 
 async def test_concurrent_images_that_exceed_the_summit_are_all_saved_whole(start_cluster, tmp_path):
-    cluster = await start_cluster(edit_config=limit_summit)
+    cluster = await start_cluster(edit_config=limit_summit, ledgers_per_site=3)
     paths = [tmp_path / f"part-{index}.bin" for index in range(FILE_COUNT)]
     for path in paths:
         path.write_bytes(os.urandom(FILE_BYTES))

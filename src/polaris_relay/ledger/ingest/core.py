@@ -81,7 +81,7 @@ class IngestCore:
         self._is_token_issuer = is_token_issuer
         self._open_objects = OpenObjects(context, holdings, contents)
         self._sealer = Sealer(context, manifests, holdings, images, offers, self._open_objects, sequences)
-        self._space_grants = SpaceGrants(self._count_missing_files)
+        self._space_grants = SpaceGrants(self._count_missing_files, self._sum_stored_bytes)
         self.activations = ActivationExchange(context, pipelines)
         self._tick_time = context.start_time
 
@@ -288,6 +288,19 @@ class IngestCore:
             )
         return 0
 
+    def _sum_stored_bytes(self, key: ObjectKey) -> int:
+        submission = self.find_submission(key)
+        return sum(file.size for file in submission.files.values()) if submission else 0
+
+    def _list_free_bytes(self) -> list[int]:
+        """Relays that share a host may report the same file system, so their reports are averaged."""
+        reports, nodes = self._holdings.reports, self._context.config.nodes
+        hosts = self._context.placement.number_hosts(tuple(reports)) or range(len(reports))
+        return [
+            report.free_bytes // (1 if nodes[relay].capacity_gb else hosts.count(host))
+            for (relay, report), host in zip(reports.items(), hosts, strict=True)
+        ]
+
     def _grant_space(self, declaration: Declaration, plan: UploadPlan, now: float) -> UploadPlan:
         """Return `plan`, or raise StorageFullError while the free space is granted to other objects."""
         key, exposure = declaration.object_key, declaration.exposure
@@ -302,8 +315,11 @@ class IngestCore:
             is_fresh=is_recent and not exposure.is_calibration,
             readout_time=exposure.readout_time,
         )
-        relay_free_bytes = [report.free_bytes for report in self._holdings.reports.values()]
-        self._space_grants.request_grant(request, relay_free_bytes, now)
+        if self._context.replicas.is_active or not self._holdings.reports:
+            self._space_grants.request_grant(request, self._list_free_bytes(), now)
+        else:
+            missing_count = sum(map(self._count_missing_files, self._open_objects.objects))
+            self._space_grants.check_spare_space(request, self._list_free_bytes(), missing_count)
         return plan
 
     def _create_upload_plan(

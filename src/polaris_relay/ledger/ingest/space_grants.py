@@ -5,7 +5,8 @@ Only a sealed object can be evicted, so uploads that shared the last free bytes 
 Invariant: the missing files of all granted objects fit in the free space, unless only one object has a grant.
 That one may exceed the free space, because its upload starts the eviction that lets it finish.
 
-Grants are in memory. After a restart, the objects that already have files are granted first.
+Only the active replica grants, because a refused client asks every replica. Grants are in memory. After
+a restart, the objects that already have files are granted first.
 """
 
 import math
@@ -42,13 +43,16 @@ class _Entry:
     """The mean size of a file."""
     activity_time: float
     """With a grant, when the object last got a file or was unable to. Else the time of the last request."""
+    stored_bytes: int = 0
     is_granted: bool = False
     expiry_time: float = -math.inf
     """When its last grant ended unused, which puts it behind the other objects."""
 
     @property
     def missing_bytes(self) -> float:
-        return self.request.missing_count * self.file_bytes
+        """The missing files may be larger than the mean."""
+        request = self.request
+        return max(request.missing_count * self.file_bytes, (request.total_bytes or 0) - self.stored_bytes)
 
     @property
     def queue_order(self) -> tuple[bool, float, bool, bool, float]:
@@ -58,7 +62,10 @@ class _Entry:
 
 
 class SpaceGrants:
-    def __init__(self, count_missing_files: Callable[[ObjectKey], int]) -> None:
+    def __init__(
+        self, count_missing_files: Callable[[ObjectKey], int], sum_stored_bytes: Callable[[ObjectKey], int]
+    ) -> None:
+        self._sum_stored_bytes = sum_stored_bytes
         self._count_missing_files = count_missing_files
         self._entries: dict[ObjectKey, _Entry] = {}
         self._recent_writes: deque[tuple[float, float]] = deque()
@@ -68,6 +75,16 @@ class SpaceGrants:
 
     def record_file_size(self, file_bytes: float) -> None:
         self.file_bytes = file_bytes
+
+    def check_spare_space(
+        self, request: SpaceRequest, relay_free_bytes: Collection[int], missing_count: int
+    ) -> None:
+        """For a replica that cannot grant: raise StorageFullError unless all `missing_count` files fit."""
+        file_bytes = max(self.file_bytes, (request.total_bytes or 0) / request.file_count)
+        if request.missing_count and (missing_count + len(relay_free_bytes)) * file_bytes > sum(
+            relay_free_bytes
+        ):
+            raise StorageFullError(f"only the active ledger can grant space to {request.object_key}")
 
     def request_grant(self, request: SpaceRequest, relay_free_bytes: Collection[int], now: float) -> None:
         """Return if the object may upload its missing files. Raises StorageFullError if it must wait."""
@@ -81,6 +98,7 @@ class SpaceGrants:
         if entry.is_granted:
             return
         entry.request, entry.file_bytes, entry.activity_time = request, self.file_bytes, now
+        entry.stored_bytes = self._sum_stored_bytes(key)
         order = entry.queue_order
         preceding = [other for other in self._entries.values() if other.queue_order < order]
         reserved_bytes = sum(other.missing_bytes for other in preceding)
@@ -111,8 +129,12 @@ class SpaceGrants:
         upload_s = entry.file_bytes / _MIN_UPLOAD_BYTES_PER_S if entry.file_bytes <= max_free_bytes else 0.0
         missing_count = self._count_missing_files(request.object_key)
         if missing_count < request.missing_count:
-            self._recent_writes.append((now, (request.missing_count - missing_count) * entry.file_bytes))
+            previous_bytes, entry.stored_bytes = (
+                entry.missing_bytes,
+                self._sum_stored_bytes(request.object_key),
+            )
             request.missing_count, entry.activity_time = missing_count, now
+            self._recent_writes.append((now, previous_bytes - (entry.missing_bytes if missing_count else 0)))
         elif is_full:
             entry.activity_time = now
         elif now > entry.activity_time + REQUEST_TIMEOUT_S + upload_s:
