@@ -30,11 +30,11 @@ def test_each_bundle_holds_only_its_own_private_keys(tmp_path):
     run_polaris("init", "--directory", tmp_path, *HOST_OPTIONS)
     bundles = [*tmp_path.glob("hosts/*"), *tmp_path.glob("clients/*")]
     assert {bundle.name: list_key_names(bundle) for bundle in bundles} == {
-        "s.test": ["summit-ledger", "summit-relay-0"],
-        "b.test": ["base-gateway-0", "base-ledger", "base-relay-0"],
-        "m0.test": ["main-ledger", "main-relay-0"],
-        "m1.test": ["main-gateway-0", "main-relay-1"],
-        "a.test": ["archive-ledger", "archive-relay-0"],
+        "s.test": ["summit-ledger", *(f"summit-relay-{index}" for index in range(4))],
+        "b.test": ["base-gateway-0", "base-ledger", *(f"base-relay-{index}" for index in range(4))],
+        "m0.test": ["main-ledger", "main-relay-0", "main-relay-2"],
+        "m1.test": ["main-gateway-0", "main-relay-1", "main-relay-3"],
+        "a.test": ["archive-ledger", *(f"archive-relay-{index}" for index in range(4))],
         "admin": ["admin"],
         "ingest": ["ingest"],
         "monitor": ["monitor"],
