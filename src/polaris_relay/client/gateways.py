@@ -35,16 +35,16 @@ from polaris_relay.model.stream import (
 
 _REQUEST_STAGGER_S = 1.0
 """Time that a gateway has to answer before the next one is tried in parallel (as in RFC 8305)."""
-_RECONNECTION_STAGGER_RANGE_S = (3.0, 5.0)
+_RECONNECTION_STAGGER_RANGE_S = (0.5, 1.0)
 """After a failure, a slow gateway is probably busy, and handshakes with its siblings would add load."""
 _QUERY_STAGGER_S = 5.0
 _PROBE_TIMEOUT_S = 10.0
 """Outlasts the queue of TLS handshakes at a gateway to which thousands of subscribers move at once."""
-_PROBE_INTERVAL_S = 1.0
-_MAX_PROBE_INTERVAL_S = 4.0
+_PROBE_INTERVAL_S = 0.25
+_MAX_PROBE_INTERVAL_S = 1.0
 _PROBES_PER_GATEWAY = 4
 """Polling then moves on within the site, in case only this one gateway is cut off."""
-_WIDER_SEARCH_DELAY_RANGE_S = (5.0, 30.0)
+_WIDER_SEARCH_DELAY_RANGE_S = (0.3, 1.0)
 """Spreads out the handshakes with the siblings of a cut-off gateway, which are probably cut off too."""
 _STANDBY_DELAY_RANGE_S = (2.0, 10.0)
 """Spreads out the standby handshakes of subscribers that connected at the same moment."""

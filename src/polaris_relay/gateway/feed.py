@@ -30,7 +30,7 @@ from polaris_relay.runtime.rpc import RpcChannel
 
 BATCH_CACHE_BYTES = 80 * 1024**2
 PAYLOAD_CACHE_BYTES = 16 * 1024**2
-_MAX_MISSED_UPDATES = 8
+_MAX_MISSED_UPDATES = 3
 """Ticks without an update after which the gateway is not current. A busy worker delays both alike."""
 
 

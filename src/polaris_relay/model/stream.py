@@ -48,11 +48,11 @@ MAX_FILTER_LENGTH = 4096
 FILTER_LENGTH_MESSAGE = (
     f"a filter has at most {MAX_FILTER_LENGTH} characters; for many positions, use a watch list (--watchlist)"
 )
-HEARTBEAT_INTERVAL_S = 1.0
+HEARTBEAT_INTERVAL_S = 0.25
 """An idle stream carries a Heartbeat this often, and at once when `is_current` changes."""
-SILENCE_TIMEOUT_S = 2.0
+SILENCE_TIMEOUT_S = 0.6
 """Time without a byte after which a client tries another gateway."""
-OVERLOAD_DELAY_S = 2.0
+OVERLOAD_DELAY_S = 0.6
 """A `Heartbeat.delivery_delay_s` at which a client looks for a faster gateway."""
 
 
