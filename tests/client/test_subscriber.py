@@ -48,29 +48,25 @@ class ScriptedGateway:
         self.is_current = True
         self.fault: str | None = None
         """What happens in place of batch 1: cut, silence, corruption, framing or revocation."""
-        self.delay_s: float | None = None
-        """Reported after each batch and in the status."""
         self.stream_count = 0
         self.probe_count = 0
         self.transports = set()
 
-    def create_heartbeat(self, position: int, delay_s: float | None = None) -> stream.Heartbeat:
+    def create_heartbeat(self, position: int) -> stream.Heartbeat:
         pending_count = self.batch_count - position
         return stream.Heartbeat(
             str(position),
             pending_count,
-            "gateway",
+            self.url,
             self.is_current,
             [self.other_url],
             [self.other_url],
-            None,
-            delay_s,
         )
 
     async def get_status(self, request):
         self.probe_count += 1
         self.transports.add(request.transport)
-        return create_json_response(self.create_heartbeat(self.batch_count, self.delay_s))
+        return create_json_response(self.create_heartbeat(self.batch_count))
 
     async def stream_batches(self, request):
         self.stream_count += 1
@@ -86,8 +82,6 @@ class ScriptedGateway:
             if position < self.batch_count:
                 await self.send_batch(request, response, position)
                 position += 1
-                if self.delay_s:
-                    await response.write(encode_event(self.create_heartbeat(position, self.delay_s), CODEC))
 
     async def send_batch(self, request, response, index):
         fault = self.fault if index == 1 else None
@@ -152,18 +146,12 @@ async def test_subscriber_stays_until_another_gateway_is_current(access, gateway
     assert await collection == ["image-0", "image-1", "image-2"]
 
 
-def is_standby_idle(subscriber, url):
-    probe = subscriber._gateways._probes.get(url)
-    return probe is not None and probe.done()
-
-
-async def test_failover_uses_the_standby_connection(access, gateways, monkeypatch):
-    monkeypatch.setattr("polaris_relay.client.gateways._STANDBY_DELAY_RANGE_S", (0, 0))
+async def test_gateway_without_standby_connections_is_polled_and_its_connection_reused(access, gateways):
     first, second = gateways
     first.batch_count = 0
     async with AsyncSubscriber(*access, start="earliest") as subscriber:
         delivery = asyncio.ensure_future(anext(aiter(subscriber)))
-        await wait_until(lambda: is_standby_idle(subscriber, second.url))
+        await wait_until(lambda: second.url in subscriber._gateways._connected_urls)
         first.is_current = False
         assert (await delivery).image_id == "image-0"
     assert (second.stream_count, len(second.transports)) == (1, 1)
@@ -172,7 +160,7 @@ async def test_failover_uses_the_standby_connection(access, gateways, monkeypatc
 async def test_subscriber_returns_to_its_first_gateway_without_gap_or_duplicate(
     access, gateways, monkeypatch
 ):
-    monkeypatch.setattr("polaris_relay.client.gateways._FAILBACK_INTERVAL_RANGE_S", (0.05, 0.05))
+    monkeypatch.setattr("polaris_relay.client.event_stream._BALANCING_INTERVAL_RANGE_S", (0.05, 0.05))
     first, second = gateways
     first.is_current, first.batch_count = False, 0
     deliveries = []
@@ -184,27 +172,6 @@ async def test_subscriber_returns_to_its_first_gateway_without_gap_or_duplicate(
                 first.is_current, first.batch_count = True, 5
             subscriber.follow = len(deliveries) < 5
     assert deliveries == [(f"image-{index}", second.url if index < 3 else first.url) for index in range(5)]
-
-
-async def test_subscriber_leaves_an_overloaded_gateway_after_its_second_delayed_batch(
-    access, gateways, monkeypatch
-):
-    monkeypatch.setattr("random.random", lambda: 0.99)  # This subscriber does not move after the first.
-    first, second = gateways
-    first.delay_s, first.batch_count = 4.0, 1
-    async with AsyncSubscriber(*access, start="earliest") as subscriber:
-        deliveries = []
-
-        async def receive_batches():
-            async for batch in subscriber:
-                deliveries.append((batch.image_id, subscriber.gateway_url))
-
-        receiver = asyncio.create_task(receive_batches())
-        await wait_until(lambda: is_standby_idle(subscriber, second.url))
-        first.batch_count = 2
-        await wait_until(lambda: len(deliveries) == 3)
-        receiver.cancel()
-    assert deliveries == [("image-0", first.url), ("image-1", first.url), ("image-2", second.url)]
 
 
 async def test_stall_of_the_own_event_loop_is_not_silence(access, gateways, monkeypatch, caplog):

@@ -100,7 +100,7 @@ class Worker:
         return [json.loads(data)["image_id"] for data in re.findall(rb"data: (.*)\n\n", self.output)]
 
     def list_reported_delays(self):
-        return list(map(float, re.findall(rb'"delivery_delay_s":([^}]*)', self.output)))
+        return list(map(float, re.findall(rb'"delivery_delay_s":([^,}]*)', self.output)))
 
     @contextlib.asynccontextmanager
     async def block_replay(self):

@@ -2,10 +2,10 @@
 
 Invariants:
 - Each connection resumes from the cursor of the last event yielded, so there is no gap and no duplicate.
-- A gateway that is silent or not current is left only for one that reports itself current. Until then its
-  stream stays open, because it may be the first to recover.
-- After a failover the stream returns to its first gateway, at a moment when no batch is pending.
-- Only time in which the subscriber's own event loop runs counts as a gateway's silence.
+- One connection delivers at a time. A move to the standby closes the old one, so no batch is sent twice.
+- A gateway that is behind, silent or not current is left only for one that reports itself current. Until then
+  its stream stays open, because it may be the first to recover.
+- Only time in which the subscriber waits for data, and its own event loop runs, counts against a gateway.
 - A failure is raised, or logged as a warning and retried. It is never yielded.
 """
 
@@ -15,18 +15,23 @@ import logging
 import math
 import random
 import time
-from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
+from functools import partial
+from typing import NamedTuple
 
 import aiohttp
 
 from polaris_relay.client.gateway_clock import GatewayClock
-from polaris_relay.client.gateways import GatewayPool
+from polaris_relay.client.gateways import GatewayPool, StreamRequest
+from polaris_relay.client.hedging import HedgePolicy
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
+from polaris_relay.client.standby import Socket, Standby
 from polaris_relay.model.alerts import Packet
-from polaris_relay.model.errors import CorruptDataError, ProtocolError, RetryableError
+from polaris_relay.model.errors import CorruptDataError, PolarisError, ProtocolError, RetryableError
 from polaris_relay.model.http_errors import get_error_type
 from polaris_relay.model.stream import (
     CURSOR_HEADER,
+    PACKET_STREAM_PATH,
     SILENCE_TIMEOUT_S,
     BatchDelivery,
     Heartbeat,
@@ -41,11 +46,24 @@ _DEAD_CONNECTION_TIMEOUT_S = 10.0
 _MIN_RETRY_DELAY_S = 0.05
 _MAX_RETRY_DELAY_S = 1.5
 """With full jitter. It is short, because neither a refused connection nor a 503 costs a handshake."""
-_REPEATED_OVERLOAD_INTERVAL_S = 120.0
-"""Two delayed batches within this time are an overload that persists."""
+_FIRST_BALANCING_RANGE_S = (1.0, 8.0)
+_BALANCING_INTERVAL_RANGE_S = (20.0, 60.0)
+"""Spreads out the subscribers that return to one gateway, and outlasts a short flap."""
 _WARNING_INTERVAL_S = 30.0
 
 Event = BatchDelivery | Heartbeat | Packet
+
+
+class _Connection(NamedTuple):
+    read_bytes: Callable[[], Awaitable[bytes]]
+    """Returns b"" at the end."""
+    close: Callable[[], None]
+
+
+async def _read_message(socket: Socket) -> bytes:
+    while (message := await socket.receive()).type is aiohttp.WSMsgType.TEXT:
+        pass  # An announcement that crossed the activation.
+    return message.data if message.type is aiohttp.WSMsgType.BINARY else b""
 
 
 class EventStream:
@@ -61,141 +79,158 @@ class EventStream:
         self.is_current = True
         """From the latest heartbeat of the gateway at `gateway_url`."""
         self._gateways = gateways
+        self._ranking = gateways.ranking
         self._path = path
         self._query = query
         self._cursor = cursor
         self._create_decoder = create_decoder
-        self._standby_urls: list[str] = []
-        self._search: asyncio.Task[str] | None = None
-        """Looks for a current gateway, while this one is silent or not current."""
-        self._relocation: asyncio.Task[str | None] | None = None
-        """Looks for a faster gateway, after this one has reported a delayed batch."""
-        self._overload_time = -math.inf
+        self._standby = Standby(gateways, self._create_request, self._handle_announcement)
+        self._hedge = HedgePolicy(has_packets=path == PACKET_STREAM_PATH)
+        self._silence_s = 0.0
+        self._balancing_time = time.monotonic() + random.uniform(*_FIRST_BALANCING_RANGE_S)
+        self._balancing: asyncio.Task[str] | None = None
+        self._next_url = ""
+        """Where the next connection goes, if not to the standby or by rank."""
         self._read_timeout: StallTolerantTimeout | None = None
+        self._is_interrupted = False
         self._warning_times: dict[str, float] = {}
         """When each kind of warning was last logged."""
 
     async def read_events(self) -> AsyncGenerator[Event, None]:
         """Yield events forever. Raises InvalidInputError or AuthenticationError if retrying cannot help."""
         delay_s = _MIN_RETRY_DELAY_S
-        while True:
-            start_time = math.inf
-            try:
-                headers = {CURSOR_HEADER: self._cursor} if self._cursor else {}
-                self.gateway_url, response = await self._gateways.open_stream(
-                    self._path, self._query, headers
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(self._standby.close)
+            while True:
+                start_time = math.inf
+                try:
+                    connection, start_time = await self._open_connection(), time.monotonic()
+                    logger.info("connected to %s", self.gateway_url)
+                    async with contextlib.aclosing(self._read_connection(connection)) as events:
+                        async for event in events:
+                            yield event
+                except (RetryableError, ProtocolError, CorruptDataError) as error:
+                    self._log_warning("%s; reconnecting", error)
+                    self._ranking.record_failure(self.gateway_url)
+                self._hedge.record_move()
+                self._balancing_time = time.monotonic() + random.uniform(*_BALANCING_INTERVAL_RANGE_S)
+                if time.monotonic() - start_time > _MAX_RETRY_DELAY_S:
+                    delay_s = _MIN_RETRY_DELAY_S
+                if not self._standby.is_current:
+                    await asyncio.sleep(random.uniform(0, delay_s))
+                    delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
+
+    def _create_request(self) -> StreamRequest:
+        return StreamRequest(self._path, self._query, {CURSOR_HEADER: self._cursor} if self._cursor else {})
+
+    async def _open_connection(self) -> _Connection:
+        url, self._next_url = self._next_url, ""
+        if self._standby.is_current and self._cursor and url in ("", self._standby.url):
+            url = self.gateway_url = self._standby.url
+            if (socket := await self._standby.take_socket()) is not None:
+                connection = _Connection(
+                    partial(_read_message, socket), partial(self._gateways.close_socket, socket)
                 )
-                start_time = time.monotonic()
-                logger.info("connected to %s", self.gateway_url)
-                async with contextlib.aclosing(self._read_connection(response)) as events:
-                    async for event in events:
-                        yield event
-            except (RetryableError, ProtocolError, CorruptDataError) as error:
-                self._log_warning("%s; reconnecting", error)
-                self._gateways.demote_url(self.gateway_url)
-            if time.monotonic() - start_time > _MAX_RETRY_DELAY_S:
-                delay_s = _MIN_RETRY_DELAY_S
-            await asyncio.sleep(random.uniform(0, delay_s))
-            delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
+                with contextlib.suppress(OSError, aiohttp.ClientError):  # The first read reports it.
+                    await socket.send_str(self._cursor)
+                return connection
+        self.gateway_url, response = await self._gateways.open_stream(self._create_request(), url)
+        return _Connection(response.content.readany, response.close)
 
-    async def _read_connection(self, response: aiohttp.ClientResponse) -> AsyncGenerator[Event, None]:
-        """Yield the events of `response`. Returns when a better gateway has been found and promoted."""
+    async def _read_connection(self, connection: _Connection) -> AsyncGenerator[Event, None]:
+        """Yield the events of `connection`. Returns when another gateway is better."""
         decoder, clock = self._create_decoder(), GatewayClock()
-        failback = asyncio.create_task(self._gateways.wait_for_failback(self.gateway_url))
-        standby: asyncio.Task[None] | None = None
-        silence_s = 0.0
-        self.is_current, self._overload_time = True, -math.inf
+        self.is_current, self._silence_s = True, 0.0
+        self._ranking.set_active_url(self.gateway_url)
+        self._standby.review_choice(is_needed=False)
         try:
-            while self._search is None or not self._search.done():
-                if silence_s >= _DEAD_CONNECTION_TIMEOUT_S:
-                    raise RetryableError(f"{self.gateway_url}: no data for {silence_s:.0f} s")
-                data = await self._read_data(response)
-                silence_s = 0.0 if data else silence_s + SILENCE_TIMEOUT_S
-                for event in decoder.decode_events(data):
-                    if standby is None and isinstance(event, Heartbeat):
-                        standby = asyncio.create_task(
-                            self._gateways.maintain_standby(self.gateway_url, event.standby_urls)
-                        )
+            while not self._next_url and not self._should_leave():
+                data, wait_s = await self._read_data(connection)
+                events = decoder.decode_events(data)
+                self._hedge.record_read(len(data), wait_s, events, decoder.is_inside_event)
+                for event in events:
                     yield self._record_event(event, clock)
-                    if failback.done() and isinstance(event, Heartbeat) and not event.pending_count:
-                        self._gateways.promote_url(failback.result())
-                        return
-                    if faster_url := self._take_faster_url():
-                        self._log_warning("%s is overloaded; moving to another gateway", self.gateway_url)
-                        self._gateways.promote_url(faster_url)
-                        return
-                if silence_s or not self.is_current:
-                    self._start_search(() if silence_s else self._standby_urls)
-                else:
-                    self._cancel_search()
-            self._gateways.demote_url(self.gateway_url)
-            self._gateways.promote_url(self._search.result())
+                if not data or (events and isinstance(events[-1], Heartbeat)) or not self.is_current:
+                    self._standby.review_choice(self._is_failing())
         finally:
-            response.close()
-            self._cancel_search()
-            for task in filter(None, (failback, standby, self._relocation)):
-                task.cancel()
-            self._relocation = None
+            connection.close()
+            if self._balancing is not None:
+                self._balancing.cancel()
+                self._balancing = None
 
-    def _start_relocation(self, delay_s: float) -> None:
-        previous_time, self._overload_time = self._overload_time, time.monotonic()
-        is_repeated = self._overload_time - previous_time < _REPEATED_OVERLOAD_INTERVAL_S
-        if self._relocation is None:
-            search = self._gateways.find_faster_gateway(self.gateway_url, delay_s, is_repeated)
-            self._relocation = asyncio.create_task(search)
+    def _is_failing(self) -> bool:
+        return self._silence_s >= SILENCE_TIMEOUT_S or not self.is_current
 
-    def _take_faster_url(self) -> str | None:
-        if self._relocation is None or not self._relocation.done():
-            return None
-        url, self._relocation = self._relocation.result(), None
-        return url
+    def _should_leave(self) -> bool:
+        """Return whether to move to the standby. Raises RetryableError if the connection is dead."""
+        if self._silence_s >= _DEAD_CONNECTION_TIMEOUT_S:
+            raise RetryableError(f"{self.gateway_url}: no data for {self._silence_s:.0f} s")
+        if is_failing := self._is_failing():
+            self._log_warning("%s is silent or not current; looking for another gateway", self.gateway_url)
+        is_behind = bool(self._hedge.awaited_ids) and self._hedge.credit_s <= 0
+        if not ((is_failing or is_behind) and self._standby.is_current):
+            return False
+        if not is_failing:
+            self._log_warning("%s is behind another gateway; moving there", self.gateway_url)
+        self._ranking.record_failure(self.gateway_url)
+        return True
 
-    def _start_search(self, first_urls: Sequence[str]) -> None:
-        self._log_warning("%s is silent or not current; polling the other gateways", self.gateway_url)
-        if self._search is None:
-            self._search = asyncio.create_task(self._search_gateways(first_urls))
-
-    def _cancel_search(self) -> None:
-        if self._search is not None:
-            self._search.cancel()
-            self._search = None
-
-    async def _search_gateways(self, first_urls: Sequence[str]) -> str:
-        """Return the URL of another gateway that is current, and interrupt the read in progress."""
-        url = await self._gateways.find_current_gateway(self.gateway_url, first_urls)
-        if self._read_timeout is not None:
+    def _handle_announcement(self, image_ids: list[str]) -> None:
+        self._hedge.add_announced_ids(image_ids)
+        if self._read_timeout is not None and (self._hedge.awaited_ids or self._is_failing()):
+            self._is_interrupted = True
             self._read_timeout.expire_now()
-        return url
 
-    async def _read_data(self, response: aiohttp.ClientResponse) -> bytes:
-        """Return the next bytes of `response`, or b"" after SILENCE_TIMEOUT_S or a successful search."""
+    async def _read_data(self, connection: _Connection) -> tuple[bytes, float]:
+        """Return the next bytes, or b"" after a timeout or an announcement, and the time spent waiting."""
+        is_awaited = bool(self._hedge.awaited_ids) and self._standby.is_current
+        timeout_s = min(SILENCE_TIMEOUT_S, self._hedge.credit_s if is_awaited else math.inf)
+        data, start_time, self._is_interrupted = b"", time.monotonic(), False
         with self._gateways.convert_errors(self.gateway_url):
             try:
-                async with StallTolerantTimeout(SILENCE_TIMEOUT_S) as self._read_timeout:
-                    data = await response.content.readany()
+                async with StallTolerantTimeout(timeout_s) as self._read_timeout:
+                    if not (data := await connection.read_bytes()):
+                        raise RetryableError(f"{self.gateway_url}: the stream ended")
+                wait_s, self._silence_s = min(time.monotonic() - start_time, timeout_s), 0.0
             except TimeoutError:
-                return b""
+                wait_s = 0.0 if self._is_interrupted else timeout_s
+                self._silence_s += wait_s
             except RuntimeError as error:  # aiohttp has closed the connection after invalid chunk framing.
                 raise RetryableError(f"{self.gateway_url}: {error}") from error
             finally:
                 self._read_timeout = None
-        if not data:
-            raise RetryableError(f"{self.gateway_url}: the stream ended")
-        return data
+        self._hedge.credit_s -= wait_s * is_awaited
+        return data, wait_s
 
     def _record_event(self, event: Event | StreamFailure, clock: GatewayClock) -> Event:
         if isinstance(event, StreamFailure):
             raise get_error_type(event.status)(f"{self.gateway_url}: {event.error}")
         if isinstance(event, Heartbeat):
-            self.is_current, self._standby_urls = event.is_current, event.standby_urls
-            self._gateways.add_urls(event.gateway_urls)
+            self.is_current = event.is_current
+            self._ranking.record_heartbeat(event)
             if event.monotonic_time is not None:
                 clock.add_sample(event.monotonic_time)
-            if event.delivery_delay_s:
-                self._start_relocation(event.delivery_delay_s)
+            if not event.pending_count:
+                self._balance_load()
         if not isinstance(event, Packet):
             self._cursor = event.cursor or self._cursor
         return clock.update_late_flag(event) if isinstance(event, BatchDelivery) else event
+
+    def _balance_load(self) -> None:
+        """Call between batches."""
+        if self._balancing is not None and self._balancing.done():
+            self._next_url, self._balancing = self._balancing.result(), None
+        elif self._balancing is None and time.monotonic() >= self._balancing_time:
+            self._balancing_time = time.monotonic() + random.uniform(*_BALANCING_INTERVAL_RANGE_S)
+            if url := self._ranking.choose_balancing_url():
+                self._balancing = asyncio.create_task(self._probe_gateway(url))
+
+    async def _probe_gateway(self, url: str) -> str:
+        """Return `url` if the stream should move there, and otherwise ""."""
+        with contextlib.suppress(PolarisError):
+            if self._ranking.is_worth_moving(await self._gateways.fetch_status(url)):
+                return url
+        return ""
 
     def _log_warning(self, template: str, argument: object) -> None:
         now = time.monotonic()

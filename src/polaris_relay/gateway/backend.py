@@ -10,23 +10,31 @@ from prometheus_client.core import Metric
 
 from polaris_relay.gateway.cutouts import CutoutFetcher, CutoutSpans
 from polaris_relay.gateway.limits import TokenLimiter
+from polaris_relay.gateway.peer_gateways import PeerGateways
 from polaris_relay.gateway.process_metrics import ProcessTotals
 from polaris_relay.gateway.replica import BatchReplica
 from polaris_relay.gateway.revocations import RevocationSet
-from polaris_relay.gateway.state import GatewayState, ServedBatch, StoreSnapshot
+from polaris_relay.gateway.state import Advertisement, GatewayState, ServedBatch, StoreSnapshot
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import NotFoundError, RetryableError
-from polaris_relay.model.gateway_messages import AlertPosition
+from polaris_relay.model.gateway_messages import AlertPosition, GatewayStatus
 from polaris_relay.model.manifest import DetectorTask
-from polaris_relay.model.network import Envelope, Message, Priority
+from polaris_relay.model.network import Envelope, Message, NetworkView, Priority
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.tokens import TokenClaims
 from polaris_relay.runtime.query_process import QueryAddress, QueryProcess, send_query
 from polaris_relay.storage.batch_store import FileBatchStore
 
 COUNTER_NAMES = (
-    *("requests", "opened_streams", "closed_streams", "selection_uploads", "worker_restarts"),
+    *(
+        "requests",
+        "opened_streams",
+        "closed_streams",
+        "standby_activations",
+        "selection_uploads",
+        "worker_restarts",
+    ),
     *("delivered_batches", "delivered_bytes", "delivered_packets", "packets_without_cutouts"),
     *("late_deliveries", "delayed_deliveries", "stalled_deliveries", "over_budget_slices"),
     *("full_handshakes", "resumed_handshakes", "refused_handshakes"),
@@ -41,6 +49,8 @@ class GatewayBackend:
     ) -> None:
         self.replica = BatchReplica(config, node_name)
         self.revocations = RevocationSet(config, node_name, send)
+        self.peers = PeerGateways(config, node_name)
+        self.advertisement = Advertisement()
         self.counters: Counter[str] = Counter(dict.fromkeys(COUNTER_NAMES, 0))
         self.processes = ProcessTotals()
         self.cutouts = CutoutFetcher(config, node_name, send)
@@ -53,6 +63,17 @@ class GatewayBackend:
         self.replica.add_event(envelope)
         self.revocations.handle_message(envelope)
         self.cutouts.handle_message(envelope)
+        self.peers.handle_message(envelope, time.monotonic())
+
+    def handle_view(self, view: NetworkView) -> None:
+        self.replica.add_event(view)
+        self.peers.view = view
+
+    def exchange_status(self, worker_count: int, is_current: bool) -> None:
+        status = GatewayStatus(len(self._streams) // worker_count, is_current)
+        for name in self.peers.names:
+            self.revocations.query_gateway(name, status)
+        self.advertisement = self.peers.create_advertisement(status, time.monotonic())
 
     async def admit_request(self, claims: TokenClaims) -> None:
         self.counters["requests"] += 1

@@ -8,8 +8,10 @@ from pathlib import Path
 from typing import NamedTuple, Protocol
 from weakref import WeakValueDictionary
 
+import msgspec
 from cachetools import LRUCache
 
+from polaris_relay.gateway.announcer import Announcer
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.browser_access import TicketIssuer
 from polaris_relay.gateway.cache import LoadingCache
@@ -20,7 +22,7 @@ from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.sky_selections.store import SelectionStore
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch
-from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import AuthenticationError
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.stream import Heartbeat
@@ -30,7 +32,7 @@ from polaris_relay.runtime.rpc import RpcChannel
 
 BATCH_CACHE_BYTES = 80 * 1024**2
 PAYLOAD_CACHE_BYTES = 16 * 1024**2
-_MAX_MISSED_UPDATES = 3
+_MAX_MISSED_UPDATES = 8
 """Ticks without an update after which the gateway is not current. A busy worker delays both alike."""
 
 
@@ -68,11 +70,7 @@ class WorkerState:
         self.encode_heartbeat = lru_cache(maxsize=256)(self._encode_heartbeat)
         self._node_name = node_name
         self._deadline_s = config.cluster.deadline_s
-        others = [
-            node for name, node in config.nodes.items() if node.role is NodeRole.GATEWAY and name != node_name
-        ]
-        self._gateway_urls = [node.url for node in others]
-        self._standby_urls = [node.url for node in others if node.site != config.nodes[node_name].site]
+        self.announcer = Announcer(self.scheduler, self.check_claims)
         self.tickets = TicketIssuer(config, node_name)
         self.public_keys = read_public_keys(config)
         self._verify_token = lru_cache(maxsize=16_384)(
@@ -94,7 +92,8 @@ class WorkerState:
     ) -> dict[str, int]:
         self._missed_update_count = 0
         for batch in fresh_batches:
-            self._batches.values[batch.sequence] = EncodedBatch(batch)
+            encoded = self._batches.values[batch.sequence] = EncodedBatch(batch)
+            self.announcer.add_batch(encoded, self.get_remaining_s(encoded))
             self.scheduler.pause_deferrable_work()
             self._delivery_delays_s.append(time.monotonic() - batch.load_monotonic)
         if state is not None:
@@ -125,6 +124,7 @@ class WorkerState:
     def _tick_listeners(self) -> None:
         now = time.monotonic()
         self.is_current = self.state.is_current and self._missed_update_count < _MAX_MISSED_UPDATES
+        self.announcer.set_is_current(self.is_current)
         for listener in self.listeners:
             listener.handle_tick(now)
 
@@ -154,8 +154,16 @@ class WorkerState:
         now: float | None,
         delay_s: float | None,
     ) -> Heartbeat:
-        urls = self._gateway_urls, self._standby_urls
-        return Heartbeat(cursor, pending_count, self._node_name, is_current, *urls, now, delay_s)
+        advertised = msgspec.structs.asdict(self.state.advertisement)
+        return Heartbeat(
+            cursor,
+            pending_count,
+            self._node_name,
+            is_current,
+            monotonic_time=now,
+            delivery_delay_s=delay_s,
+            **advertised,
+        )
 
     def _encode_heartbeat(
         self,

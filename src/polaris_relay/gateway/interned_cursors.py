@@ -49,6 +49,9 @@ class CursorTable:
         text = encode_cursor(cursor, self._known_epochs)
         return self._positions.setdefault(text, InternedCursor(cursor, text))
 
+    def find_position(self, text: str) -> InternedCursor | None:
+        return self._positions.get(text)
+
     def parse_position(self, text: str) -> InternedCursor:
         position = self._positions.get(text) or InternedCursor(decode_cursor(text, self._known_epochs), text)
         return self._positions.setdefault(text, position)

@@ -29,6 +29,7 @@ _Json = dict[str, Any]
 _REFERENCE_TEMPLATE = "#/components/schemas/{name}"
 _BODY_TYPES = (
     Alert,
+    stream.Announcement,
     stream.BatchEnvelope,
     stream.Heartbeat,
     stream.ImageListing,
@@ -126,6 +127,18 @@ _PATHS = {
         _describe_format("avro"),
         *_STREAM_PARAMETERS,
     ),
+    **{
+        standby_path: _describe_get(
+            f"standBy{name}",
+            f"A WebSocket with announcements of fresh batches. A cursor turns it into {path}.",
+            _describe_json(_refer_to_type(stream.Announcement)),
+            _describe_format("avro"),
+            *_STREAM_PARAMETERS,
+        )
+        for name, (path, standby_path) in zip(
+            ("Batches", "Packets"), stream.STANDBY_PATHS.items(), strict=True
+        )
+    },
     stream.BATCH_PATH: _describe_get(
         "getBatch",
         "The batch of one image.",

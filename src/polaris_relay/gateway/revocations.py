@@ -14,7 +14,7 @@ from blake3 import blake3
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.durable import write_atomically
 from polaris_relay.model.errors import AuthenticationError, CorruptDataError, PolarisError
-from polaris_relay.model.gateway_messages import RevocationQuery, RevocationUpdate
+from polaris_relay.model.gateway_messages import GatewayStatus, RevocationQuery, RevocationUpdate
 from polaris_relay.model.network import Envelope, Message, Priority
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.tokens import REVOCATION_AUDIENCE, read_public_keys, read_revocations, verify_claims
@@ -59,6 +59,9 @@ class RevocationSet:
         query = RevocationQuery(self._compute_digest())
         for peer in self._peers:
             self._send(peer, query, Priority.CONTROL)
+
+    def query_gateway(self, name: str, status: GatewayStatus) -> None:
+        self._send(name, RevocationQuery(self._compute_digest(), status), Priority.CONTROL)
 
     def handle_message(self, envelope: Envelope) -> None:
         match envelope.message:

@@ -8,7 +8,7 @@ from collections.abc import Collection
 from functools import partial
 from typing import NamedTuple
 
-from aiohttp import web
+from aiohttp import WSMsgType, web
 
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.browser_access import allow_cross_origin_requests
@@ -25,12 +25,12 @@ from polaris_relay.gateway.openapi import (
 from polaris_relay.gateway.packets import fetch_alert_cutouts
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
-from polaris_relay.gateway.subscription import Subscription
+from polaris_relay.gateway.subscription import Subscription, get_transport
 from polaris_relay.model import stream
 from polaris_relay.model.alert_fields import SCHEMA_VERSION
 from polaris_relay.model.alert_search import ALERT_PATH, ALERTS_PATH, CONE_SEARCH_PATH
 from polaris_relay.model.avro import Codec
-from polaris_relay.model.cursor import Cursor
+from polaris_relay.model.cursor import MAX_CURSOR_LENGTH, Cursor
 from polaris_relay.model.errors import (
     AuthenticationError,
     InvalidInputError,
@@ -131,12 +131,15 @@ async def _create_selector(admission: _Admission) -> AlertSelector:
     return AlertSelector(alert_filter, watchlist, region, extra_names)
 
 
+async def _parse_cursor(admission: _Admission, text: str) -> InternedCursor:
+    positions, account = admission.feed.positions, admission.get_account(is_bulk=False)
+    return positions.find_position(text) or await account.run_call(partial(positions.parse_position, text))
+
+
 async def _find_start_position(request: web.Request, admission: _Admission) -> InternedCursor:
     feed, claims, query = admission
     if cursor := request.headers.get(stream.CURSOR_HEADER, "").strip() or query.get("cursor"):
-        return await admission.get_account(is_bulk=False).run_call(
-            partial(feed.positions.parse_position, cursor)
-        )
+        return await _parse_cursor(admission, cursor)
     start = query["start"]
     if not start[:1].isdigit():
         _check_choice("start", start, ("earliest", "latest"))
@@ -171,10 +174,43 @@ async def _handle_batch_stream(request: web.Request) -> web.StreamResponse:
 @_routes.get(stream.PACKET_STREAM_PATH, allow_head=False)
 async def _handle_packet_stream(request: web.Request) -> web.StreamResponse:
     admission = await _admit_request(request, stream.PACKET_STREAM_PATH)
-    if not admission.claims.is_broker:
-        raise web.HTTPForbidden(text=f"token {admission.claims.token_id} is not a broker token")
+    _require_broker(admission.claims)
     avro_format = _choose_avro_format(request, admission.query)
     return await _serve_stream(request, admission, avro_format, avro_format)
+
+
+def _require_broker(claims: TokenClaims) -> None:
+    if not claims.is_broker:
+        raise web.HTTPForbidden(text=f"token {claims.token_id} is not a broker token")
+
+
+@_routes.get(stream.STANDBY_PATHS[stream.STREAM_PATH], allow_head=False)
+@_routes.get(stream.STANDBY_PATHS[stream.PACKET_STREAM_PATH], allow_head=False)
+async def _handle_standby(request: web.Request) -> web.StreamResponse:
+    """Everything that a stream needs is prepared here, so that its activation costs one message."""
+    feed, claims, query = admission = await _admit_request(request, request.path)
+    avro_format, packet_format = _choose_avro_format(request, query), None
+    if request.path == stream.STANDBY_PATHS[stream.PACKET_STREAM_PATH]:
+        _require_broker(claims)
+        packet_format = avro_format
+    cursor = (await _find_start_position(request, admission)).cursor
+    selector = await _create_selector(admission)
+    feed.announcer.check_limit(claims)
+    transport = get_transport(request)
+    socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_CURSOR_LENGTH + 1)
+    await socket.prepare(request)
+    # After any failure the client opens an ordinary stream, whose response names the cause.
+    with contextlib.suppress(ConnectionError, PolarisError), contextlib.closing(transport):
+        with feed.announcer.serve_standby(transport, claims, cursor):
+            message = await socket.receive()
+        if message.type is WSMsgType.TEXT:
+            position = await _parse_cursor(admission, message.data)
+            subscription = Subscription(
+                feed, request, claims, position, selector, avro_format, packet_format, is_websocket=True
+            )
+            feed.counters["standby_activations"] += 1
+            await _run_subscription(request, admission, subscription, socket)
+    return socket
 
 
 async def _serve_stream(
@@ -185,6 +221,14 @@ async def _serve_stream(
     selector = await _create_selector(admission)
     subscription = Subscription(feed, request, claims, position, selector, stream_format, packet_format)
     response = web.StreamResponse(headers=stream_format.headers | _STREAM_HEADERS)
+    await _run_subscription(request, admission, subscription, response)
+    return response
+
+
+async def _run_subscription(
+    request: web.Request, admission: _Admission, subscription: Subscription, response: web.StreamResponse
+) -> None:
+    feed, claims, _ = admission
     try:
         await feed.backend.call_method(GatewayBackend.open_stream, os.getpid(), id(request), claims)
         await response.prepare(request)
@@ -199,7 +243,6 @@ async def _serve_stream(
         # If the main process has exited, an error response would be written into the open stream.
         with contextlib.suppress(RetryableError):
             await feed.backend.call_method(GatewayBackend.close_stream, os.getpid(), id(request))
-    return response
 
 
 @_routes.get(stream.BATCH_PATH)

@@ -46,6 +46,15 @@ class ServedBatch(msgspec.Struct, frozen=True):
         return time.monotonic() - self.readout_monotonic
 
 
+class Advertisement(msgspec.Struct, frozen=True):
+    """The fields of a Heartbeat that have these names."""
+
+    gateway_urls: list[str] = []
+    standby_urls: list[str] = []
+    load: int = 0
+    gateway_loads: list[int | None] = []
+
+
 class GatewayState(msgspec.Struct, frozen=True):
     held: SequenceSet = EMPTY_SEQUENCES
     known: SequenceSet = EMPTY_SEQUENCES
@@ -55,6 +64,7 @@ class GatewayState(msgspec.Struct, frozen=True):
     revoked_token_ids: frozenset[str] = frozenset()
     is_current: bool = False
     is_ready: bool = False
+    advertisement: Advertisement = msgspec.field(default_factory=Advertisement)
 
 
 class StoreSnapshot(msgspec.Struct, frozen=True):

@@ -14,7 +14,7 @@ Invariants:
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -22,6 +22,7 @@ from aiohttp import HttpVersion11, web
 
 from polaris_relay.gateway.encoding import AvroFormat, EncodedBatch, StreamFormat, encode_checkpoint
 from polaris_relay.gateway.feed import PayloadKey, WorkerState
+from polaris_relay.gateway.framing import encode_binary_frame, encode_http_chunk
 from polaris_relay.gateway.interned_cursors import InternedCursor
 from polaris_relay.gateway.packets import PacketProgress, generate_packets
 from polaris_relay.gateway.scheduler import Account
@@ -52,6 +53,12 @@ class _Delivery(NamedTuple):
     load_monotonic: float
 
 
+def get_transport(request: web.Request) -> TlsTransport:
+    if not isinstance(request.transport, TlsTransport):
+        raise RetryableError("the connection is closed")
+    return request.transport
+
+
 class Subscription:
     def __init__(
         self,
@@ -62,13 +69,13 @@ class Subscription:
         selector: AlertSelector,
         stream_format: StreamFormat,
         packet_format: AvroFormat | None,
+        is_websocket: bool = False,
     ) -> None:
         """`packet_format` is set for the full-packet stream."""
-        if not isinstance(request.transport, TlsTransport):
-            raise RetryableError("the connection is closed")
         self._feed = feed
-        self._transport = request.transport
-        self._is_chunked = request.version >= HttpVersion11
+        self._transport = get_transport(request)
+        encode_chunk = encode_http_chunk if request.version >= HttpVersion11 else bytes
+        self._encode_chunk: Callable[[bytes], bytes] = encode_binary_frame if is_websocket else encode_chunk
         self._claims = claims
         self._position = position
         self._selector = selector
@@ -140,7 +147,7 @@ class Subscription:
         )
 
     def _write_chunk(self, data: bytes) -> None:
-        self._transport.write(b"%x\r\n%b\r\n" % (len(data), data) if self._is_chunked else data)
+        self._transport.write(self._encode_chunk(data))
         self._write_time = time.monotonic()
 
     def _find_fresh_batch(self) -> SequenceNumber | None:

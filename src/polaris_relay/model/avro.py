@@ -91,6 +91,10 @@ class BlockSplitter:
         self.header = b""
         """The container header without its sync marker. It is empty until it is complete."""
 
+    @property
+    def has_partial_block(self) -> bool:
+        return bool(self._buffer)
+
     def split_blocks(self, data: bytes | memoryview) -> list[bytes]:
         """Return the compressed body of each block that `data` completes."""
         self._buffer += data

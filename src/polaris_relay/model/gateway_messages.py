@@ -2,6 +2,8 @@
 
 from typing import Final
 
+import msgspec
+
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.model.network import Message
 
@@ -28,11 +30,18 @@ class CutoutReply(Message, frozen=True):
     """Set if no relay can, because the files are not usable images."""
 
 
+class GatewayStatus(msgspec.Struct, frozen=True):
+    load: int
+    is_current: bool
+
+
 class RevocationQuery(Message, frozen=True):
     """Gateway to every other node, periodically."""
 
     digest: bytes
     """Of the token IDs that the sender knows to be revoked."""
+    status: GatewayStatus | None = None
+    """Between gateways, the query is also the heartbeat. Release 0.4.0 ignores this field, and replies."""
 
 
 class RevocationUpdate(Message, frozen=True):

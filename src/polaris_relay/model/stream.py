@@ -21,6 +21,11 @@ STREAM_PATH = "/v1/batches/stream"
 """Query: start=earliest|latest|ISO_TIME, filter=EXPR, format=sse|avro, codec=deflate|zstandard."""
 PACKET_STREAM_PATH = "/v1/packets/stream"
 """The Avro form of STREAM_PATH, with the Packet of each alert ahead of its batch. For broker tokens."""
+STANDBY_PATHS = {STREAM_PATH: "/v1/batches/standby", PACKET_STREAM_PATH: "/v1/packets/standby"}
+"""By stream, a WebSocket with the same request. The gateway sends each Announcement as JSON text.
+
+When the client sends a cursor as text, the Avro stream from that cursor follows in binary messages.
+"""
 BATCH_PATH = "/v1/images/{image_id}/batch"
 """Query: filter, codec, format=json|avro|record. `avro` is a stream of one batch, with an empty cursor."""
 IMAGES_PATH = "/v1/images"
@@ -48,12 +53,14 @@ MAX_FILTER_LENGTH = 4096
 FILTER_LENGTH_MESSAGE = (
     f"a filter has at most {MAX_FILTER_LENGTH} characters; for many positions, use a watch list (--watchlist)"
 )
-HEARTBEAT_INTERVAL_S = 0.25
+HEARTBEAT_INTERVAL_S = 1.0
 """An idle stream carries a Heartbeat this often, and at once when `is_current` changes."""
-SILENCE_TIMEOUT_S = 0.6
+SILENCE_TIMEOUT_S = 2.0
 """Time without a byte after which a client tries another gateway."""
-OVERLOAD_DELAY_S = 0.6
-"""A `Heartbeat.delivery_delay_s` at which a client looks for a faster gateway."""
+STANDBY_INTERVAL_S = 5.0
+"""An idle standby connection carries an Announcement this often."""
+OVERLOAD_DELAY_S = 2.0
+"""A `Heartbeat.delivery_delay_s` that a stream reports. A client does not return to such a gateway."""
 
 
 class DetectorProblem(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -117,7 +124,7 @@ class Heartbeat(msgspec.Struct, frozen=True, omit_defaults=True):
     is_current: bool
     """False while the gateway cannot learn of new batches. The client should try the others."""
     gateway_urls: list[str]
-    """The other gateways of every site."""
+    """The other gateways of every site, except those that this one knows to be down."""
     standby_urls: list[str]
     """Those of `gateway_urls` that are at other sites, and so do not fail together with this gateway."""
     monotonic_time: float | None = None
@@ -128,6 +135,16 @@ class Heartbeat(msgspec.Struct, frozen=True, omit_defaults=True):
     A stream has it only directly after a batch that waited for OVERLOAD_DELAY_S or more. STATUS_PATH has the
     longest delay of the last two fresh batches.
     """
+    load: int | None = None
+    """This gateway's open streams for each stream worker."""
+    gateway_loads: list[int | None] | None = None
+    """For each of `gateway_urls`, its `load`, or None unless it is known to be current."""
+
+
+class Announcement(msgspec.Struct, frozen=True):
+    is_current: bool
+    image_ids: list[str]
+    """Fresh batches that this gateway has held for some time, and that a working gateway has delivered."""
 
 
 class StreamFailure(msgspec.Struct, frozen=True):

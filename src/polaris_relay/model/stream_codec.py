@@ -71,7 +71,10 @@ _OPTIONAL_FIELDS: dict[int, dict[str, dict[str, object]]] = {
         "Checkpoint": {"deadline_monotonic": "double"},
         "Heartbeat": {"monotonic_time": "double", "delivery_delay_s": "double"},
     },
-    4: {"BatchEnvelope": {"reference_id": "string", "pipeline_id": "string", "field": "string"}},
+    4: {
+        "BatchEnvelope": {"reference_id": "string", "pipeline_id": "string", "field": "string"},
+        "Heartbeat": {"load": "long", "gateway_loads": {"type": "array", "items": ["null", "long"]}},
+    },
 }
 """By stream version and record name, the nullable fields that the version appends."""
 
@@ -330,6 +333,10 @@ class StreamDecoder:
         self._decode_block = decode
         self._splitter = BlockSplitter()
         self._batch: tuple[BatchEnvelope, bytes] | None = None
+
+    @property
+    def is_inside_event(self) -> bool:
+        return self._batch is not None or self._splitter.has_partial_block
 
     def decode_events(self, data: bytes) -> list[StreamEvent]:
         """Return the events that `data` completes. After ProtocolError or CorruptDataError, reconnect."""

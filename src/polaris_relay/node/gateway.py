@@ -10,6 +10,7 @@ import msgspec
 
 from polaris_relay.custody.senders import filter_senders
 from polaris_relay.gateway.backend import GatewayBackend
+from polaris_relay.gateway.peer_gateways import STATUS_INTERVAL_S
 from polaris_relay.gateway.sky_selections.files import MemoryDirectory
 from polaris_relay.gateway.state import GatewayState
 from polaris_relay.model.config import ClusterConfig, NodeConfig
@@ -32,7 +33,7 @@ async def run_gateway(config: ClusterConfig, node_name: str) -> None:
     """Run until cancelled."""
     backend: GatewayBackend = GatewayBackend(config, node_name, lambda *arguments: mesh.send(*arguments))
     on_message = filter_senders(config, node_name, backend.handle_message)
-    mesh = Mesh(config, node_name, on_message=on_message, on_view=backend.replica.add_event)
+    mesh = Mesh(config, node_name, on_message=on_message, on_view=backend.handle_view)
     node = config.nodes[node_name]
     async with contextlib.AsyncExitStack() as stack:
         _create_listener(node, reuse_port=False).close()  # Fails if another gateway has the port.
@@ -87,6 +88,7 @@ async def _replicate_batches(
 ) -> None:
     catch_up_deadline = time.monotonic() + catch_up_timeout_s
     revocations, published = backend.revocations, GatewayState()
+    status_time = 0.0
     while True:
         state, fresh_batches = await backend.replica.process_events()
         has_caught_up = (
@@ -95,7 +97,15 @@ async def _replicate_batches(
         is_ready = published.is_ready or (
             has_caught_up and all(supervisor.has_started for supervisor in supervisors)
         )
-        state = msgspec.structs.replace(state, revoked_token_ids=revocations.token_ids, is_ready=is_ready)
+        if time.monotonic() >= status_time:
+            status_time = time.monotonic() + STATUS_INTERVAL_S
+            backend.exchange_status(len(supervisors), is_ready and state.is_current)
+        state = msgspec.structs.replace(
+            state,
+            revoked_token_ids=revocations.token_ids,
+            is_ready=is_ready,
+            advertisement=backend.advertisement,
+        )
         if state != published:
             published = state
             for supervisor in supervisors:

@@ -78,12 +78,14 @@ async def serve_subscribers(
         acceptor = tasks.create_task(
             accept_connections(socket.socket(fileno=listener_fd), context, create_handler, handshakes)
         )
+        announcer = tasks.create_task(feed.announcer.run_rounds())
         ticker = tasks.create_task(feed.run_ticks())
         scheduler = tasks.create_task(feed.scheduler.run_jobs())
         await backend.serve_object(feed)
         scheduler.cancel()
         acceptor.cancel()
         ticker.cancel()
+        announcer.cancel()
 
 
 def main() -> None:

@@ -1,0 +1,133 @@
+"""The order in which a subscriber tries gateways, from its own failures and from heartbeats. No I/O."""
+
+import math
+import random
+import statistics
+import time
+from collections.abc import Sequence
+
+from polaris_relay.model.stream import OVERLOAD_DELAY_S, Heartbeat
+
+_NEGLIGIBLE_LOAD = 10
+"""Streams for each worker, which it serves in a few milliseconds."""
+_TOLERATED_LOAD_RATIO = 1.2
+_REMOTE_CURRENT, _REMOTE_UNKNOWN, _LOCAL_CURRENT, _REMOTE_DOUBTFUL, _LOCAL_DOUBTFUL, _DOWN = range(6)
+"""The tiers of standby gateways. Another site comes first, because a whole site can fail."""
+
+
+class GatewayRanking:
+    def __init__(self, urls: Sequence[str]) -> None:
+        """The first of `urls` is preferred, and its site is the subscriber's home site."""
+        self.preferred_url = urls[0]
+        self.active_url = ""
+        """The gateway of the stream."""
+        self._urls = [self.preferred_url]
+        self._add_urls(urls)
+        self._home_urls = {self.preferred_url}
+        self._advertised_urls: set[str] = set()
+        self._status = Heartbeat(None, 0, "", True, [], [])
+        self._loads: dict[str, int] = {}
+        """Of the other gateways that the active one knows to be current."""
+        self._failure_times: dict[str, float] = {}
+
+    def set_active_url(self, url: str) -> None:
+        self.active_url = url
+        self.record_success(url)
+
+    def record_heartbeat(self, status: Heartbeat) -> None:
+        url, is_same_gateway = self.active_url, status.gateway == self._status.gateway
+        if not is_same_gateway or status.gateway_urls != self._status.gateway_urls:
+            self._add_urls(status.gateway_urls)
+            self._advertised_urls.update(status.gateway_urls)
+            local_urls = {url, *status.gateway_urls}.difference(status.standby_urls)
+            if not self._home_urls.isdisjoint(local_urls):
+                self._home_urls |= local_urls
+            elif not self._home_urls.isdisjoint(status.standby_urls):
+                self._home_urls.update(status.standby_urls)
+        pairs = zip(status.gateway_urls, status.gateway_loads or (), strict=False)
+        loads = {other_url: load for other_url, load in pairs if load is not None}
+        for recovered_url in loads.keys() - self._loads.keys() if is_same_gateway else ():
+            self.record_success(recovered_url)
+        self._status, self._loads = status, loads
+
+    def record_failure(self, url: str) -> None:
+        self._failure_times[url] = time.monotonic()
+
+    def record_success(self, url: str) -> None:
+        self._failure_times.pop(url, None)
+
+    def get_failure_time(self, url: str) -> float:
+        return self._failure_times.get(url, -math.inf)
+
+    def is_reported_current(self, url: str) -> bool:
+        return url in self._loads
+
+    def is_reported_down(self, url: str) -> bool:
+        return (
+            url in self._advertised_urls and url != self.active_url and url not in self._status.gateway_urls
+        )
+
+    def list_urls(self) -> list[str]:
+        """Return every gateway: the active one unless it has failed, and then as `list_standby_urls`."""
+        return sorted(
+            self._urls,
+            key=lambda url: (self.get_failure_time(url), url != self.active_url, self._get_tier(url)),
+        )
+
+    def list_standby_urls(self) -> list[str]:
+        """Return the other gateways, the best first. One that has failed follows those that have not."""
+        return [url for url in self.list_urls() if url != self.active_url]
+
+    def is_best_standby(self, url: str) -> bool:
+        """Return whether no gateway is worth a handshake in place of `url`, which is connected."""
+        has_failed = url in self._failure_times
+        if not has_failed and url in self._status.standby_urls:
+            return True
+        best_url = self.list_standby_urls()[0]
+        return (has_failed, self._get_tier(url)) <= (
+            best_url in self._failure_times,
+            self._get_tier(best_url),
+        )
+
+    def choose_balancing_url(self) -> str | None:
+        """Return a gateway of the home site to return to, or a less loaded one at the active site."""
+        local_loads = {url: load for url, load in self._loads.items() if url not in self._status.standby_urls}
+        own_load = self._status.load or 0
+        mean_load = statistics.fmean([own_load, *local_loads.values()])
+        is_overloaded = own_load > _TOLERATED_LOAD_RATIO * mean_load + _NEGLIGIBLE_LOAD
+        if is_overloaded and random.random() > mean_load / own_load:
+            return self._choose_by_load(local_loads, mean_load)
+        home_loads = {url: load for url, load in self._loads.items() if url in self._home_urls}
+        if self.active_url not in self._home_urls and home_loads:
+            return self._choose_by_load(home_loads, statistics.fmean(home_loads.values()))
+        url = self.preferred_url
+        is_unsuitable = (
+            url == self.active_url or self.is_reported_down(url) or self._loads.get(url, 0) > _NEGLIGIBLE_LOAD
+        )
+        return None if is_unsuitable else url
+
+    def is_worth_moving(self, status: Heartbeat) -> bool:
+        """Judge the gateway from `choose_balancing_url` by its own `status`."""
+        is_less_loaded = (status.load or 0) <= max(self._status.load or 0, _NEGLIGIBLE_LOAD)
+        is_fast = status.is_current and (status.delivery_delay_s or 0) < OVERLOAD_DELAY_S / 2
+        return is_fast and (is_less_loaded or self.active_url not in self._home_urls)
+
+    def _choose_by_load(self, loads: dict[str, int], mean_load: float) -> str:
+        urls = [url for url, load in loads.items() if load <= max(mean_load, _NEGLIGIBLE_LOAD)]
+        is_idle = loads.get(self.preferred_url, math.inf) <= _NEGLIGIBLE_LOAD
+        return self.preferred_url if is_idle else random.choice(urls)
+
+    def _add_urls(self, urls: Sequence[str]) -> None:
+        """The order is random, so that a failed gateway's subscribers spread out."""
+        new_urls = list({url for url in urls if url.startswith("https://")}.difference(self._urls))
+        self._urls += random.sample(new_urls, len(new_urls))
+
+    def _get_tier(self, url: str) -> int:
+        remote_urls = self._status.standby_urls
+        if self.is_reported_down(url):
+            return _DOWN
+        if url not in remote_urls:
+            return _LOCAL_CURRENT if url in self._loads else _LOCAL_DOUBTFUL
+        if url in self._loads:
+            return _REMOTE_CURRENT
+        return _REMOTE_UNKNOWN if self._failure_times.keys().isdisjoint(remote_urls) else _REMOTE_DOUBTFUL

@@ -1,0 +1,183 @@
+"""A subscriber's connection to a second gateway, which announces batches and can take over the stream.
+
+Invariants:
+- At most one connection attempt is in progress, and a standby is closed only when a better one has answered.
+- A gateway without standby connections, because of its release or a proxy, is polled for its status instead.
+"""
+
+import asyncio
+import contextlib
+import math
+import random
+import time
+from collections.abc import Callable
+
+import aiohttp
+import msgspec
+
+from polaris_relay.client.gateways import GatewayPool, StreamRequest
+from polaris_relay.client.stall_timeout import StallTolerantTimeout
+from polaris_relay.model.errors import PolarisError, RetryableError
+from polaris_relay.model.stream import STANDBY_INTERVAL_S, Announcement
+
+_SILENCE_TIMEOUT_S = 2.5 * STANDBY_INTERVAL_S
+_CONNECTION_DELAY_RANGE_S = (0.3, 3.0)
+"""Spreads out the handshakes of subscribers that have moved or connected at the same moment."""
+_RETRY_DELAY_RANGE_S = (20.0, 50.0)
+"""For a failed gateway of which nothing better is known. It also keeps a polled gateway's connection open."""
+_SEARCH_INTERVAL_RANGE_S = (0.25, 4.0)
+"""Grows between the attempts while no gateway is current."""
+_MAX_EARLY_RETRIES = 2
+"""For a failed gateway that its peers report as current. This subscriber may have no route to it."""
+_UNSUPPORTED_TIMEOUT_S = 600.0
+_DECODER = msgspec.json.Decoder(Announcement)
+
+Socket = aiohttp.ClientWebSocketResponse
+
+
+async def _read_announcement(socket: Socket) -> Announcement:
+    try:
+        async with StallTolerantTimeout(_SILENCE_TIMEOUT_S):
+            message = await socket.receive()
+        if message.type is aiohttp.WSMsgType.TEXT:
+            return _DECODER.decode(message.data)
+    except (TimeoutError, msgspec.DecodeError) as error:
+        raise RetryableError(f"no valid announcement: {error!r}") from error
+    raise RetryableError("the standby connection is closed")
+
+
+class Standby:
+    def __init__(
+        self,
+        gateways: GatewayPool,
+        create_request: Callable[[], StreamRequest],
+        on_change: Callable[[list[str]], None],
+    ) -> None:
+        """`on_change` gets the announced image IDs, and is also called when `is_current` becomes True."""
+        self.url = ""
+        self.is_current = False
+        self._gateways = gateways
+        self._ranking = gateways.ranking
+        self._create_request = create_request
+        self._on_change = on_change
+        self._socket: Socket | None = None
+        self._reader: asyncio.Task[None] | None = None
+        self._attempt: asyncio.Task[None] | None = None
+        self._is_needed = asyncio.Event()
+        self._search_interval_s = 0.0
+        self._retry_delay_s = random.uniform(*_RETRY_DELAY_RANGE_S)
+        self._attempt_count = 0
+        """Since the last adopted connection."""
+        self._poll_time = -math.inf
+        self._unsupported_times: dict[str, float] = {}
+
+    def review_choice(self, is_needed: bool) -> None:
+        """Start a connection attempt if one is due. `is_needed` is True while the active gateway fails."""
+        if is_needed:
+            self._is_needed.set()
+        else:
+            self._is_needed.clear()
+            self._search_interval_s = 0.0
+        if self.url == self._ranking.active_url or (self._socket is None and not is_needed):
+            self._drop_connection()
+        if (self._attempt is None or self._attempt.done()) and self._list_candidates():
+            self._attempt = asyncio.create_task(self._connect_later())
+
+    async def take_socket(self) -> Socket | None:
+        """Give up the connection to `url`. None stands for a polled gateway."""
+        tasks = [task for task in (self._attempt, self._reader) if task is not None and task.cancel()]
+        socket, self._socket, self._attempt, self._reader = self._socket, None, None, None
+        self.url, self.is_current = "", False
+        if tasks:
+            await asyncio.wait(tasks)
+        return socket
+
+    async def close(self) -> None:
+        self._gateways.close_socket(await self.take_socket())
+
+    def _list_candidates(self) -> list[str]:
+        ranking, now = self._ranking, time.monotonic()
+        if self._is_needed.is_set():
+            urls = [] if self.is_current else ranking.list_standby_urls()
+            return [url for url in urls if url != self.url or self._socket is None]
+        if now - self._poll_time < self._retry_delay_s or (self.url and ranking.is_best_standby(self.url)):
+            return []
+        is_early_retry = self._attempt_count < _MAX_EARLY_RETRIES
+        return [
+            url
+            for url in ranking.list_standby_urls()
+            if url != self.url
+            and not ranking.is_reported_down(url)
+            and (
+                now - ranking.get_failure_time(url) > self._retry_delay_s
+                or (is_early_retry and ranking.is_reported_current(url))
+            )
+        ]
+
+    async def _connect_later(self) -> None:
+        if self._is_needed.is_set():
+            await asyncio.sleep(self._search_interval_s * random.uniform(0.5, 1))
+        else:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(random.uniform(*_CONNECTION_DELAY_RANGE_S)):
+                    await self._is_needed.wait()
+        minimum_s, maximum_s = _SEARCH_INTERVAL_RANGE_S
+        self._search_interval_s = min(max(2 * self._search_interval_s, minimum_s), maximum_s)
+        if urls := self._list_candidates():
+            self._attempt_count += 1
+            with contextlib.suppress(PolarisError):
+                url, (socket, announcement) = await self._gateways.race_connections(
+                    urls, self._open_standby, lambda result: self._gateways.close_socket(result[0])
+                )
+                self._adopt_connection(url, socket, announcement)
+        self._attempt = None
+        if self._is_needed.is_set() and self._list_candidates():
+            self._attempt = asyncio.create_task(self._connect_later())
+
+    async def _open_standby(self, url: str) -> tuple[Socket | None, Announcement]:
+        if time.monotonic() - self._unsupported_times.get(url, -math.inf) > _UNSUPPORTED_TIMEOUT_S:
+            if (socket := await self._gateways.open_standby(url, self._create_request())) is not None:
+                with contextlib.ExitStack() as on_failure:
+                    on_failure.callback(self._gateways.close_socket, socket)
+                    announcement = await _read_announcement(socket)
+                    on_failure.pop_all()
+                return socket, announcement
+            self._unsupported_times[url] = time.monotonic()
+        return None, Announcement((await self._gateways.fetch_status(url)).is_current, [])
+
+    def _adopt_connection(self, url: str, socket: Socket | None, announcement: Announcement) -> None:
+        if url == self._ranking.active_url or (self._socket is not None and not announcement.is_current):
+            self._gateways.close_socket(socket)
+            if not announcement.is_current:
+                self._ranking.record_failure(url)
+            return
+        self._drop_connection()
+        self.url, self._socket, self._attempt_count = url, socket, 0
+        if socket is None:
+            self._poll_time = time.monotonic()
+        else:
+            self._reader = asyncio.create_task(self._read_announcements(socket))
+        self._record_announcement(announcement, is_first=True)
+
+    def _drop_connection(self) -> None:
+        if self._reader is not None:
+            self._reader.cancel()
+        self._gateways.close_socket(self._socket)
+        self.url, self.is_current, self._socket, self._reader = "", False, None, None
+
+    async def _read_announcements(self, socket: Socket) -> None:
+        with contextlib.suppress(RetryableError):
+            while True:
+                self._record_announcement(await _read_announcement(socket), is_first=False)
+        self._ranking.record_failure(self.url)
+        self._drop_connection()
+
+    def _record_announcement(self, announcement: Announcement, *, is_first: bool) -> None:
+        has_changed, self.is_current = (
+            is_first or announcement.is_current != self.is_current,
+            announcement.is_current,
+        )
+        if has_changed:
+            (self._ranking.record_success if self.is_current else self._ranking.record_failure)(self.url)
+        if has_changed or announcement.image_ids:
+            self._on_change(announcement.image_ids)

@@ -1,0 +1,133 @@
+"""Tells the standby connections of one stream worker which fresh batches it could deliver.
+
+Invariants:
+- A batch is announced ANNOUNCEMENT_DELAY_S after its arrival at the earliest. A subscriber whose own gateway
+  works has the batch by then, and ignores the announcement.
+- Nothing is announced while a fresh batch is being encoded, also for the subscribers that have just come. A
+  worker therefore attracts subscribers only as fast as it serves them, and an overloaded one attracts none.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from functools import lru_cache
+from typing import NamedTuple
+
+import msgspec
+
+from polaris_relay.gateway.encoding import EncodedBatch
+from polaris_relay.gateway.framing import encode_text_frame
+from polaris_relay.gateway.scheduler import WorkScheduler
+from polaris_relay.gateway.tls_transport import TlsTransport
+from polaris_relay.model.cursor import Cursor
+from polaris_relay.model.errors import AuthenticationError, LimitExceededError
+from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.stream import STANDBY_INTERVAL_S, Announcement
+from polaris_relay.model.tokens import TokenClaims
+
+ANNOUNCEMENT_DELAY_S = 0.3
+"""Exceeds the fan-out of a healthy gateway (journal/standby-announcements.md)."""
+_CONNECTIONS_PER_STEP = 16
+_STEP_INTERVAL_S = 0.001
+_POLL_INTERVAL_S = 0.02
+
+
+class _FreshBatch(NamedTuple):
+    sequence: SequenceNumber
+    image_id: str
+    readout_time: float
+    due_time: float
+    deadline: float
+
+
+class _Standby(msgspec.Struct, eq=False):
+    transport: TlsTransport
+    claims: TokenClaims
+    cursor: Cursor
+    announced_time: float = 0.0
+    """The batches that were due by this time have been announced."""
+
+
+@lru_cache(maxsize=16)
+def _encode_announcement(is_current: bool, image_ids: tuple[str, ...]) -> bytes:
+    return encode_text_frame(msgspec.json.encode(Announcement(is_current, list(image_ids))))
+
+
+class Announcer:
+    def __init__(self, scheduler: WorkScheduler, check_claims: Callable[[TokenClaims], None]) -> None:
+        self._scheduler = scheduler
+        self._check_claims = check_claims
+        self._standbys: set[_Standby] = set()
+        self._counts_by_token: Counter[str] = Counter()
+        self._batches: list[_FreshBatch] = []
+        self._is_current = False
+        self._round_time = 0.0
+        """When the latest round of announcements began."""
+        self._is_round_due = asyncio.Event()
+
+    def add_batch(self, batch: EncodedBatch, remaining_s: float) -> None:
+        served, now = batch.served, time.monotonic()
+        times = served.readout_time, now + ANNOUNCEMENT_DELAY_S, now + remaining_s
+        self._batches.append(_FreshBatch(served.sequence, batch.batch.image_id, *times))
+        # The margin covers the rounding of the event loop's clock.
+        asyncio.get_running_loop().call_later(ANNOUNCEMENT_DELAY_S + 0.002, self._is_round_due.set)
+
+    def set_is_current(self, is_current: bool) -> None:
+        if is_current != self._is_current or time.monotonic() - self._round_time > STANDBY_INTERVAL_S:
+            self._is_current = is_current
+            self._is_round_due.set()
+
+    def check_limit(self, claims: TokenClaims) -> None:
+        if self._counts_by_token[claims.token_id] >= claims.max_streams:
+            raise LimitExceededError(
+                f"token {claims.token_id} has max_streams={claims.max_streams} standby connections"
+            )
+
+    @contextlib.contextmanager
+    def serve_standby(self, transport: TlsTransport, claims: TokenClaims, cursor: Cursor) -> Iterator[None]:
+        standby = _Standby(transport, claims, cursor)
+        self._standbys.add(standby)
+        self._counts_by_token[claims.token_id] += 1
+        try:
+            self._send_announcement(standby)
+            yield
+        finally:
+            self._standbys.remove(standby)
+            self._counts_by_token[claims.token_id] -= 1
+
+    async def run_rounds(self) -> None:
+        """Run until cancelled."""
+        while True:
+            await self._is_round_due.wait()
+            self._is_round_due.clear()
+            self._round_time = time.monotonic()
+            self._batches = [batch for batch in self._batches if batch.deadline > self._round_time]
+            for index, standby in enumerate(list(self._standbys)):
+                if index % _CONNECTIONS_PER_STEP == 0:
+                    await asyncio.sleep(_STEP_INTERVAL_S)
+                    while self._scheduler.has_urgent_work():
+                        await asyncio.sleep(_POLL_INTERVAL_S)
+                if standby in self._standbys:
+                    self._send_announcement(standby)
+
+    def _send_announcement(self, standby: _Standby) -> None:
+        if standby.transport.get_write_buffer_size():  # The subscriber does not read.
+            standby.transport.abort()
+            return
+        try:
+            self._check_claims(standby.claims)
+        except AuthenticationError:
+            standby.transport.abort()
+            return
+        now, cursor = time.monotonic(), standby.cursor
+        image_ids = tuple(
+            batch.image_id
+            for batch in self._batches
+            if standby.announced_time < batch.due_time <= now
+            and batch.sequence not in cursor.received
+            and batch.readout_time >= cursor.start_time_ms / 1000
+        )
+        standby.announced_time = now
+        standby.transport.write(_encode_announcement(self._is_current, image_ids))

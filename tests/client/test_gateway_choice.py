@@ -1,0 +1,116 @@
+"""The choice among many gateways, with scripted replies instead of connections."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from polaris_relay.client import standby
+from polaris_relay.client.gateway_ranking import GatewayRanking
+from polaris_relay.client.gateways import GatewayPool
+from polaris_relay.client.tls_sessions import TlsContexts
+from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.stream import Heartbeat
+from tests.polling import wait_until
+
+MAIN_URLS, BASE_URLS = (
+    [f"https://{site}-{index}.invalid" for index in range(4)] for site in ("main", "base")
+)
+URLS = MAIN_URLS + BASE_URLS
+IDLE = dict.fromkeys(URLS, 0)
+CONTEXTS = TlsContexts(None)
+
+
+def report_loads(ranking, url, loads):
+    """`loads` has the advertised gateways, with None for one that is not known to be current."""
+    others = [other for other in loads if other != url]
+    remote_urls = [other for other in others if (other in MAIN_URLS) != (url in MAIN_URLS)]
+    ranking.set_active_url(url)
+    other_loads = [loads[other] for other in others]
+    ranking.record_heartbeat(
+        Heartbeat("", 0, url, True, others, remote_urls, load=loads[url], gateway_loads=other_loads)
+    )
+
+
+def create_ranking(loads, url=MAIN_URLS[0]):
+    report_loads(ranking := GatewayRanking(URLS), MAIN_URLS[0], IDLE)
+    report_loads(ranking, url, loads)
+    return ranking
+
+
+def test_subscribers_with_the_same_list_spread_their_standbys_over_the_live_gateways_of_the_other_site():
+    assert GatewayRanking(URLS).list_urls()[0] == MAIN_URLS[0]
+    loads = dict.fromkeys(URLS[:-1], 0)
+    assert {create_ranking(loads).list_standby_urls()[0] for _ in range(300)} == set(BASE_URLS[:-1])
+
+
+def test_standby_is_a_sibling_during_a_partition_and_remote_again_after_it():
+    ranking = create_ranking(IDLE | dict.fromkeys(BASE_URLS))
+    assert ranking.is_best_standby(BASE_URLS[0])
+    ranking.record_failure(BASE_URLS[0])
+    assert not ranking.is_best_standby(BASE_URLS[0])
+    assert (sibling := ranking.list_standby_urls()[0]) in MAIN_URLS and ranking.is_best_standby(sibling)
+    report_loads(ranking, MAIN_URLS[0], IDLE)
+    assert not ranking.is_best_standby(sibling) and ranking.is_best_standby(BASE_URLS[0])
+
+
+def test_subscribers_spread_evenly_over_their_home_site_and_then_stay():
+    rankings = [create_ranking(IDLE) for _ in range(800)]
+    counts = Counter(IDLE | {MAIN_URLS[0]: len(rankings)})
+    for _ in range(12):
+        move_count = 0
+        for ranking in rankings:
+            report_loads(ranking, ranking.active_url, counts)
+            if url := ranking.choose_balancing_url():
+                counts.update({url: 1, ranking.active_url: -1})
+                ranking.set_active_url(url)
+                move_count += 1
+    assert move_count == 0 and max(counts.values()) <= 250
+    assert not any(counts[url] for url in BASE_URLS)
+
+
+def test_subscriber_returns_to_a_live_gateway_of_its_home_site_unless_that_is_slow():
+    assert create_ranking(IDLE, BASE_URLS[0]).choose_balancing_url() == MAIN_URLS[0]
+    ranking = create_ranking(dict.fromkeys(URLS[1:], 500), BASE_URLS[0])
+    assert ranking.choose_balancing_url() in MAIN_URLS[1:]
+    for is_current, delay_s, expected in ((True, 0.1, True), (True, 1.5, False), (False, 0.1, False)):
+        assert ranking.is_worth_moving(Heartbeat("", 0, "", is_current, [], [], None, delay_s)) is expected
+
+
+class ScriptedPool(GatewayPool):
+    def __init__(self, current_url, failed_urls):
+        super().__init__(URLS, "token", CONTEXTS)
+        self.current_url, self.failed_urls, self.polled_urls = current_url, failed_urls, []
+
+    async def open_standby(self, url, request):
+        return None
+
+    async def fetch_status(self, url):
+        self.polled_urls.append(url)
+        if url in self.failed_urls:
+            raise RetryableError(f"{url}: connection refused")
+        return Heartbeat("", 0, url, url == self.current_url, [], [])
+
+
+@pytest.mark.parametrize("current_url", [MAIN_URLS[3], BASE_URLS[3]])
+async def test_single_current_gateway_is_found_with_one_request_to_each_other(current_url, monkeypatch):
+    assert len(URLS) * standby._SEARCH_INTERVAL_RANGE_S[1] < 60
+    monkeypatch.setattr(standby, "_SEARCH_INTERVAL_RANGE_S", (0.001, 0.001))
+    pool = ScriptedPool(current_url, [MAIN_URLS[1], BASE_URLS[1]])
+    report_loads(pool.ranking, MAIN_URLS[0], dict.fromkeys(URLS))
+    connection = standby.Standby(pool, lambda: None, lambda image_ids: None)
+    connection.review_choice(is_needed=True)
+    await wait_until(lambda: connection.is_current)
+    assert connection.url == current_url and pool.polled_urls[0] in BASE_URLS
+    assert len(pool.polled_urls) == len(set(pool.polled_urls))
+
+
+async def test_gateway_without_a_route_from_the_subscriber_is_not_retried_at_once(monkeypatch):
+    monkeypatch.setattr(standby, "_CONNECTION_DELAY_RANGE_S", (0, 0))
+    pool = ScriptedPool(None, URLS)
+    report_loads(pool.ranking, MAIN_URLS[0], IDLE)
+    connection = standby.Standby(pool, lambda: None, lambda image_ids: None)
+    for _ in range(10):
+        connection.review_choice(is_needed=False)
+        await asyncio.gather(*filter(None, [connection._attempt]))
+    assert Counter(pool.polled_urls) == dict.fromkeys(URLS[1:], 2)
