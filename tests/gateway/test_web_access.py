@@ -116,6 +116,10 @@ async def test_documented_nginx_configuration_passes_a_small_batch_on(gateway, t
                 assert (await response.content.readany()).count(b": heartbeat") < 10
                 await gateway.commit_image("proxied", 1)
                 assert await EventReader(response).read_image_ids(1) == ["proxied"]
+                async with session.ws_connect(
+                    "http://localhost/v1/batches/standby", headers=headers
+                ) as standby:
+                    assert "is_current" in await standby.receive_json()
                 async with session.get("http://localhost/other/") as unverified:
                     assert unverified.status == 502
         finally:

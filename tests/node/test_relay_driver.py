@@ -20,6 +20,7 @@ def start_driver(monkeypatch, store):
     """Return the message handler of a base relay, and its tasks."""
     mesh_class, tasks = Mock(**{"return_value.get_counters.return_value": {}}), TaskSet()
     monkeypatch.setattr(relay_driver, "Mesh", mesh_class)
+    monkeypatch.setattr(relay_driver, "RevocationSet", Mock())
     config = plan_cluster(ClusterOptions()).config
     relay_driver.RelayDriver(config, "base-relay-0", store, None, Mock(create_task=tasks.start_task)).start()
     return mesh_class.call_args.kwargs["on_message"], tasks
@@ -69,6 +70,7 @@ def create_driver(monkeypatch, core):
     monkeypatch.setattr(relay_driver, "Mesh", mesh_class := Mock())
     monkeypatch.setattr(relay_driver, "RelayCore", Mock(return_value=core))
     config, store = plan_cluster(ClusterOptions()).config, Mock(write_chunk=AsyncMock())
+    monkeypatch.setattr(relay_driver, "RevocationSet", Mock())
     driver = relay_driver.RelayDriver(config, "base-relay-0", store, Mock(), Mock())
     return driver, mesh_class.call_args.kwargs["on_message"]
 

@@ -41,6 +41,17 @@ def test_gateway_returns_to_its_own_ledger_after_a_pause():
     ]
 
 
+def test_gateway_takes_a_batch_from_the_other_site_while_its_own_ledger_still_seems_healthy():
+    cluster = RecordingCluster()
+    cluster.network.add_filter(BatchTransfer, source=MAIN, destination=MAIN_GATEWAY)
+    cluster.network.add_filter(BatchRequest, source=MAIN_GATEWAY, destination=MAIN)
+    cluster.submit_object()
+    cluster.wait_until(lambda: cluster.ledgers[BASE].batches.sequences, "the commit")
+    start_time = cluster.scheduler.now
+    cluster.wait_until(lambda: cluster.gateways[MAIN_GATEWAY].batches.sequences, "the batch")
+    assert cluster.scheduler.now - start_time < 0.8
+
+
 def test_batch_crosses_a_slow_link_once_for_main_and_archive():
     cluster = RecordingCluster()
     cluster.cut_links(OCEAN_LINKS[0], "public-internet")

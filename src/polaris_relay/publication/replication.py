@@ -10,7 +10,8 @@ batch crosses a link once.
 
 A gateway follows the first current peer among: its site's ledgers, the other ledgers (nearest first), and the
 gateways across a gateway link. The followed peer pushes each new batch to it. So does every ledger of the
-gateway's own site, which makes the failure of one of them cost no time.
+gateway's own site, which makes the failure of one of them cost no time. A gateway that follows its own site
+also watches the nearest other one, and fetches from there a batch that its own ledgers are slow to send.
 """
 
 import itertools
@@ -50,6 +51,8 @@ _RECENT_BATCH_COUNT = 2
 _FETCH_BATCH_COUNT = 8
 """The source loads every batch of a request at once, for each requester (journal/ledger-memory.md)."""
 _MAX_TIMEOUT_DOUBLINGS = 3
+_GATEWAY_OVERDUE_MARGIN_S = 0.1
+"""Subscribers wait for this, and a needless copy costs only one batch on a link."""
 _FINGERPRINT_BYTES = 16
 _UNKNOWN_FINGERPRINT = b"?"
 """Matches no set, so a peer answers its acknowledgement with the whole set."""
@@ -124,8 +127,9 @@ class BatchReplicator:
         self._other_sites = [site for site in sites if site != self._site]
         self._peers: dict[str, _Peer] = {}
         self._sources: list[str] = []
+        self._followed: str | None = None
         self._has_current_ledger = False
-        self._recent_fetch, self._backlog_fetch = _Fetch(), _Fetch()
+        self._recent_fetch, self._backlog_fetch, self._watched_fetch = _Fetch(), _Fetch(), _Fetch()
         self._advertised = self._missing = self._overdue = EMPTY_SEQUENCES
         self._fingerprint = b""
         self._advertised_sets: FIFOCache[bytes, SequenceSet] = FIFOCache(_MAX_ADVERTISED_SETS)
@@ -297,7 +301,7 @@ class BatchReplicator:
             sequences=None if acknowledged == fingerprint else sequences - base,
             acknowledged=peer.fingerprint if peer else b"",
             is_current=self._has_current_ledger,
-            is_following=self._is_gateway and peer_name in (*self._local_ledgers, *self._sources[-1:]),
+            is_following=self._is_gateway and peer_name in (*self._local_ledgers, self._followed),
             clock_sample=self.camera_clock.create_sample(now),
         )
         self._outbox.send(peer_name, advertisement)
@@ -322,13 +326,22 @@ class BatchReplicator:
                     *itertools.filterfalse(self.monitor.is_stalled_local_peer, local),
                     *preceding,
                     followed,
+                    *itertools.islice(
+                        filter(self._is_current_remote_ledger, sources), self._is_local(followed)
+                    ),
                 ]
+            self._followed = followed or next(reversed(sources), None)
             is_current, has_current_ledger = followed is not None, followed in self._ledgers
         else:
             is_current = has_current_ledger = any(map(self._is_source_of_commits, sources))
         has_changed = (sources, has_current_ledger) != (self._sources, self._has_current_ledger)
         self._sources, self.is_current, self._has_current_ledger = sources, is_current, has_current_ledger
         return has_changed
+
+    def _is_current_remote_ledger(self, name: str) -> bool:
+        return (
+            name in self._ledgers and not self._is_local(name) and self._peers[name].advertisement.is_current
+        )
 
     def _is_source_of_commits(self, ledger: str) -> bool:
         """Two voting sites are a quorum. Any other ledger depends on an active replica that is current."""
@@ -358,7 +371,8 @@ class BatchReplicator:
         """A missing batch is overdue once it has had time to reach the nearest source from any other."""
         times = (self.monitor.estimate_transfer_s(name, TYPICAL_BATCH_BYTES) or 0.0 for name in self._sources)
         timeout_s = self._config.cluster.link_timeout_s
-        self._overdue_time = now + min(timeout_s / HEARTBEATS_PER_TIMEOUT + max(times, default=0), timeout_s)
+        margin_s = _GATEWAY_OVERDUE_MARGIN_S if self._is_gateway else timeout_s / HEARTBEATS_PER_TIMEOUT
+        self._overdue_time = now + min(margin_s + max(times, default=0), timeout_s)
         missing = reduce(or_, filter(None, map(self._get_missing, self._sources)), EMPTY_SEQUENCES)
         self._overdue, self._missing = self._missing, missing
 
@@ -372,6 +386,9 @@ class BatchReplicator:
                 continue
             newest = itertools.islice(reversed(self._peers[source].sequences), _RECENT_BATCH_COUNT)
             recent = missing & SequenceSet.from_numbers(newest)
+            if self._followed in self._sources[:index]:  # The other site, which the gateway only watches.
+                self._request_batches(self._watched_fetch, source, recent, now)
+                continue
             self._request_batches(self._recent_fetch, source, recent, now)
             if self._batches.is_writable:
                 self._request_batches(self._backlog_fetch, source, missing - recent, now)
