@@ -14,7 +14,7 @@ from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.testbed.simulation import cluster as simulation
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions
-from polaris_relay.testbed.simulation.counterexamples import ScriptedCluster
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 
 OCEAN_LINKS = ("base-main-primary", "base-main-backup", "base-archive")
 SMALL_FILES = {f"D{index}.fits": 1000 for index in range(2)}
