@@ -7,6 +7,7 @@ with the camera's files.
 
     healthy   No fault. Compare --ledgers-per-site 1 with 3.
     hosts     Pauses, restarts and empties a host of each site in turn, then kills one at each site for good.
+              The limit is 1 s more than the median of three healthy images.
     sites     Kills each site, and times the first batch at its gateways from the start of its processes.
 """
 
@@ -46,7 +47,8 @@ from polaris_relay.testbed.scenario.frames import Frame, generate_frames, score_
 from polaris_relay.testbed.subscriber_load import SubscriberLoad
 from polaris_relay.testbed.subscriber_load.mix import create_standard_mix
 
-MAX_LATENCY_S = 5.0
+MAX_LATENCY_S = 2.0
+MAX_FAULT_COST_S = 1.0
 MAX_RESTART_LATENCY_S = 4.0
 MIN_COMPLETENESS = 0.99
 MAX_FAULT_DELAY_S = 0.9
@@ -203,8 +205,14 @@ async def measure_latencies(benchmark: Benchmark, arguments: argparse.Namespace)
         await benchmark.change_ocean("blackhole")
         await benchmark.measure_image("start of the outage")
     latencies = [
-        await benchmark.measure_image("healthy") for _ in range(10 if arguments.mode == "healthy" else 2)
+        await benchmark.measure_image("healthy") for _ in range(10 if arguments.mode == "healthy" else 3)
     ]
+    healthy_s = statistics.median(latencies)
+    limits_s = {
+        "healthy": MAX_LATENCY_S,
+        "hosts": healthy_s + MAX_FAULT_COST_S,
+        "sites": MAX_RESTART_LATENCY_S,
+    }
     if arguments.mode == "hosts":
         latencies = await benchmark.measure_host_faults(sites, is_outage=arguments.outage)
     elif arguments.mode == "sites":
@@ -215,7 +223,7 @@ async def measure_latencies(benchmark: Benchmark, arguments: argparse.Namespace)
         set(benchmark.cluster.config.sites) - set(sites if arguments.mode == "hosts" else ())
     )
     await asyncio.to_thread(benchmark.check_batches)
-    return latencies, MAX_RESTART_LATENCY_S if arguments.mode == "sites" else MAX_LATENCY_S
+    return latencies, limits_s[arguments.mode]
 
 
 async def run_benchmark(arguments: argparse.Namespace, directory: Path) -> list[str]:
@@ -241,7 +249,7 @@ async def run_benchmark(arguments: argparse.Namespace, directory: Path) -> list[
         latencies, limit_s = await measure_latencies(benchmark, arguments)
         await load.wait_for_batches(len(benchmark.inspector.originals), TIMEOUT_S)
         problems = benchmark.problems + await load.find_problems(await load.collect_logs())
-    print(f"median_s={statistics.median(latencies):.2f} max_s={max(latencies):.2f} limit_s={limit_s:g}")
+    print(f"median_s={statistics.median(latencies):.2f} max_s={max(latencies):.2f} limit_s={limit_s:.2f}")
     return problems + ["a latency is above the limit"] * (max(latencies) > limit_s)
 
 

@@ -1,6 +1,7 @@
 """Relays whose pipeline runs are slow, on a virtual clock. Of four relays, 1 and 3 own a file each."""
 
 import pytest
+from msgspec.structs import replace
 
 from polaris_relay.custody.relay.instructions import RunTask
 from polaris_relay.testbed.simulation import camera
@@ -51,3 +52,21 @@ def test_image_of_one_file_meets_its_deadline_on_a_slow_relay(monkeypatch):
     monkeypatch.setitem(camera._FILE_SIZES, "D0.fits", 1000)
     monkeypatch.delitem(camera._FILE_SIZES, "D1.fits")
     assert sorted(publish_at_base(delays_s)[1] for delays_s in [(0, 100), (100, 0)]) == [0, 1]
+
+
+def test_sibling_repeats_the_tasks_of_a_silent_relay_before_its_connection_times_out():
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, relays_per_site=4))
+    base, silent_relay = cluster.ledgers[BASE], cluster.relays["base-relay-1"]
+    cluster.wait_until(lambda: not base.machine.holdings.misplaced, "the reference")
+    cluster.ledgers[MAIN].pause_process()
+    for relay in cluster.relays.values():
+        delay_tasks(cluster, relay, 100 if relay.name in ("base-relay-1", "base-relay-3") else 0)
+    cluster.advance_past_failover()
+    cluster.submit_object()
+    cluster.scheduler.advance_clock(2.0)
+    results = base.machine.publisher.get_results("image-1")
+    assert len(results.missing_tasks) == 2
+    view = replace(cluster.network.compute_view(BASE), stalled_peers=frozenset([silent_relay.name]))
+    base.run_event(base.machine.handle_view, view, cluster.scheduler.now)
+    cluster.wait_until(lambda: len(results.missing_tasks) == 1, "the backup task", timeout_s=1.0)
+    assert base.machine.publisher.counters["backup_tasks"] == 1

@@ -1,16 +1,73 @@
 import pytest
 
+from polaris_relay.model.config import Settings
 from polaris_relay.model.custody_messages import ProcessResults
 from polaris_relay.model.network import LinkEstimate, NetworkView, Outbox
-from polaris_relay.model.publication_messages import AcceptRequest
+from polaris_relay.model.publication_messages import AcceptRequest, ResultProgress
 from polaris_relay.publication.failover import FailoverPolicy, FailoverReason
 from polaris_relay.publication.replicas import ReplicaMonitor
-from polaris_relay.testbed.simulation.cluster import BASE, MAIN, Scope
+from polaris_relay.testbed.simulation.cluster import BASE, MAIN, Scope, SimulationOptions, create_config
 from tests.publication.recording import BASE_GATEWAY, OCEAN_DELAY_S, OCEAN_LINKS, RecordingCluster
 
+FAST_LINK = LinkEstimate(125e6, 0.15)
+TASK_COUNT = 100
 
-def create_replica_monitor(config):
-    return ReplicaMonitor(config, BASE, bytes(16), Outbox())
+
+def find_failover(
+    get_main_count, *, duration_s=1.0, image_bytes=60e6, link=FAST_LINK, has_backups=False, **settings
+):
+    """Base gets its results evenly over `duration_s`. Returns why and how long after them it fails over."""
+    config = create_config(SimulationOptions(Scope.COMMIT, settings=Settings(**settings)))
+    replicas = ReplicaMonitor(config, BASE, bytes(16), Outbox())
+    policy = FailoverPolicy(config, replicas, Outbox())
+    replicas.peers.update_view(NetworkView(live_links=dict.fromkeys(OCEAN_LINKS, link)))
+    if has_backups:
+        policy.record_backups("image", 0.0)
+    for now in (step / 100 for step in range(6000)):
+        replicas.peers.record_message(MAIN, now)
+        replicas.handle_tick(now)
+        policy.record_results("image", int(TASK_COUNT * min(1, now / duration_s)), now)
+        policy.handle_report(ResultProgress("image", min(TASK_COUNT, int(get_main_count(now)))), now)
+        arguments = {"task_count": TASK_COUNT, "image_bytes": int(image_bytes), "manifest_time": 0.0}
+        if now >= duration_s and (reason := policy.find_reason("image", **arguments, now=now)):
+            return reason, pytest.approx(now - duration_s, abs=0.05)
+    raise AssertionError("base never fails over")
+
+
+@pytest.mark.parametrize("duration_s", [1.0, 10.0])
+def test_finished_result_waits_1_s_for_a_main_that_keeps_up(duration_s):
+    result = find_failover(lambda now: TASK_COUNT * (now - 0.8) / duration_s, duration_s=duration_s)
+    assert result == (FailoverReason.TIMEOUT, 1.0)
+
+
+@pytest.mark.parametrize(
+    ("get_main_count", "expected_wait_s"),
+    [(lambda now: 0, 0.0), (lambda now: 4 * now, 0.0), (lambda now: min(95, 10 * now), 0.6)],
+    ids=["no result", "slower", "stops near the end"],
+)
+def test_finished_result_does_not_wait_for_a_main_that_is_over_1_s_behind(get_main_count, expected_wait_s):
+    assert find_failover(get_main_count, duration_s=10.0) == (FailoverReason.TIMEOUT, expected_wait_s)
+
+
+def test_finished_result_does_not_wait_for_files_that_a_failed_relay_has_not_forwarded():
+    result = find_failover(lambda now: min(99, 50 * now), duration_s=2.0, has_backups=True)
+    assert result == (FailoverReason.TIMEOUT, 0.0)
+
+
+@pytest.mark.parametrize(
+    ("link", "expected"),
+    [
+        (LinkEstimate(1.25e6, 0.15), FailoverReason.SLOW_ROUTE),
+        (LinkEstimate(125e6, 0.15, is_stalled=True), FailoverReason.UNREACHABLE),
+    ],
+)
+def test_finished_result_does_not_wait_for_files_on_a_slow_or_stalled_route(link, expected):
+    assert find_failover(lambda now: 1, duration_s=0.2, link=link) == (expected, 0.0)
+
+
+@pytest.mark.parametrize("settings", [{"failover_threshold_s": 12.0}, {"failover_threshold_s_per_gb": 200.0}])
+def test_explicit_threshold_gives_that_wait(settings):
+    assert find_failover(lambda now: TASK_COUNT * now, **settings) == (FailoverReason.TIMEOUT, 12.0)
 
 
 def test_main_publishes_by_default_and_base_counts_its_differing_result():
@@ -22,54 +79,33 @@ def test_main_publishes_by_default_and_base_counts_its_differing_result():
 
 def test_both_sites_have_the_batch_one_round_trip_after_the_last_result():
     cluster = RecordingCluster()
-    results = cluster.network.add_filter(ProcessResults, destination=MAIN)
-    cluster.scheduler.call_later(1.0, cluster.network.release_filter, results)
+    cluster.delay_results("main", 0.8)
     site, latency_s = cluster.publish_image()
     assert site == "main"
-    assert latency_s - 1.0 == pytest.approx(2 * OCEAN_DELAY_S, abs=0.025)
+    assert latency_s - 0.8 == pytest.approx(2 * OCEAN_DELAY_S, abs=0.025)
 
 
-def test_base_proposes_at_the_threshold_and_not_before_when_main_has_no_result():
-    cluster = RecordingCluster()
-    cluster.network.add_filter(ProcessResults, destination=MAIN)
+@pytest.mark.parametrize(("settings", "threshold_s"), [({}, 1.0), ({"failover_threshold_s": 3.0}, 3.0)])
+def test_base_proposes_at_the_threshold_and_not_before_when_main_has_no_result(settings, threshold_s):
+    cluster = RecordingCluster(**settings)
+    results = cluster.network.add_filter(ProcessResults, destination=MAIN)
     cluster.submit_object()
-    cluster.scheduler.advance_clock(2.9)
+    cluster.scheduler.advance_clock(threshold_s - 0.1)
     assert not cluster.list_messages(AcceptRequest)
     cluster.scheduler.advance_clock(0.2)
     assert cluster.checker.published["image-0"].summary.processing_site == "base"
     assert cluster.get_counters(BASE)["failovers_timeout"] == 1
-
-
-def test_base_does_not_wait_during_the_hold_down_and_main_publishes_after_it():
-    cluster = RecordingCluster()
-    results = cluster.network.add_filter(ProcessResults, destination=MAIN)
-    assert cluster.publish_image()[0] == "base"
-    cluster.scheduler.advance_clock(8.0)
-    site, latency_s = cluster.publish_image()
-    assert site == "base" and latency_s < 1.0
-    assert cluster.get_counters(BASE)["failovers_recent_timeout"] == 1
     cluster.network.release_filter(results)
-    cluster.scheduler.advance_clock(4.0)
     assert cluster.publish_image()[0] == "main"
 
 
-@pytest.mark.parametrize(("main_delay_s", "expected_site"), [(4.5, "main"), (60.0, "base")])
-def test_image_that_is_slow_at_both_sites_fails_over_only_if_main_is_much_slower(main_delay_s, expected_site):
+@pytest.mark.parametrize(("main_delay_s", "expected_site"), [(4.3, "main"), (60.0, "base")])
+def test_image_that_is_slow_at_both_sites_fails_over_only_if_main_is_behind(main_delay_s, expected_site):
     cluster = RecordingCluster()
-    for ledger, delay_s in ((BASE, 3.5), (MAIN, main_delay_s)):
-        results = cluster.network.add_filter(ProcessResults, destination=ledger)
-        cluster.scheduler.call_later(delay_s, cluster.network.release_filter, results)
+    cluster.delay_results("base", 3.5)
+    cluster.delay_results("main", main_delay_s)
     site, latency_s = cluster.publish_image()
-    assert site == expected_site and latency_s < 7.5
-
-
-@pytest.mark.parametrize(("image_bytes", "expected_s"), [(60_000_000, 3.0), (6_000_000_000, 10.8)])
-def test_default_threshold_follows_the_size_of_the_image(image_bytes, expected_s):
-    config = RecordingCluster().config
-    policy = FailoverPolicy(config, create_replica_monitor(config))
-    deadline = policy.compute_deadline(0.0, 0.0, 0.0, image_bytes)
-    assert policy.extend_deadline(deadline, image_bytes, 0.0, result_time=1.0) == pytest.approx(expected_s)
-    assert policy.extend_deadline(deadline, image_bytes, 0.0, None) == pytest.approx(3 * expected_s)
+    assert site == expected_site and latency_s < 4.7
 
 
 @pytest.mark.parametrize(("links", "reason"), [(OCEAN_LINKS, "unreachable"), (OCEAN_LINKS[:1], "slow_route")])
@@ -79,31 +115,6 @@ def test_base_commits_without_an_ocean_round_trip_when_the_route_is_down_or_slow
     site, latency_s = cluster.publish_image([BASE_GATEWAY])
     assert site == "base" and latency_s < OCEAN_DELAY_S
     assert cluster.get_counters(BASE)[f"failovers_{reason}"] == 1
-
-
-def test_stalled_ocean_starts_failover_before_the_link_timeout():
-    cluster = RecordingCluster()
-    replicas = create_replica_monitor(cluster.config)
-    monitor, link = replicas.peers, LinkEstimate(None, 0.15, is_stalled=True)
-    monitor.record_message(MAIN, now=10.0)
-    monitor.update_view(NetworkView(live_links=dict.fromkeys(OCEAN_LINKS, link)))
-    assert not monitor.is_live(MAIN, now=10.7)
-    replicas.handle_tick(now=10.7)
-    assert FailoverPolicy(cluster.config, replicas).find_reason(0, 10, 13, 10.7) is FailoverReason.UNREACHABLE
-
-
-@pytest.mark.parametrize(("start_time", "expected"), [(14.9, FailoverReason.UNREACHABLE), (15.1, None)])
-def test_base_does_not_wait_for_main_just_after_an_outage(start_time, expected):
-    config = RecordingCluster().config
-    replicas = create_replica_monitor(config)
-    monitor, policy = replicas.peers, FailoverPolicy(config, replicas)
-    for now, links in ((5.0, OCEAN_LINKS), (10.0, ()), (10.05, OCEAN_LINKS)):
-        monitor.update_view(NetworkView(live_links=dict.fromkeys(links, LinkEstimate(None, 0.15))))
-        monitor.record_message(MAIN, now)
-        replicas.handle_tick(now)
-        policy.handle_tick(now)
-    monitor.record_message(MAIN, 15.5)
-    assert policy.find_reason(0, start_time, deadline=18.0, now=15.5) is expected
 
 
 @pytest.mark.parametrize("ledger", [BASE, MAIN])
@@ -121,28 +132,3 @@ def test_on_demand_standby_processes_only_after_failover():
     assert {outgoing.destination for _, outgoing in cluster.list_messages(ProcessResults)} == {MAIN}
     cluster.cut_links(*OCEAN_LINKS)
     assert cluster.publish_image([BASE_GATEWAY])[0] == "base"
-
-
-def test_failover_reason_is_the_timeout_once_the_threshold_has_passed():
-    config = RecordingCluster().config
-    policy = FailoverPolicy(config, create_replica_monitor(config))
-    deadline = policy.compute_deadline(readout_time=10.0, start_time=10.0, manifest_time=10.0)
-    assert policy.find_reason(0, 10.0, deadline, now=12.99) is not FailoverReason.TIMEOUT
-    assert policy.find_reason(0, 10.0, deadline, now=13.0) is FailoverReason.TIMEOUT
-
-
-@pytest.mark.parametrize(
-    ("readout_time", "manifest_time", "expected"),
-    [(9.5, 10.0, 12.5), (-100.0, 10.0, 12.0), (9.5, 20.0, 21.5), (100.0, 10.0, 13.0)],
-    ids=["fresh", "late submission", "slow upload", "readout in the future"],
-)
-def test_threshold_runs_from_readout_but_leaves_the_primary_time(readout_time, manifest_time, expected):
-    config = RecordingCluster().config
-    policy = FailoverPolicy(config, create_replica_monitor(config))
-    assert policy.compute_deadline(readout_time, 10.0, manifest_time) == expected
-
-
-def test_slow_result_of_a_large_image_waits_for_at_most_the_base_threshold():
-    config = RecordingCluster().config
-    policy = FailoverPolicy(config, create_replica_monitor(config))
-    assert policy.extend_deadline(10.8, 6_000_000_000, 0.0, result_time=9.0) == pytest.approx(12.0)

@@ -38,7 +38,7 @@ def test_topology_file_adds_to_the_standard_topology(tmp_path):
         links.base-main-backup.rate_mbps = 50
     """
     config, conditions = plan_topology(tmp_path, text, profile="full", rate_scale=2)
-    assert (config.cluster.deadline_s, config.cluster.failover_threshold_s) == (30, 3)
+    assert (config.cluster.deadline_s, config.cluster.failover_threshold_s) == (30, 1)
     assert config.sites["mirror"].role is SiteRole.ARCHIVE
     assert len(config.list_nodes("mirror", NodeRole.RELAY)) == 3
     assert config.links["main-mirror"] == LinkConfig(("main", "mirror"), cost=5)

@@ -5,7 +5,6 @@ Python imports this module at start-up. POLARIS_CONTRAST names the variant.
 
 import os
 import sys
-import time
 
 
 def apply_fifo_at_main() -> None:
@@ -22,20 +21,20 @@ def apply_fifo_at_main() -> None:
         lambda *values: rank_object(*values)._replace(urgency=Urgency.UNPROCESSED),
     )
     replace_method(FileSender, "demote_object", lambda *_: None)
-    replace_method(FailoverPolicy, "find_reason", lambda *_: None)
+    replace_method(FailoverPolicy, "find_reason", lambda *_, **__: None)
 
 
 def apply_no_commit() -> None:
     """Publish a site's own result at the moment when it would otherwise propose it."""
-    from polaris_relay.publication.publisher import Publisher
+    from polaris_relay.publication.voter import Voter
 
-    def publish_result(self, voter, image, *, is_designated) -> bool:
-        if is_designated and image.failover_deadline is None and not image.results.missing_tasks:
-            self._replicator.add_batch(self._create_value(image), image.readout_monotonic, time.monotonic())
-            self._record_stage(image, "proposed")
-        return False
+    def publish_result(self, manifest, create_batch, now) -> None:
+        if create_batch and self._replicas.is_active:
+            self._replicator.add_batch(
+                create_batch(), self._commits[manifest.object_id].readout_monotonic, now
+            )
 
-    replace_method(Publisher, "_should_propose", publish_result)
+    replace_method(Voter, "offer_result", publish_result)
 
 
 def replace_method(owner: type, name: str, replacement: object) -> None:

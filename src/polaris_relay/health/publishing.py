@@ -8,10 +8,10 @@ from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 _FAILOVER_DESCRIPTIONS = {
     "unreachable": "{site} was unreachable",
     "slow_route": "the route to {site} was too slow",
-    "timeout": "{site} did not publish within the failover threshold",
+    "timeout": "{site} was more than the failover threshold behind",
     "recent_timeout": "{site} had just missed the failover threshold for another image",
 }
-"""By the value of `publication.failover.FailoverReason`."""
+"""By the value of `publication.failover.FailoverReason`. Only older batches have "recent_timeout"."""
 
 
 class Publishing(msgspec.Struct):

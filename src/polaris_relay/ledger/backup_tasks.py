@@ -2,6 +2,7 @@
 
 The straggler keeps its work, and the first result for a detector counts, so a wrong decision costs only the
 repeated work. Timeouts are relative to the siblings' progress, so equally loaded relays start no backup.
+A relay that has just fallen silent or restarted gets no such time: its unfinished tasks are repeated at once.
 Only the standby site needs this, because it publishes in place of a slow primary. See journal/slow-relay.md.
 """
 
@@ -18,6 +19,7 @@ from polaris_relay.model.manifest import BatchManifest, FileEntry, scale_retry_i
 from polaris_relay.model.network import NetworkView
 from polaris_relay.model.scheduling import StragglerDetector
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.publication.assembly import ImageResults
 from polaris_relay.publication.publisher import Publisher
 from polaris_relay.transport.routing import list_neighbors
 
@@ -26,6 +28,8 @@ logger = logging.getLogger(__name__)
 _CHECK_INTERVAL_S = 0.25
 _REQUEST_INTERVAL_S = 1.0
 _MAX_GRACE_DEADLINE_SHARE = 1 / 3
+_RESTART_S = 5.0
+"""A relay that has returned may need this long to start its workers and to reach the summit."""
 
 
 @dataclasses.dataclass
@@ -33,6 +37,7 @@ class _ImageProgress:
     check_time: float
     stragglers: StragglerDetector = dataclasses.field(default_factory=StragglerDetector)
     has_backups: bool = False
+    failed_relays: frozenset[str] = frozenset()
 
 
 class BackupScheduler:
@@ -51,9 +56,18 @@ class BackupScheduler:
         self._publisher = publisher
         self._summit_site = context.config.get_site(SiteRole.SOURCE)
         self._images: dict[SequenceNumber, _ImageProgress] = {}
+        self._responsive_relays: set[str] = set()
+        self._seen_relays: set[str] = set()
+        self._change_times: dict[str, float] = {}
+        """When each relay last fell silent or returned."""
 
     def handle_tick(self, view: NetworkView, now: float) -> None:
         context, manifests = self._context, self._tracker.fresh_manifests
+        responsive_relays = self._holdings.reports.keys() & view.responsive_peers
+        changed_relays = (responsive_relays ^ self._responsive_relays) & self._seen_relays
+        self._change_times |= dict.fromkeys(changed_relays, now)
+        self._responsive_relays = responsive_relays
+        self._seen_relays |= responsive_relays
         # A link outage delays relays unequally, so their progress is compared anew after it.
         is_connected = self._summit_site in list_neighbors(context.config, view.live_links, context.site)
         self._images = {
@@ -62,37 +76,68 @@ class BackupScheduler:
             if is_connected and self._publisher.replicas.is_active
         }
         for sequence, progress in self._images.items():
-            if now >= progress.check_time:
-                self._check_image(manifests[sequence], progress, now)
+            results = self._publisher.get_results(manifests[sequence].object_id)
+            if results is None or not results.missing_tasks:
+                continue
+            changes = self._change_times.items()
+            failed_relays = frozenset(
+                relay for relay, time in changes if time > results.start_time - _RESTART_S
+            )
+            if now >= progress.check_time or failed_relays != progress.failed_relays:
+                progress.failed_relays = failed_relays
+                self._check_image(manifests[sequence], results, progress, now)
 
-    def _check_image(self, manifest: BatchManifest, progress: _ImageProgress, now: float) -> None:
-        progress.check_time = now + scale_retry_interval(_CHECK_INTERVAL_S, len(manifest.batch_entries))
-        results = self._publisher.get_results(manifest.object_id)
-        if results is None or not results.missing_tasks:
-            return
+    def _check_image(
+        self, manifest: BatchManifest, results: ImageResults, progress: _ImageProgress, now: float
+    ) -> None:
+        context, entry_count = self._context, len(manifest.batch_entries)
+        progress.check_time = now + scale_retry_interval(_CHECK_INTERVAL_S, entry_count)
         unfinished_files = {task.science for task in results.missing_tasks}
         unfinished = [entry for entry in manifest.batch_entries if entry.file in unfinished_files]
+        relays = self._responsive_relays.intersection(context.placement.list_relays(context.site))
+        failed_relays = progress.failed_relays
         busy_relays = self._find_owners(unfinished)
-        idle_relays = (
-            self._holdings.reports.keys() & self._context.placement.list_relays(self._context.site)
-        ) - busy_relays
-        if len(idle_relays) < len(busy_relays):
+        if self._has_stragglers(manifest, results, progress, busy_relays, relays - busy_relays, now):
+            entries, targets = unfinished, relays - busy_relays
+        else:
+            choose_relay, candidates = context.placement.choose_relay, relays | failed_relays
+            entries = [
+                entry
+                for entry in unfinished
+                if choose_relay(context.site, entry.placement_index, candidates) in failed_relays
+            ]
+            targets = relays - failed_relays
+        if not entries or not targets:
             return
+        progress.check_time = now + scale_retry_interval(_REQUEST_INTERVAL_S, entry_count)
+        self._request_files(manifest, entries, targets, now)
+        self._publisher.handle_backup_tasks(manifest.object_id, now)
+        if not progress.has_backups:
+            progress.has_backups = True
+            self._publisher.counters["backup_tasks"] += len(entries)
+            message, slow_relays = (
+                "starting backup tasks: task_count=%d slow_relays=%s",
+                busy_relays - targets,
+            )
+            logger.warning(message, len(entries), sorted(slow_relays), extra={"image_id": manifest.object_id})
+
+    def _has_stragglers(
+        self,
+        manifest: BatchManifest,
+        results: ImageResults,
+        progress: _ImageProgress,
+        busy_relays: set[str],
+        idle_relays: set[str],
+        now: float,
+    ) -> bool:
+        if len(idle_relays) < len(busy_relays):
+            return False
         grace_s = self._context.config.cluster.deadline_s * _MAX_GRACE_DEADLINE_SHARE
         # A relay without a share of the image says nothing about the time that a share takes.
         if idle_relays & self._find_owners([entry for entry in manifest.batch_entries if entry.reference]):
             grace_s = min(grace_s, now - results.start_time)
         progress.stragglers.record_progress(len(idle_relays), len(busy_relays), grace_s, now)
-        if progress.stragglers.has_timed_out(now):
-            progress.check_time = now + scale_retry_interval(_REQUEST_INTERVAL_S, len(manifest.batch_entries))
-            self._request_files(manifest, unfinished, idle_relays, now)
-            if not progress.has_backups:
-                progress.has_backups = True
-                self._publisher.counters["backup_tasks"] += len(unfinished)
-                message = "starting backup tasks: task_count=%d slow_relays=%s"
-                logger.warning(
-                    message, len(unfinished), sorted(busy_relays), extra={"image_id": manifest.object_id}
-                )
+        return progress.stragglers.has_timed_out(now)
 
     def _find_owners(self, entries: list[FileEntry]) -> set[str]:
         return {

@@ -8,6 +8,7 @@ from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.manifest_offers import ManifestOffers
+from polaris_relay.model.config import SiteRole
 from polaris_relay.model.custody_messages import MAX_MANIFESTS_PER_REQUEST, ManifestDelivery, ManifestRequest
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.network import Envelope, Priority
@@ -44,12 +45,13 @@ class ManifestSync:
         """The sites that were reachable then. What another site offers is a backlog, which nobody pushes."""
 
     def push_manifest(self, manifest: Manifest, now: float) -> None:
-        """Send a manifest that this ledger has sealed to its siblings, and to one ledger of each site."""
-        replicas = self._context.replicas
-        for ledger in (
-            *map(replicas.get_active_ledger, self._inventories.reachable_sites),
-            *replicas.siblings,
-        ):
+        """Send a manifest that this ledger has sealed to its siblings, and to one ledger of each site.
+
+        Every ledger of the standby site gets it, so that a failed one does not delay the commit.
+        """
+        replicas, standby_site = self._context.replicas, self._context.config.get_site(SiteRole.STANDBY)
+        ledgers = [*map(replicas.get_active_ledger, self._inventories.reachable_sites), *replicas.siblings]
+        for ledger in dict.fromkeys(ledgers + replicas.list_live_ledgers(standby_site)):
             self._send_manifest(ledger, manifest, now)
 
     def handle_request(self, ledger: str, request: ManifestRequest, now: float) -> None:
@@ -58,12 +60,13 @@ class ManifestSync:
                 self._send_manifest(ledger, manifest, now)
 
     def handle_delivery(self, envelope: Envelope, delivery: ManifestDelivery, now: float) -> None:
-        """Store the manifest. One from another site goes on to the siblings, so it crosses a link once."""
+        """Store the manifest. The active replica passes one from another site on to its siblings."""
         manifest = delivery.manifest
         if delivery.age_s is not None:
             self._context.timeline.record_readout(manifest.object_key, envelope.sent_time - delivery.age_s)
         self._manifests.add_manifest(manifest)
-        if self._context.config.nodes[envelope.source].site != self._context.site:
+        is_remote = self._context.config.nodes[envelope.source].site != self._context.site
+        if is_remote and self._context.replicas.is_active:
             for sibling in self._context.replicas.siblings:
                 self._send_manifest(sibling, manifest, now)
 

@@ -31,9 +31,10 @@ class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
 
 class Settings(_Table, frozen=True):
     deadline_s: PositiveFloat = 60.0
-    failover_threshold_s: PositiveFloat = 3.0
-    failover_threshold_s_per_gb: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 1.8
-    """The threshold of a large image is this times its size, which is 10.8 s for 6 GB."""
+    failover_threshold_s: PositiveFloat = 1.0
+    """How far the primary site may be behind the standby site on an image, and still supply its batch."""
+    failover_threshold_s_per_gb: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 0.0
+    """The threshold of an image is at least this times its size."""
     seal_timeout_s: PositiveFloat = 600.0
     """Time without a new file after which an image is published without its missing files."""
     link_timeout_s: PositiveFloat = 2.0

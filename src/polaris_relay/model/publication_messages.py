@@ -158,8 +158,18 @@ VoteRequest = PrepareRequest | AcceptRequest
 VoteReply = PrepareReply | AcceptReply | VoteRejection
 
 
+class ResultProgress(Message, frozen=True):
+    """From the primary site to the standby site: how many of an image's results it has."""
+
+    image_id: str
+    result_count: int
+
+
 class Candidate(Message, frozen=True):
-    """The result of the processing site that does not propose the image, for the site that does."""
+    """The result of the processing site that does not propose the image, for the site that does.
+
+    The sender's siblings get it too, so that each can publish it on a CommitNotice.
+    """
 
     batch: CommittedBatch
     age_s: float | None

@@ -154,13 +154,16 @@ class EarlyResults:
     def __contains__(self, image_id: str) -> bool:
         return image_id in self._images
 
-    def add_result(self, image_id: str, task: DetectorTask, result: DetectorResult, now: float) -> None:
+    def add_result(
+        self, image_id: str, task: DetectorTask, result: DetectorResult, now: float
+    ) -> ImageResults:
         results = self.take_results(image_id) or ImageResults(now)
         results.add_result(task, result)
         self._images[image_id] = results
         self._size_bytes += results.size_bytes
         while len(self._images) > MAX_EARLY_IMAGES or self._size_bytes > MAX_EARLY_BYTES:
             self.take_results(next(iter(self._images)))
+        return results
 
     def take_results(self, image_id: str) -> ImageResults | None:
         results = self._images.pop(image_id, None)

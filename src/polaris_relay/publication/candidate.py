@@ -40,13 +40,15 @@ class CandidateSender:
         ledger = replicas.get_active_ledger(self._site)
         if replicas.runs_older_protocol(ledger):
             return
+        siblings = replicas.siblings if self.value is None else []
         self.value = value = self.value or Value.from_batch(self._create_batch())
         if ledger != self._recipient:
             timeout_s = replicas.peers.get_transfer_timeout_s(ledger, estimate_size_bytes(value.batch))
             self._recipient, self._deadline = ledger, now + double_timeout(timeout_s, self._transfer_count)
             self._transfer_count += 1
             self._timer.record_request(now)
-            self._outbox.send(ledger, Candidate(value.batch, age_s), priority)
+            for recipient in (ledger, *siblings):
+                self._outbox.send(recipient, Candidate(value.batch, age_s), priority)
         elif self._timer.is_due(replicas.peers.get_reply_timeout_s(ledger), now):
             self._timer.record_request(now)
             self._outbox.send(ledger, CandidateQuery(value.header.image_id))

@@ -1,101 +1,116 @@
-"""When the standby site proposes its own batch. A wrong decision is harmless, because the commit decides."""
+"""When the standby site offers its own result. A wrong decision is harmless, because the commit decides.
 
+There is one rule: the standby waits only while the primary can still finish within the threshold of the
+standby's own result. The primary reports how many of the image's results it has. It is at least as far behind
+as the age of the standby's next result, and its missing files need their time on the route.
+"""
+
+import dataclasses
 import enum
-import math
 
-from polaris_relay.model.config import ClusterConfig, SiteRole
+from cachetools import FIFOCache
+
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.network import Outbox
+from polaris_relay.model.publication_messages import ResultProgress
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.transport.routing import estimate_transfer_s
 
-_RECOVERY_S = 5.0
-"""After an outage, the streams of a site with several relays need this long to connect and to speed up."""
-_MAX_EXTENSION_THRESHOLDS = 2
-"""Bounds the wait of a standby site that has no result of its own."""
-_HOLD_DOWN_S = 15.0
-"""Images that start this soon after one that timed out do not wait for the primary, which is probably still
-behind. It is shorter than the camera's cadence. See journal/failover-threshold.md."""
+_MAX_TRACKED_IMAGES = 1024
+_ON_DEMAND_DEADLINE_SHARE = 0.25
+"""A standby without results would need time too, so it leaves the route this share of `deadline_s`."""
 
 
 class FailoverReason(enum.StrEnum):
+    """What showed that the primary cannot finish in time. It is only reported."""
+
     UNREACHABLE = "unreachable"
     SLOW_ROUTE = "slow_route"
     TIMEOUT = "timeout"
-    RECENT_TIMEOUT = "recent_timeout"
+
+
+@dataclasses.dataclass
+class _Progress:
+    start_time: float
+    result_times: list[float] = dataclasses.field(default_factory=list)
+    """When each of this site's results arrived."""
+    primary_count: int = 0
+    report_time: float = 0.0
+    """When `primary_count` last rose."""
+    has_backups: bool = False
 
 
 class FailoverPolicy:
-    def __init__(self, config: ClusterConfig, replicas: ReplicaMonitor) -> None:
+    def __init__(self, config: ClusterConfig, replicas: ReplicaMonitor, outbox: Outbox) -> None:
         self._config = config
         self._replicas = replicas
-        self._standby_site = config.get_site(SiteRole.STANDBY)
-        self._primary_site = config.get_site(SiteRole.PRIMARY)
-        self._was_primary_live = False
-        self._outage_time = -math.inf
-        """When the primary was last unreachable, not counting the time before it first answered."""
-        self._hold_down_end_time = -math.inf
+        self._outbox = outbox
+        self._primary_site, self._standby_site = config.processing_sites
+        self._images: FIFOCache[str, _Progress] = FIFOCache(_MAX_TRACKED_IMAGES)
+        self._unreported_counts: dict[str, int] = {}
 
-    def handle_tick(self, now: float) -> None:
-        if self._replicas.has_majority(self._primary_site):
-            self._was_primary_live = True
-        elif self._was_primary_live:
-            self._outage_time = now
+    def record_results(self, image_id: str, result_count: int, now: float) -> None:
+        """Record that this site now has `result_count` results of the image."""
+        if self._replicas.site == self._primary_site:
+            self._unreported_counts[image_id] = result_count
+        else:
+            times = self._get_progress(image_id, now).result_times
+            times += [now] * (result_count - len(times))
 
-    def compute_deadline(
-        self, readout_time: float, start_time: float, manifest_time: float, image_bytes: int = 0
-    ) -> float:
-        """Return the time until which the primary site alone may propose. All times are monotonic.
+    def record_backups(self, image_id: str, now: float) -> None:
+        """Record that a relay here has failed to deliver files, which were due from the first result on."""
+        self._get_progress(image_id, now).has_backups = True
 
-        The threshold runs from `readout_time`. For an image that was submitted late or slowly, the primary
-        still gets two thirds of it from `start_time`, when this site first learned of the image, and half
-        of it from `manifest_time`, since nobody can propose without the manifest.
-        """
-        threshold_s, readout_time = self._get_threshold_s(image_bytes), min(readout_time, start_time)
-        return max(
-            readout_time + threshold_s, start_time + threshold_s * 2 / 3, manifest_time + threshold_s / 2
-        )
+    def handle_report(self, report: ResultProgress, now: float) -> None:
+        progress = self._get_progress(report.image_id, now)
+        if report.result_count > progress.primary_count:
+            progress.primary_count, progress.report_time = report.result_count, now
 
-    def extend_deadline(
-        self, deadline: float, image_bytes: int, start_time: float, result_time: float | None
-    ) -> float:
-        """Give the primary twice the time that this site needed to have its own result at `result_time`.
+    def send_reports(self) -> None:
+        counts, self._unreported_counts = self._unreported_counts, {}
+        replicas = self._replicas
+        if replicas.is_active and not replicas.runs_older_protocol(
+            replicas.get_active_ledger(self._standby_site)
+        ):
+            for image_id, result_count in counts.items():
+                for ledger in replicas.list_live_ledgers(self._standby_site):
+                    self._outbox.send(ledger, ResultProgress(image_id, result_count))
 
-        An image that is slow here too, such as a crowded field, says nothing against the primary. This site
-        gets the files first, so it would otherwise win every such race. A finished result waits for at most
-        `failover_threshold_s` for this reason. See journal/failover-threshold.md.
-        """
-        if self._config.cluster.standby_mode != "hot":
-            return deadline
-        limit = deadline + _MAX_EXTENSION_THRESHOLDS * self._get_threshold_s(image_bytes)
-        if result_time is None:
-            return limit
-        wait_s = min(result_time - start_time, self._config.cluster.failover_threshold_s)
-        return min(max(deadline, result_time + wait_s), limit)
+    def close_image(self, image_id: str) -> None:
+        self._images.pop(image_id, None)
 
     def find_reason(
-        self, image_bytes: int, start_time: float, deadline: float, now: float
+        self, image_id: str, *, task_count: int, image_bytes: int, manifest_time: float, now: float
     ) -> FailoverReason | None:
-        """Return why the standby site should propose now, or None if it should wait for the primary.
+        """Return why the standby site should not wait for the primary, or None if it should.
 
-        A TIMEOUT starts the hold-down. A RECENT_TIMEOUT does not extend it, so the primary is tried again.
+        A hot standby asks once it has every result. Any other asks from the start, and counts the primary's
+        latest report as its own next result. Neither site can finish before `manifest_time`.
         """
-        if now >= deadline:
-            self._hold_down_end_time = max(self._hold_down_end_time, start_time + _HOLD_DOWN_S)
-            return FailoverReason.TIMEOUT
+        settings, progress = self._config.cluster, self._get_progress(image_id, manifest_time)
+        threshold_s = max(
+            settings.failover_threshold_s, settings.failover_threshold_s_per_gb * image_bytes / 1e9
+        )
+        times = progress.result_times or [progress.report_time]
+        deadline = max(times[-1], manifest_time) + threshold_s
+        missing_bytes = image_bytes * max(0, task_count - progress.primary_count) // max(1, task_count)
         transfer_s = estimate_transfer_s(
-            self._config, self._replicas.peers.view, self._standby_site, self._primary_site, image_bytes
+            self._config, self._replicas.peers.view, self._standby_site, self._primary_site, missing_bytes
         )
         if transfer_s is None or not self._replicas.has_majority(self._primary_site):
             return FailoverReason.UNREACHABLE
-        if start_time < self._outage_time + _RECOVERY_S:
-            return FailoverReason.UNREACHABLE
-        if start_time + transfer_s > deadline:
+        route_timeout_s = 0.0 if progress.result_times else settings.deadline_s * _ON_DEMAND_DEADLINE_SHARE
+        if transfer_s > max(deadline - progress.start_time, route_timeout_s):
             return FailoverReason.SLOW_ROUTE
-        return FailoverReason.RECENT_TIMEOUT if start_time < self._hold_down_end_time else None
+        if progress.primary_count < len(progress.result_times):
+            deadline = (
+                progress.result_times[0 if progress.has_backups else progress.primary_count] + threshold_s
+            )
+        return FailoverReason.TIMEOUT if now >= deadline else None
 
     def update_reason(self, reason: FailoverReason) -> FailoverReason:
         """The links of a failing site go down one after another, which at first looks like a slow route."""
         return reason if self._replicas.has_majority(self._primary_site) else FailoverReason.UNREACHABLE
 
-    def _get_threshold_s(self, image_bytes: int) -> float:
-        settings = self._config.cluster
-        return max(settings.failover_threshold_s, settings.failover_threshold_s_per_gb * image_bytes / 1e9)
+    def _get_progress(self, image_id: str, now: float) -> _Progress:
+        return self._images.setdefault(image_id, _Progress(now))

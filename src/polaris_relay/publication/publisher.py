@@ -25,6 +25,7 @@ from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.manifest import BatchManifest, scale_retry_interval
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
 from polaris_relay.model.partner import Partner
+from polaris_relay.model.publication_messages import ResultProgress
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.scheduling import SchedulingKey, is_within_deadline
 from polaris_relay.model.sequence import SequenceSet
@@ -39,6 +40,7 @@ from polaris_relay.storage.register_store import RegisterStore
 
 logger = logging.getLogger(__name__)
 
+_EXPEDITED_REQUEST_INTERVAL_S = 0.05
 _FRESH_REQUEST_INTERVAL_S = 0.5
 _LATE_REQUEST_INTERVAL_S = 2.0
 
@@ -54,12 +56,12 @@ class _PendingImage:
     image_bytes: int
     readout_monotonic: float
     results: ImageResults
-    failover_deadline: float | None
-    """None once this site may propose its own result."""
+    manifest_time: float
+    is_waiting: bool
+    """Whether this is the standby site, and it is still waiting for the primary."""
     failover_reason: FailoverReason | None = None
     request_time: float = -math.inf
-    result_time: float | None = None
-    """When this site first had every result."""
+    is_expedited: bool = False
     is_offered: bool = False
     stages: set[Stage] = dataclasses.field(default_factory=set)
 
@@ -89,7 +91,7 @@ class Publisher:
         self.replicas = ReplicaMonitor(config, node_name, incarnation, outbox)
         self._replicator = BatchReplicator(config, node_name, batches, outbox, self.replicas)
         self.camera_clock = self._replicator.camera_clock
-        self._policy = FailoverPolicy(config, self.replicas)
+        self._policy = FailoverPolicy(config, self.replicas, outbox)
         self._early_results = EarlyResults()
         self._images: dict[str, _PendingImage] = {}
         self.is_catalog_writable = True
@@ -130,6 +132,9 @@ class Publisher:
             if envelope.source in self._result_sources:
                 self._handle_results(envelope.message, now)
             return
+        if isinstance(envelope.message, ResultProgress):
+            self._policy.handle_report(envelope.message, now)
+            return
         self.replicas.handle_message(envelope, now)
         self._replicator.handle_message(envelope, now)
         if self._voter:
@@ -143,7 +148,7 @@ class Publisher:
         if self._voter:
             self._voter.handle_tick(now)
         self._replicator.handle_tick(now)
-        self._policy.handle_tick(now)
+        self._policy.send_reports()
         self._resolve_images()
         for image in self._images.values():
             self._advance_image(image, now)
@@ -172,12 +177,8 @@ class Publisher:
                 return
             results = self._early_results.take_results(image_id) or ImageResults(now)
             results.expect_tasks(manifest.list_tasks())
-            deadline = None
-            if self._role is SiteRole.STANDBY:
-                deadline = self._policy.compute_deadline(
-                    readout_monotonic, results.start_time, now, manifest.total_bytes
-                )
-            image = _PendingImage(manifest, manifest.total_bytes, readout_monotonic, results, deadline)
+            is_standby = self._role is SiteRole.STANDBY
+            image = _PendingImage(manifest, manifest.total_bytes, readout_monotonic, results, now, is_standby)
             self._images[image_id] = image
         image = self._images[image_id]
         image.readout_monotonic = readout_monotonic
@@ -207,6 +208,12 @@ class Publisher:
         """Return the results collected so far, or None unless this site is working on the image."""
         return self._images[image_id].results if image_id in self._images else None
 
+    def handle_backup_tasks(self, image_id: str, now: float) -> None:
+        """Request the image's results often, because only a request starts the task of a pulled file."""
+        if (image := self._images.get(image_id)) and not image.is_expedited:
+            image.is_expedited, image.request_time = True, now
+            self._policy.record_backups(image_id, now)
+
     def restore_batch(self, batch: CommittedBatch, now: float, commit_time: float | None = None) -> None:
         """Store a committed `batch` that was recomputed, or that the site's object store has kept."""
         if summary := self._batches.get_summary(batch.manifest.object_id):
@@ -218,20 +225,26 @@ class Publisher:
         return events
 
     def _handle_results(self, message: ProcessResults, now: float) -> None:
+        results_by_image: dict[str, ImageResults] = {}
         for task, result in message.results:
             image_id = task.image_key.object_id
             if image := self._images.get(image_id):
                 image.results.add_result(task, result)
-                if not image.results.missing_tasks:
-                    self._advance_image(image, now)
+                results_by_image[image_id] = image.results
             elif image_id in self._early_results or not self._batches.find_header(image_id):
-                self._early_results.add_result(image_id, task, result, now)
+                results_by_image[image_id] = self._early_results.add_result(image_id, task, result, now)
+        for image_id, results in results_by_image.items():
+            self._policy.record_results(image_id, len(results.by_task), now)
+            if image_id in self._images and not results.missing_tasks:
+                self._advance_image(self._images[image_id], now)
 
     def _advance_image(self, image: _PendingImage, now: float) -> None:
-        self._apply_failover_policy(image, now)
-        may_offer = image.failover_deadline is None
+        is_hot = self._config.cluster.standby_mode == "hot"
+        if image.is_waiting and not (is_hot and image.results.missing_tasks):
+            self._apply_failover_policy(image, now)
+        may_offer = not image.is_waiting
         if image.results.missing_tasks:
-            if self.replicas.is_active and (may_offer or self._config.cluster.standby_mode == "hot"):
+            if self.replicas.is_active and (may_offer or is_hot):
                 self._request_results(image, now)
             return
         self._record_stage(image, "processed")
@@ -241,16 +254,15 @@ class Publisher:
             self._voter.offer_result(image.manifest, lambda: self._create_value(image), now)
 
     def _apply_failover_policy(self, image: _PendingImage, now: float) -> None:
-        if image.failover_deadline is None:
-            return
-        start_time = image.results.start_time
-        if image.result_time is None and not image.results.missing_tasks:
-            image.result_time = now
-        deadline = self._policy.extend_deadline(
-            image.failover_deadline, image.image_bytes, start_time, image.result_time
+        reason = self._policy.find_reason(
+            image.manifest.object_id,
+            task_count=len(image.results.by_task) + len(image.results.missing_tasks),
+            image_bytes=image.image_bytes,
+            manifest_time=image.manifest_time,
+            now=now,
         )
-        if reason := self._policy.find_reason(image.image_bytes, start_time, deadline, now):
-            image.failover_deadline, image.failover_reason = None, reason
+        if reason:
+            image.is_waiting, image.failover_reason = False, reason
             if self.replicas.is_active:
                 self.counters[f"failovers_{reason}"] += 1
                 logger.info("failing over: reason=%s", reason, extra={"image_id": image.manifest.object_id})
@@ -261,6 +273,7 @@ class Publisher:
         age_s = now - image.readout_monotonic
         is_fresh = is_within_deadline(age_s, self._config.cluster)
         interval_s = _FRESH_REQUEST_INTERVAL_S if is_fresh else _LATE_REQUEST_INTERVAL_S
+        interval_s = _EXPEDITED_REQUEST_INTERVAL_S if is_fresh and image.is_expedited else interval_s
         image.request_time = now + scale_retry_interval(interval_s, self._count_queued_tasks(image, now))
         request = ProcessRequest(list(image.results.missing_tasks), age_s)
         for relay in self._live_relays:
@@ -294,6 +307,7 @@ class Publisher:
             self._events.append(PublicationEvent(image_id, "committed"))
             if self._voter:
                 self._voter.close_image(image_id)
+            self._policy.close_image(image_id)
             image = self._images.pop(image_id, None)
             results = image.results if image else self._early_results.take_results(image_id)
             is_compared = self.replicas.is_active and batch.processing_site != self._site

@@ -67,6 +67,8 @@ class _OpenCommit:
     create_batch: Callable[[], CommittedBatch] | None = None
     proposer: Proposer | None = None
     sender: CandidateSender | None = None
+    sibling_value: Value | None = None
+    """The candidate that a sibling has sent to the proposing site."""
 
 
 class Voter:
@@ -275,6 +277,8 @@ class Voter:
             commit.readout_monotonic = envelope.sent_time - candidate.age_s
         if commit.proposer:
             commit.proposer.candidate = Value.from_batch(candidate.batch)
+        else:
+            commit.sibling_value = Value.from_batch(candidate.batch)
         if not self.may_vote(manifest.partner):
             self._forward_to_siblings(envelope.source, candidate)
         self._advance_commit(commit, now)
@@ -348,8 +352,9 @@ class Voter:
         """Publish the bytes that `header` identifies if they are here. Returns whether the batch is held."""
         if header.sequence not in self._batches.sequences:
             commit = self._commits.get(header.image_id, _OpenCommit())
-            sent = commit.sender.value if commit.sender else None
-            batch = sent.batch if sent and sent.header == header else self._acceptor.find_value(header)
+            values = filter(None, (commit.sender.value if commit.sender else None, commit.sibling_value))
+            batch = next((value.batch for value in values if value.header == header), None)
+            batch = batch or self._acceptor.find_value(header)
             if batch:
                 readout_monotonic = (
                     commit.readout_monotonic if readout_monotonic is None else readout_monotonic

@@ -87,6 +87,7 @@ class FileSender:
         self._grace_end_times: dict[str, float] = {}
         """Sites whose first relay has just connected."""
         self._downstream_sites: list[str] = []
+        self._stalled_peers: frozenset[str] = frozenset()
         self._topology_time = 0.0
         self._deferred_requests: list[_DeferredRequest] = []
         self._suspect_files: dict[FileKey, None] = {}
@@ -146,7 +147,10 @@ class FileSender:
     def handle_view(self, view: NetworkView, now: float) -> None:
         peers = sorted(peer for peer in view.live_peers if self._config.nodes[peer].role is NodeRole.RELAY)
         downstream_sites = self._list_downstream_sites(view)
+        previous_stalls, self._stalled_peers = self._stalled_peers, view.stalled_peers.intersection(peers)
         if peers == list(self.queues) and downstream_sites == self._downstream_sites:
+            if previous_stalls != self._stalled_peers:
+                self._route_fresh_pushes(now)
             return
         for site in self._find_sites(peers) - self._find_sites(self.queues):
             self._grace_end_times[site] = now + RECONNECTION_GRACE_S
@@ -202,6 +206,11 @@ class FileSender:
         for file, push in self._pushes.items():
             self._route_push(file, push, now, is_new=False)
 
+    def _route_fresh_pushes(self, now: float) -> None:
+        for file, push in self._pushes.items():
+            if push.order.apply_deadline(self._config.cluster, now).is_fresh:
+                self._route_push(file, push, now, is_new=False)
+
     def _route_push(self, file: FileKey, push: _Push, now: float, *, is_new: bool) -> None:
         previous_peers = push.peers_by_site
         push.peers_by_site = {}
@@ -227,6 +236,11 @@ class FileSender:
                 return current_peer
         candidates = self._placement.list_relays(site) if site in self._grace_end_times else self.queues
         peer = self._placement.choose_relay(site, push.forwarding.placement_index, candidates)
+        if peer in self._stalled_peers and push.order.is_fresh:
+            responsive_peers = self.queues.keys() - self._stalled_peers
+            peer = (
+                self._placement.choose_relay(site, push.forwarding.placement_index, responsive_peers) or peer
+            )
         return peer if peer in self.queues else None
 
     def _finish_push(self, file: FileKey, site: str) -> None:

@@ -147,7 +147,8 @@ class FaultInjector:
             return None  # A replacement needs both siblings.
         relays = [relay for relay in cluster.relays.values() if relay.site == ledger.site]
         processes: list[SimulatedProcess[Any]] = [ledger]
-        if len(relays) > max(1, index := replicas.index(ledger)):
+        has_dead_relay = any(relay.is_destroyed for relay in relays)  # Its ledger may have been replaced.
+        if len(relays) > max(1, index := replicas.index(ledger)) and not has_dead_relay:
             processes.append(relays[index])
         is_tolerated = self._may_lose_disks(processes) or (
             cluster.checker.losses.permits_loss([ledger.name])
@@ -349,7 +350,8 @@ class FaultInjector:
             encode_token(bytes(16), self._rng.choice(list(Partner))),
             False,
         )
-        camera.submit_once(submission)
+        submission.is_finished = False
+        camera.submit_until_finished(submission)
         return []
 
     def _inject_resubmission(self) -> list[Repair] | None:
