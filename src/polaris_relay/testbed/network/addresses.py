@@ -2,13 +2,14 @@
 
 import socket
 import zlib
+from pathlib import Path
 
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 
 FIRST_PORT = 10_240
 PORTS_PER_BLOCK = 256
 BLOCK_COUNT = 88
-"""The last block ends below port 32,768, where Linux starts to assign ephemeral ports."""
+"""The last block ends below port 32,768, where Linux by default starts to assign ephemeral ports."""
 LOOPBACK_HOST = "127.0.0.1"
 
 
@@ -38,11 +39,20 @@ class AddressBlock:
 def reserve_address_block(key: str) -> AddressBlock:
     """Reserve a free block. The same `key` gets the same block whenever that block is free."""
     preferred_index = zlib.crc32(key.encode())
-    for offset in range(BLOCK_COUNT):
-        index = (preferred_index + offset) % BLOCK_COUNT
+    indexes = [(preferred_index + offset) % BLOCK_COUNT for offset in range(BLOCK_COUNT)]
+    # An outgoing connection can take an ephemeral port while the node that listens on it is down.
+    safe_block_count = (_read_first_ephemeral_port() - FIRST_PORT) // PORTS_PER_BLOCK
+    for index in sorted(indexes, key=lambda index: index >= safe_block_count):
         if listener := _try_listen(FIRST_PORT + index * PORTS_PER_BLOCK):
             return AddressBlock(index, listener)
     raise RetryableError(f"no free port range: at most {BLOCK_COUNT} local clusters can run at once")
+
+
+def _read_first_ephemeral_port() -> int:
+    try:
+        return int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+    except OSError:
+        return FIRST_PORT + BLOCK_COUNT * PORTS_PER_BLOCK
 
 
 def _try_listen(port: int) -> socket.socket | None:
