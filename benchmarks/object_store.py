@@ -54,7 +54,10 @@ async def wait_until(get_result):
 @contextlib.asynccontextmanager
 async def run_cluster(directory, minio, sites, profile="tiny"):
     def edit_config(config):
-        stores = {site: ObjectStoreConfig("survey", site, minio.endpoint_url, local_retention_days=0) for site in sites}
+        stores = {
+            site: ObjectStoreConfig("survey", site, minio.endpoint_url, local_retention_days=0)
+            for site in sites
+        }
         return replace(
             config,
             sites={name: replace(site, object_store=stores.get(name)) for name, site in config.sites.items()},
@@ -62,7 +65,11 @@ async def run_cluster(directory, minio, sites, profile="tiny"):
         )
 
     options = ClusterOptions(
-        profile=profile, network="proxy", rate_scale=100, edit_config=edit_config, environments={"*": minio.environment}
+        profile=profile,
+        network="proxy",
+        rate_scale=100,
+        edit_config=edit_config,
+        environments={"*": minio.environment},
     )
     async with (
         LocalCluster(directory / "cluster", options) as cluster,
@@ -80,7 +87,9 @@ async def measure_image(directory, minio, cluster, camera, operator, file_bytes)
     for path in paths:
         path.write_bytes(os.urandom(file_bytes))
     stored_count = (await operator.get_site_status("summit")).held_count
-    await camera.ingest_image(paths, key.object_id, is_calibration=True, timeout_s=TIMEOUT_S)
+    await camera.ingest_image(
+        paths, key.object_id, is_calibration=True, readout_time=time.time() - 60, timeout_s=TIMEOUT_S
+    )
 
     async def is_uploaded():
         return len(await asyncio.to_thread(minio.list_keys, "survey", "summit/manifests/")) > stored_count
@@ -112,7 +121,9 @@ async def measure_rebuild(directory, minio, arguments):
 
     def write_manifest(index):
         key, sequence = ObjectKey(ObjectKind.IMAGE, f"old-{index}"), SequenceNumber(1, index)
-        entries = tuple(FileEntry(FileKey(key, f"D{i:03}.fits", 1, os.urandom(32)), i) for i in range(FILE_COUNT))
+        entries = tuple(
+            FileEntry(FileKey(key, f"D{i:03}.fits", 1, os.urandom(32)), i) for i in range(FILE_COUNT)
+        )
         exposure = Exposure(1.7e9 + index, is_calibration=True)
         manifest = ImageManifest(sequence=sequence, object_key=key, exposure=exposure, entries=entries)
         bucket.write_record(RecordKind.MANIFEST, sequence, manifest)
@@ -145,7 +156,9 @@ async def measure_latency(directory, minio, arguments):
         sites = [] if state == "absent" else ["summit", "base", "main", "archive"]
         async with (
             run_cluster(directory, minio, sites, "standin") as (cluster, camera, _),
-            AsyncSubscriber(cluster.list_gateway_urls("main"), cluster.subscriber_token, cluster.ca_path) as reader,
+            AsyncSubscriber(
+                cluster.list_gateway_urls("main"), cluster.subscriber_token, cluster.ca_path
+            ) as reader,
         ):
             await camera.add_reference(reference, f"reference-{state}", timeout_s=TIMEOUT_S)
             if state == "frozen":
@@ -159,7 +172,9 @@ async def measure_latency(directory, minio, arguments):
                 assert (await reader.fetch_batch(image_id)).alerts
                 await asyncio.sleep(arguments.cadence_s - latencies_s[-1])
             del latencies_s[0]
-            print(f"bucket={state} median_s={statistics.median(latencies_s):.2f} max_s={max(latencies_s):.2f}")
+            print(
+                f"bucket={state} median_s={statistics.median(latencies_s):.2f} max_s={max(latencies_s):.2f}"
+            )
         # The next cluster must not restore this one's records.
         minio.process.send_signal(signal.SIGCONT)
         for key in minio.list_keys("survey"):

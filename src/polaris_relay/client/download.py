@@ -8,6 +8,7 @@ import os
 import secrets
 from collections.abc import Container, Iterator
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import quote
 
 from blake3 import blake3
@@ -33,6 +34,12 @@ logger = logging.getLogger(__name__)
 _CONCURRENT_DOWNLOADS = 4
 _SITE_PREFERENCE = [SiteRole.PRIMARY, SiteRole.ARCHIVE, SiteRole.STANDBY, SiteRole.SOURCE]
 """The summit is last, because its disks and network are on the path of every alert."""
+
+
+class _Source(NamedTuple):
+    relay_name: str
+    uses_object_store: bool
+    """Whether the relay may read a file that it lacks from its site's bucket."""
 
 
 async def download_object(
@@ -66,6 +73,10 @@ async def download_object(
         results, key=lambda name: (name not in holders, _SITE_PREFERENCE.index(config.sites[name].role))
     )
     relay_names = [relay for name in sites for relay in config.list_nodes(name, NodeRole.RELAY)]
+    sources = [_Source(name, False) for name in relay_names]
+    sources += [
+        _Source(name, True) for name in relay_names if config.sites[config.nodes[name].site].object_store
+    ]
     output_directory.mkdir(parents=True, exist_ok=True)
     semaphore = asyncio.Semaphore(_CONCURRENT_DOWNLOADS)
 
@@ -73,7 +84,7 @@ async def download_object(
         path = output_directory / file.name
         async with semaphore:
             if not path.exists():
-                await _download_file(client, relay_names, file, path)
+                await _download_file(client, sources, file, path)
             elif await asyncio.to_thread(compute_file_key, file.object_key, path) != file:
                 raise ConflictError(f"{path} exists and differs from {file}; choose another output directory")
 
@@ -97,27 +108,28 @@ def _rank_status(status: ObjectStatus) -> tuple[int, int, bool]:
 
 
 async def _download_file(
-    client: AsyncOperatorClient, relay_names: list[str], file: FileKey, path: Path
+    client: AsyncOperatorClient, sources: list[_Source], file: FileKey, path: Path
 ) -> None:
-    """Try the disks of `relay_names`, then their object stores. An unreachable relay moves to the end."""
-    config = client.config
-    attempts = [(name, {"local": "1"}) for name in relay_names]
-    attempts += [(name, {}) for name in relay_names if config.sites[config.nodes[name].site].object_store]
-    for relay_name, options in attempts:
+    """Try each of `sources`. In that shared list a working bucket moves first, and a failing source last."""
+    for source in list(sources):
+        relay_name, options = source.relay_name, {} if source.uses_object_store else {"local": "1"}
         query = {"size": file.size, "digest": file.digest.hex(), **options}
         request = Request("GET", f"/v1/files/{file.object_key}/{quote(file.name, safe='')}", query)
         try:
             await client.connections.stream_reply(
                 relay_name, request, lambda reply: _save_reply(reply, file, path)
             )
+            if source.uses_object_store:
+                sources.remove(source)
+                sources.insert(0, source)
             return
         except NotFoundError:
             continue
         except CorruptDataError as error:
             logger.warning("%s: %s; run `polaris verify`", relay_name, error)
         except RetryableError:
-            relay_names.remove(relay_name)
-            relay_names.append(relay_name)
+            sources.remove(source)
+            sources.append(source)
     raise RetryableError(f"no reachable relay has an intact copy of {file}")
 
 

@@ -29,7 +29,6 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.ledger.source_selection import SourceSelector
-from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.custody_messages import FileRequest, Urgency
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
@@ -84,7 +83,6 @@ class Acquirer:
         holdings: SiteHoldings,
         share_queries: ShareQueryTracker,
         inventories: InventoryExchange,
-        timeline: Timeline,
         losses: LossDetector,
         bucket: BucketContents,
     ) -> None:
@@ -94,7 +92,7 @@ class Acquirer:
         self._holdings = holdings
         self._share_queries = share_queries
         self._inventories = inventories
-        self._timeline = timeline
+        self._timeline = context.timeline
         self._losses = losses
         self._bucket = bucket
         self._sources = SourceSelector(context, inventories)

@@ -239,7 +239,7 @@ class LedgerCore:
                 self._publish_image(image, now)
 
     def _fail_lost_detectors(self, loss: FilesLost, shares: ShareQueryResult, now: float) -> None:
-        if not self.holdings.is_settled:
+        if not self.holdings.has_no_pending_relays:
             return
         lost_files = {entry.file for entry in shares.missing_entries}.intersection(loss.files)
         results = [

@@ -67,21 +67,18 @@ class Custodian:
         self._losses = losses
         self._second_copies = second_copies
         self._share_queries = share_queries
-        context, manifests, holdings, queries = context, manifests, holdings, share_queries
-        common = (context, manifests, images, holdings, queries)
-        self.acquirer = Acquirer(*common, inventories, context.timeline, losses, bucket)
+        common = (context, manifests, images, holdings, share_queries)
+        self.acquirer = Acquirer(*common, inventories, losses, bucket)
         self._bucket_requests = BucketRequestTracker(context, holdings, bucket)
         self._offloader: Offloader | None = None
         if object_store := context.config.sites[context.site].object_store:
-            self._offloader = Offloader(
-                *common, inventories, context.timeline, object_store, bucket, self._bucket_requests
-            )
+            self._offloader = Offloader(*common, inventories, object_store, bucket, self._bucket_requests)
         self.verifier = Verifier(
-            context.site, manifests, holdings, queries, bucket, self._bucket_requests, check_batch
+            context.site, manifests, holdings, share_queries, bucket, self._bucket_requests, check_batch
         )
-        self._evictor = Evictor(*common, inventories, context.replicas)
-        self._rebalancer = Rebalancer(*common, context.timeline, second_copies)
-        self._scrubber = Scrubber(context, manifests, holdings, context.sets, self.verifier)
+        self._evictor = Evictor(*common, inventories)
+        self._rebalancer = Rebalancer(*common, second_copies)
+        self._scrubber = Scrubber(context, manifests, holdings, self.verifier)
 
     def handle_message(self, envelope: Envelope, now: float) -> None:
         source = envelope.source
@@ -115,7 +112,7 @@ class Custodian:
     def handle_tick(self, now: float) -> None:
         self._holdings.handle_tick(now)
         if self._offloader:
-            self._offloader.handle_tick(self._context.replicas, now)
+            self._offloader.handle_tick(now)
         self._losses.handle_tick()
         self.acquirer.handle_tick(self._context.view, now, is_active=self._context.replicas.is_active)
         self._second_copies.handle_tick(self._rebalancer.stalled, now)

@@ -30,7 +30,6 @@ from polaris_relay.model.custody_messages import (
 )
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
-from polaris_relay.publication.replicas import ReplicaMonitor
 
 logger = logging.getLogger(__name__)
 
@@ -67,7 +66,6 @@ class Evictor:
         holdings: SiteHoldings,
         share_queries: ShareQueryTracker,
         inventories: InventoryExchange,
-        replicas: ReplicaMonitor,
     ) -> None:
         self._context = context
         self._manifests = manifests
@@ -75,7 +73,7 @@ class Evictor:
         self._holdings = holdings
         self._share_queries = share_queries
         self._inventories = inventories
-        self._replicas = replicas
+        self._replicas = context.replicas
         self._round: _Round | None = None
         self._next_round_time = 0.0
 

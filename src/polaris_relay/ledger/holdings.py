@@ -180,7 +180,7 @@ class SiteHoldings:
         return len(self.reports) == len(self._relays)
 
     @property
-    def is_settled(self) -> bool:
+    def has_no_pending_relays(self) -> bool:
         """Whether a relay answers, and every relay that does not has been given up."""
         return bool(self.reports) and not self._absences
 

@@ -20,7 +20,7 @@ from msgspec.structs import asdict, replace
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.custody_messages import Inventory, InventoryAcknowledgement, InventoryUpdate
 from polaris_relay.model.network import Outbox
-from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import group_by_count, join_sequences
 
 HEARTBEAT_INTERVAL_S = 0.5
@@ -183,5 +183,6 @@ class InventoryExchange:
             return update
         epochs = tuple(epoch for epoch, version in self._epoch_versions.items() if version > base_version)
         sets = {name: value.select_epochs(epochs) for name, value in _get_sets(self._inventory).items()}
-        changes = replace(self._inventory, **sets)
+        # Only the default value itself is omitted from the message.
+        changes = replace(self._inventory, **{name: value or EMPTY_SEQUENCES for name, value in sets.items()})
         return replace(update, inventory=changes, base_version=base_version, changed_epochs=epochs)

@@ -45,7 +45,7 @@ class InventoryPublisher:
             evicted=self._holdings.evicted,
             distributed=self._context.sets.distributed,
             pipeline_ids=tuple(sorted(pipeline_ids)),
-            has_all_relays=self._holdings.is_settled,
+            has_all_relays=self._holdings.has_no_pending_relays,
             lost=self._losses.lost,
             under_replicated=self._find_under_replicated(),
             is_full=not self._holdings.has_free_space(BULK_SPACE_MULTIPLE),

@@ -38,7 +38,11 @@ class LossDetector:
         """Record that repeated requests to the neighbors have brought none of `files`."""
         context = self._context
         is_overdue = age_s > _MIN_AGE_DEADLINE_SHARE * context.config.cluster.deadline_s
-        if not is_overdue or not self._holdings.is_settled or self._may_have_unreachable_copy(sequence):
+        if (
+            not is_overdue
+            or not self._holdings.has_no_pending_relays
+            or self._may_have_unreachable_copy(sequence)
+        ):
             return
         self.lost = self.lost.with_number(sequence)
         if context.role is SiteRole.SOURCE and self._images.is_awaited(sequence):

@@ -21,7 +21,6 @@ from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
-from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.custody_messages import FileRequest, ReleaseFiles, Urgency
 from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.manifest import scale_retry_interval
@@ -53,7 +52,6 @@ class Rebalancer:
         images: ImageTracker,
         holdings: SiteHoldings,
         share_queries: ShareQueryTracker,
-        timeline: Timeline,
         second_copies: SecondCopyPlanner,
     ) -> None:
         self._context = context
@@ -61,7 +59,7 @@ class Rebalancer:
         self._images = images
         self._holdings = holdings
         self._share_queries = share_queries
-        self._timeline = timeline
+        self._timeline = context.timeline
         self._layout = tuple(context.placement.list_relays(context.site))
         self._second_copies = second_copies
         self._jobs: dict[SequenceNumber, _Job] = {}
@@ -99,7 +97,7 @@ class Rebalancer:
         misplaced = EMPTY_SEQUENCES
         if holdings.has_all_relays:
             misplaced = holdings.misplaced
-        elif holdings.is_settled and self._context.site in self._context.config.processing_sites:
+        elif holdings.has_no_pending_relays and self._context.site in self._context.config.processing_sites:
             self._copied &= holdings.receipts
             misplaced = (holdings.misplaced & references) - self._copied
         misplaced = (misplaced | planner.redundant) - self._images.without_local_batch - self.stalled

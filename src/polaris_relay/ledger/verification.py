@@ -9,7 +9,6 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from polaris_relay.ledger.context import LedgerContext
-from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.object_store.contents import BucketContents
@@ -191,19 +190,18 @@ class Scrubber:
         context: LedgerContext,
         manifests: ManifestIndex,
         holdings: SiteHoldings,
-        sets: DurableSets,
         verifier: Verifier,
     ) -> None:
         self._manifests = manifests
         self._holdings = holdings
-        self._sets = sets
+        self._sets = context.sets
         self._verifier = verifier
         relay_count = len(context.placement.list_relays(context.site))
         self._rate_bytes_per_s = context.config.cluster.scrub_mb_per_s * 1e6 * relay_count
         self._next_scrub_time = self._next_batch_time = context.start_time + SCRUB_PASS_INTERVAL_S
 
     def handle_tick(self, now: float) -> None:
-        if now < self._next_scrub_time or not self._holdings.is_settled:
+        if now < self._next_scrub_time or not self._holdings.has_no_pending_relays:
             return
         sequence = next(iter(self._sets.unscrubbed), None)
         if sequence is None:
@@ -226,7 +224,7 @@ class Scrubber:
             self._verifier.start_batch_verification([sequence], lambda verification, now: None)
 
     def _schedule_next(self, sequence: SequenceNumber, verification: Verification, now: float) -> None:
-        if self._holdings.is_settled:
+        if self._holdings.has_no_pending_relays:
             self._sets.unscrubbed = self._sets.unscrubbed.with_membership(sequence, False)
         self._next_scrub_time = now + max(
             verification.report.verified_bytes / self._rate_bytes_per_s,

@@ -2,7 +2,7 @@
 
 Invariants:
 - A relay releases a file only after the file has been read back from the bucket and has matched its digest.
-- No image is uploaded while it waits for a batch within its deadline, and no input of a batch is released.
+- A processing site releases nothing that a batch waits for.
 """
 
 import itertools
@@ -18,7 +18,6 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.object_store.requests import BucketRequestTracker
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
-from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.config import ObjectStoreConfig
 from polaris_relay.model.custody_messages import ReleaseFiles
 from polaris_relay.model.identifiers import ObjectKey
@@ -26,11 +25,12 @@ from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.object_store_messages import BucketReply, RecordKind
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
-from polaris_relay.publication.replicas import ReplicaMonitor
 
 logger = logging.getLogger(__name__)
 
 PLAN_INTERVAL_S = 0.25
+BATCH_WAIT_S = 15.0
+"""An upload waits for the image's batch until this long after readout."""
 UPLOAD_WINDOW_OBJECTS = 3
 """At each end of the sequence numbers, so that a new image does not wait for ten years of old ones."""
 RELEASE_WINDOW_OBJECTS = 4
@@ -52,7 +52,6 @@ class Offloader:
         holdings: SiteHoldings,
         share_queries: ShareQueryTracker,
         inventories: InventoryExchange,
-        timeline: Timeline,
         config: ObjectStoreConfig,
         contents: BucketContents,
         requests: BucketRequestTracker,
@@ -63,7 +62,7 @@ class Offloader:
         self._holdings = holdings
         self._share_queries = share_queries
         self._inventories = inventories
-        self._timeline = timeline
+        self._timeline = context.timeline
         self._config = config
         self._contents = contents
         self._requests = requests
@@ -87,8 +86,9 @@ class Offloader:
                 self._checks.add(sequence)
                 self._requests.start_check(manifest, manifest.entries, partial(self._finish_check, sequence))
 
-    def handle_tick(self, replicas: ReplicaMonitor, now: float) -> None:
+    def handle_tick(self, now: float) -> None:
         self._contents.handle_tick(now)
+        replicas = self._context.replicas
         is_active = replicas.is_active
         if active := self._inventories.sibling_inventories.get(
             replicas.get_active_ledger(self._context.site)
@@ -106,7 +106,7 @@ class Offloader:
         if now >= self._next_retry_time:
             self._failed, self._next_retry_time = EMPTY_SEQUENCES, now + RETRY_INTERVAL_S
         if is_active and self._contents.is_reachable and self._holdings.reports:
-            self._start_uploads()
+            self._start_uploads(now)
             self._start_releases(now)
 
     def _claim_restored_files(self, now: float, *, is_active: bool) -> None:
@@ -119,8 +119,13 @@ class Offloader:
                 self._restore_times[sequence] = now
                 self._share_queries.start_query(manifest, lambda result, now: None)
 
-    def _start_uploads(self) -> None:
-        contents, fresh = self._contents, SequenceSet.from_numbers(self._images.fresh_manifests)
+    def _start_uploads(self, now: float) -> None:
+        contents = self._contents
+        fresh = SequenceSet.from_numbers(
+            sequence
+            for sequence, manifest in self._images.fresh_manifests.items()
+            if self._timeline.estimate_manifest_age(manifest, now) < BATCH_WAIT_S
+        )
         candidates = (
             self._holdings.local_receipts - contents.stored - contents.uploaded - self._failed - fresh
         )
