@@ -31,6 +31,7 @@ def print_coverage(record: AuditRecord) -> None:
     deliveries = [delivery for subscriber in record.run.subscribers for delivery in subscriber.deliveries]
     counts = {
         "faults": Counter(injected.fault.kind for injected in record.faults),
+        "bucket_faults": Counter(record.bucket_fault_counts),
         "methods": Counter(item.plan.method for item in record.submissions.values()),
         "disturbances": Counter(item.plan.disturbance for item in record.submissions.values()),
         "costly_requests": Counter(record.costly_request_counts),
@@ -104,6 +105,12 @@ def main() -> None:
         dest="allows_loss_after_death",
         action="store_true",
         help="let ledgers lose their disks also after a host has died",
+    )
+    parser.add_argument(
+        "--object-store",
+        dest="has_object_store",
+        action="store_true",
+        help="keep the archive's images in a MinIO bucket that fails too; needs `minio` on PATH",
     )
     arguments = vars(parser.parse_args())
     if arguments["standin_interval"] < 1:

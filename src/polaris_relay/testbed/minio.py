@@ -26,7 +26,8 @@ class MinioServer:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         with socket.create_server((LOOPBACK_HOST, 0)) as probe:
-            self._address = f"{LOOPBACK_HOST}:{probe.getsockname()[1]}"
+            self.port = probe.getsockname()[1]
+        self._address = f"{LOOPBACK_HOST}:{self.port}"
         self.endpoint_url = f"http://{self._address}"
         self._user, self._password = "polaris", secrets.token_hex(16)
         self.environment = {
@@ -40,13 +41,18 @@ class MinioServer:
             "no_proxy": LOOPBACK_HOST,
         }
         """Gives a process this server's credentials, and keeps it from looking for any others."""
-        self.client: Any = botocore.session.Session().create_client(
+        session = botocore.session.Session()
+        for name in ("config_file", "credentials_file"):
+            session.set_config_variable(name, os.devnull)
+        self.client: Any = session.create_client(
             "s3",
             _REGION,
             endpoint_url=self.endpoint_url,
             aws_access_key_id=self._user,
             aws_secret_access_key=self._password,
-            config=Config(proxies={}, retries={"total_max_attempts": 1}),
+            config=Config(
+                defaults_mode="legacy", proxies={}, max_pool_connections=64, retries={"total_max_attempts": 1}
+            ),
         )
 
     def start_process(self) -> None:

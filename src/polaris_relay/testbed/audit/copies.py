@@ -45,6 +45,8 @@ class CopyInspector:
         """The nodes of the hosts that never return."""
         self.contested_keys: set[ObjectKey] = set()
         """Images for which a site may also store the files of a losing camera."""
+        self.bucket_readers: dict[str, Callable[[ObjectKey, Path, bool], bytes | None]] = {}
+        """By site, a reader of the primary or the alternate copy of an original in the site's bucket."""
         self._config = config
         self._loss_times: dict[tuple[str, Path], float] = {}
         """By site and original, when a disk loss last destroyed a copy."""
@@ -167,3 +169,8 @@ class CopyInspector:
             data = original.read_bytes()
             file = FileKey(key, original.name, len(data), blake3(data).digest())
             yield read_file(self._get_layout(relay).get_file_path(file, is_alternate=True))
+        # A file reaches the bucket before it leaves the disks, so this order cannot miss it.
+        if read_object := self.bucket_readers.get(site):
+            yield read_object(key, original, False)
+            if key in self.contested_keys:
+                yield read_object(key, original, True)

@@ -100,7 +100,11 @@ async def run_cluster_on_hosts(
     )
     hosts = {name: NodeHost(directory, name) for name in plan_cluster(options).config.nodes}
     environments = {
-        name: {"LD_PRELOAD": str(shim_path), "POLARIS_FAULT_CONTROL": str(host.control_path)}
+        name: {
+            **options.environments.get("*", {}),
+            "LD_PRELOAD": str(shim_path),
+            "POLARIS_FAULT_CONTROL": str(host.control_path),
+        }
         for name, host in hosts.items()
     }
     async with contextlib.AsyncExitStack() as stack:

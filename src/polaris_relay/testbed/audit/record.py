@@ -79,6 +79,7 @@ class NodeRecord(msgspec.Struct):
 class AuditRecord(msgspec.Struct):
     run: RunRecord
     faults: list[InjectedFault] = []
+    bucket_fault_counts: dict[str, int] = {}
     submissions: dict[str, SubmissionRecord] = {}
     ingest_errors: list[str] = []
     slow_subscribers: list[str] = []

@@ -23,6 +23,7 @@ from polaris_relay.testbed.audit.copies import CopyInspector, read_file
 from polaris_relay.testbed.audit.evictions import EvictionLog
 from polaris_relay.testbed.audit.hosts import NodeHost, run_cluster_on_hosts
 from polaris_relay.testbed.audit.injector import FaultInjector
+from polaris_relay.testbed.audit.object_store import BUCKET_SITE, AuditBucket, run_audit_bucket
 from polaris_relay.testbed.audit.paths import list_sites_with_path
 from polaris_relay.testbed.audit.phases import PhaseRunner, SavedFileLostError
 from polaris_relay.testbed.audit.product import ClientError, Product
@@ -79,20 +80,27 @@ class AuditOptions(NamedTuple):
     It changes the faults of a seed, so it is off to keep earlier results comparable. Set it for every new
     seed. See journal/extra-faults.md.
     """
+    has_object_store: bool = False
+    """Whether the archive keeps its images in a MinIO bucket, which has faults of its own.
+
+    The links are then TCP proxies, because a site's network namespace cannot reach MinIO on loopback.
+    """
 
 
-def _create_cluster_options(options: AuditOptions) -> ClusterOptions:
+def _create_cluster_options(options: AuditOptions, bucket: AuditBucket | None) -> ClusterOptions:
     ledger_count = options.ledgers_per_site
 
     def edit_config(config: ClusterConfig) -> ClusterConfig:
         settings = replace(config.cluster, pipeline_id=SITE_PIPELINE_ID, deadline_s=LATE_FLAG_DEADLINE_S)
         if ledger_count > 1 and options.image_count:
             settings = replace(settings, relay_replacement_timeout_s=_RELAY_REPLACEMENT_TIMEOUT_S)
-        return replace(config, cluster=settings)
+        site = replace(config.sites[BUCKET_SITE], object_store=bucket.config if bucket else None)
+        return replace(config, cluster=settings, sites=config.sites | {BUCKET_SITE: site})
 
     return ClusterOptions(
         profile="tiny",
-        network="netns",
+        network="proxy" if bucket else "netns",
+        environments={"*": bucket.environment} if bucket else {},
         rate_scale=4,
         edit_config=edit_config,
         ledgers_per_site=ledger_count,
@@ -108,13 +116,21 @@ async def run_audit(
     raise_open_file_limit()
     sizes = options.image_count, options.cadence_s, options.standin_interval
     workload = await asyncio.to_thread(Workload, directory / "camera", options.seed, *sizes)
-    cluster_options = _create_cluster_options(options)
+    bucket_context = (
+        run_audit_bucket(directory / "minio") if options.has_object_store else contextlib.nullcontext()
+    )
     async with (
-        run_cluster_on_hosts(directory, cluster_options, options.python_path) as (cluster, hosts),
+        bucket_context as bucket,
+        run_cluster_on_hosts(directory, _create_cluster_options(options, bucket), options.python_path) as (
+            cluster,
+            hosts,
+        ),
         AsyncOperatorClient(cluster.config) as operator,
     ):
         product = Product(options.python_path, cluster.config_path, directory / "clients")
-        return await _AuditRun(cluster, hosts, product, operator, workload, on_progress).record_run(options)
+        return await _AuditRun(cluster, hosts, product, operator, workload, bucket, on_progress).record_run(
+            options
+        )
 
 
 class _AuditRun:
@@ -125,6 +141,7 @@ class _AuditRun:
         product: Product,
         operator: AsyncOperatorClient,
         workload: Workload,
+        bucket: AuditBucket | None,
         on_progress: Callable[[str], None],
     ) -> None:
         config = cluster.config
@@ -138,6 +155,9 @@ class _AuditRun:
         self._record = AuditRecord(self._run)
         self._inspector = CopyInspector(config, workload.originals)
         self._inspector.contested_keys.update(workload.second_camera_files)
+        self._bucket = bucket
+        if bucket:
+            self._inspector.bucket_readers[BUCKET_SITE] = bucket.read_copy
         observers = self._inspector, self._record, self._clock
         eviction_logs = {
             site: [
@@ -201,6 +221,10 @@ class _AuditRun:
             for reference in self._workload.references:
                 if reference.start_s:
                     tasks.create_task(self._cameras.submit_reference(reference, start_s + reference.start_s))
+            if self._bucket:
+                self._record.bucket_fault_counts = await self._bucket.inject_faults(
+                    config, self._inspector, options.seed, duration_s, self._report_progress
+                )
 
     async def _run_phases(self, options: AuditOptions) -> None:
         """Stop at the first phase after which the cluster does not drain."""
