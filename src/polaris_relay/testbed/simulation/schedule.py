@@ -30,9 +30,8 @@ _MAX_FAULT_COUNT = 30
 _REPLACEMENT_TIMEOUT_S = 30.0
 """Longer than any fault that ends, so a site gives up only a relay that is dead."""
 _LASTING_OUTAGE_SHARE = 0.25
-_EXTRA_FAULT_SHARE = 0.0
-"""Share of the whole-system schedules that draw an ExtraFault. Release 0.4.0 fails each kind, so it is 0.
-Set it to 0.25 once `--extra-fault` passes for every kind. See journal/extra-faults.md."""
+_EXTRA_FAULT_SHARE = 0.25
+"""Share of the whole-system schedules that draw an ExtraFault."""
 _GROWTH_SHARE = 0.15
 
 
