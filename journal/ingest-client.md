@@ -46,6 +46,27 @@ of eight made no difference beyond the noise.
 The field falls back to `OBJECT` but not to `TARGNAME`: two public JWST frames of the same field have the target names
 `ABELL2744` and `ABELL2744-PREIMG`, and would not have matched.
 
+## The time before the first upload
+
+The client asked for the token and synced its journal after it had read the headers. It now does both at once. For 189 files
+of 315 kB on a nearly idle 32-core machine, the median of 15 images is:
+
+| Step | Ends after |
+| --- | --- |
+| Token, with the journal's sync, beside the next step | 10 ms |
+| Headers and fingerprints | 24 ms |
+| Upload plan, with the ledger's sync | 37 ms |
+| First file durable | 52 ms |
+| Last file durable, and the manifest sealed in the same millisecond | 316 ms |
+
+I expected the overlap to save 7 ms, and more on a disk with slow syncs. On an idle machine with fast ones it is lost in the noise:
+`benchmarks/ingest.py --repeats 15`, run alternately, reached `declared` after 39, 46 and 37 ms before, and after 35, 39 and 39 ms
+afterwards. Under a load average of 85 the two steps had taken 25 to 68 ms. The remaining 21 ms of header reading are spread over
+system calls, card parsing and the band's keywords, and are 1% of an alert's latency, so I left them.
+
+At the proposer, most of the reference check went into parsing each file name to decide whether the image has a lone file. It now
+counts the files first.
+
 ## Dead or slow
 
 A timeout short enough to leave a paused relay quickly would also abandon one that is syncing a large file, and double

@@ -177,3 +177,13 @@ def test_resubmitted_copy_with_other_file_names_yields_no_second_alerts():
     cluster.scheduler.advance_clock(30.0)
     status = get_status(cluster, submission, MAIN)
     assert (status.rival_files, status.supplement_ids) == (sorted(copies), [])
+
+
+def test_status_names_the_cause_when_hosts_declare_as_different_cameras():
+    cluster = create_cluster()
+    submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    for index in (0, 1):
+        upload_once(
+            cluster, create_host(cluster, submission, 0, camera_id=str(index)), stalled=NAMES[index::2]
+        )
+    assert "2 of them were uploaded under another camera_id" in get_status(cluster, submission).waiting_reason

@@ -146,7 +146,7 @@ def _list_mosaic_names(path: Path, header: Header, keywords: KeywordMap) -> list
 
 def _list_header_names(headers: dict[Path, Header], keywords: KeywordMap) -> dict[Path, list[str | None]]:
     candidates = {path: list_detector_names(header, keywords) for path, header in headers.items()}
-    # Reading every extension of every file would delay the upload, so the largest file stands for all.
+    # Reading every extension of every file would delay the upload, so only the largest file is checked.
     largest = max(headers, key=lambda path: path.stat().st_size, default=None)
     if largest and _list_mosaic_names(largest, headers[largest], keywords) != candidates[largest]:
         return {path: _list_mosaic_names(path, header, keywords) for path, header in headers.items()}

@@ -74,6 +74,8 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
         reason = (
             f"partial: {len(missing_names)} declared files have not arrived, such as {missing_names[0]!r}"
         )
+        if core.ingest and (rival_count := core.ingest.count_rival_files(key, missing_names)):
+            reason += f"; {rival_count} of them were uploaded under another camera_id or declaration"
     elif contents.is_contested:
         reason = "two cameras sent different bytes; the committed batch will decide between them"
     elif not contents.is_complete:

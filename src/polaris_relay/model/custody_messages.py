@@ -140,14 +140,11 @@ class RelayReport(Message, frozen=True, kw_only=True):
     capacity_bytes: int
     pipeline_ids: list[str]
     claims: ShareClaims = NO_CLAIMS
-    """A relay of release 0.3.0 claims nothing, so its site has no receipt that depends on it."""
     layout: tuple[str, ...] = ()
     """The relays that take files, by this relay's configuration."""
     nonces: tuple[int, ...] = ()
     """The nonce of each ledger's last ReportRequest."""
     faults: tuple[StorageFault, ...] = ()
-    intact: SequenceSet = EMPTY_SEQUENCES
-    """Never read, and sent empty. A ledger of release 0.3.0 requires it, and then issues no receipt."""
 
 
 class ReportRequest(Message, frozen=True):
@@ -268,7 +265,7 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     references: SequenceSet = EMPTY_SEQUENCES
     """The manifests that add or retire a reference."""
     has_reference_history: bool | None = None
-    """The ledger knows every distributed reference. None from a ledger of release 0.3.0."""
+    """The ledger knows every distributed reference. False is sent, because 0.4.0 reads None as true."""
     under_replicated: SequenceSet = EMPTY_SEQUENCES
     """New references that have a receipt, and of which a file still waits for its second copy."""
     lost: SequenceSet = EMPTY_SEQUENCES

@@ -6,7 +6,7 @@ Invariants:
 - A ledger that may be behind its peers or its relays accepts no new object that they could contradict.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -94,6 +94,12 @@ class IngestCore:
         """Return the most advanced submission of `key`, if the object is waiting for files."""
         open_object = self._open_objects.objects.get(key)
         return open_object.find_leading_submission() if open_object else None
+
+    def count_rival_files(self, key: ObjectKey, names: Iterable[str]) -> int:
+        """Count the `names` that the most advanced submission of `key` lacks, and that another one has."""
+        open_object = self._open_objects.objects.get(key)
+        submissions = open_object.submissions.values() if open_object else ()
+        return sum(any(name in submission.files for submission in submissions) for name in names)
 
     def list_stalled_submissions(self) -> list[Submission]:
         """Return the most advanced submission of each unsealed object whose upload has stalled."""
