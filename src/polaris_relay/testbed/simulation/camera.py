@@ -155,6 +155,9 @@ class SimulatedCamera:
             ledger.disk.check_space()
         except RetryableError:
             submission.is_finished = False
+            first_ledger = next((item for item in self.ledgers if item.is_responsive), ledger)
+            if first_ledger is not ledger:  # The client also asks the other replicas after a refusal.
+                self._scheduler.call_later(0, self.submit_once, submission, first_ledger)
             return
         except ConflictError:
             if submission.subset_names is None or submission.adds_files:
