@@ -323,6 +323,27 @@ async def test_files_of_a_relay_that_falls_silent_are_uploaded_again(client, sum
     assert summit.contents == read_contents(paths)
 
 
+async def test_files_of_a_relay_that_falls_silent_after_the_call_are_uploaded_again(
+    client, summit, serve_relay, paths
+):
+    accepted_names = []
+
+    async def accept_file(ticket, content, digest):
+        accepted_names.append(ticket)
+
+    async def check_health(request):
+        if has_returned:
+            await asyncio.Event().wait()
+        return web.Response(status=204)
+
+    has_returned = False
+    await serve_relay(RELAYS[0], accept_file, check_health)
+    await client.upload_files(create_declaration(KEY, paths), paths)
+    has_returned = True
+    assert len(accepted_names) == len(paths) and not summit.contents
+    await wait_until(lambda: summit.contents == read_contents(paths))
+
+
 async def test_poll_interval_grows_with_the_files_of_all_waiting_images(client, summit, paths, monkeypatch):
     scale_interval = Mock(return_value=1.0)
     monkeypatch.setattr("polaris_relay.client.ingest.scale_retry_interval", scale_interval)

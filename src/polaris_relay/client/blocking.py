@@ -16,6 +16,9 @@ class AsyncClient:
     async def close(self) -> None:
         raise NotImplementedError
 
+    async def finish_background_work(self) -> None:
+        """Called before a BlockingClient cancels every task."""
+
     async def __aenter__(self) -> Self:
         return self
 
@@ -50,6 +53,7 @@ class BlockingClient(Generic[ClientT]):
             self._loop.close()
 
     async def _shut_down(self) -> None:
+        await self._async_client.finish_background_work()
         tasks = asyncio.all_tasks() - {asyncio.current_task()}
         for task in tasks:
             task.cancel()

@@ -149,7 +149,7 @@ class ConnectionPool:
         well before its timeout if `substitute`, a node that could take over the request, passes one.
         """
         while not task.done():
-            probe = asyncio.create_task(self._probe_node(node_name, interval_s, substitute))
+            probe = asyncio.create_task(self.probe_node(node_name, interval_s, substitute))
             try:
                 await asyncio.wait([task, probe], return_when=asyncio.FIRST_COMPLETED)
                 if not task.done():
@@ -161,7 +161,8 @@ class ConnectionPool:
                 probe.cancel()
         return task.result()
 
-    async def _probe_node(self, node_name: str, delay_s: float, substitute: str | None) -> None:
+    async def probe_node(self, node_name: str, delay_s: float, substitute: str | None) -> None:
+        """Make one health check of `wait_while_healthy` after `delay_s`."""
         await asyncio.sleep(delay_s)
         health_check = self._start_health_check(node_name)
         if substitute is not None:

@@ -31,6 +31,7 @@ from polaris_relay.client.journal import IngestJournal, get_journal_path
 from polaris_relay.client.ledgers import LedgerSelector
 from polaris_relay.client.progress import ProgressCallback
 from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY, FileUploader, UploadClass, UploadScheduler
+from polaris_relay.client.upload_guard import UploadGuard
 from polaris_relay.model.api import (
     Abandonment,
     ClockComparison,
@@ -120,10 +121,16 @@ class AsyncIngestClient(AsyncClient):
         self._unfinished_file_count = 0
         self._settings = config.cluster
         self._scheduler = UploadScheduler()
+        self._guard = UploadGuard(self._connections, lambda key: self._poll_milestone(key, Milestone.SAVED))
         self._declarations: FIFOCache[ObjectKey, Declaration] = FIFOCache(_MAX_REMEMBERED_DECLARATIONS)
         """The results of `declare_object`, which `wait_for_milestone` repeats."""
 
+    async def finish_background_work(self) -> None:
+        await self._guard.close()
+
     async def close(self) -> None:
+        """Waits briefly while a fresh image is unsaved, in case a relay that holds it goes silent."""
+        await self.finish_background_work()
         self._connections.close()
         self.journal.close()
 
@@ -368,7 +375,15 @@ class AsyncIngestClient(AsyncClient):
             upload_class = UploadClass.FRESH
         else:
             upload_class = UploadClass.BULK
-        return FileUploader(self._connections, self._scheduler, upload_class, key, files, on_progress)
+        return FileUploader(
+            self._connections,
+            self._scheduler,
+            upload_class,
+            key,
+            files,
+            on_progress,
+            self._guard.watch_upload,
+        )
 
     async def _fetch_token(
         self, key: ObjectKey, resubmit: bool

@@ -7,7 +7,7 @@ import logging
 import os
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -31,7 +31,7 @@ _MIN_BATCH_BYTES = 256 * 1024
 MAX_BATCH_BYTES = 2 * 1024**2
 """No file of a batch is forwarded before all are durable (journal/ingest-client.md)."""
 _MAX_HASH_THREADS = min(8, os.cpu_count() or 1)
-_HEALTH_CHECK_INTERVAL_S = 0.25
+HEALTH_CHECK_INTERVAL_S = 0.1
 _STALL_TIMEOUT_S = 10.0
 """Limit on the wait for a relay that passes its health checks, plus the time to sync the file."""
 _MIN_SYNC_BYTES_PER_S = 20e6
@@ -127,7 +127,12 @@ class FileUploader:
         object_key: ObjectKey,
         paths: Iterable[Path],
         on_progress: ProgressCallback | None,
+        on_uploaded: Callable[[ObjectKey, "FileUploader"], None],
     ) -> None:
+        """`on_uploaded` is called whenever files of a fresh image have become durable."""
+        self._on_uploaded = on_uploaded
+        self._holders: dict[str, tuple[Upload, str]] = {}
+        """By file name, the relay that last stored the file."""
         self.paths_by_name = {path.name: path for path in paths}
         self._connections = connections
         self._on_progress = on_progress
@@ -172,7 +177,8 @@ class FileUploader:
         """
         await self.check_plan(uploads)
         try:
-            await self._upload_needed_files(uploads)
+            self._relay_errors.clear()
+            await self._upload_needed_files(uploads, self._on_progress)
         finally:
             if self._release_timer is None or self._release_timer.cancelled():
                 loop = asyncio.get_running_loop()
@@ -180,8 +186,27 @@ class FileUploader:
                     STREAM_RELEASE_DELAY_S, self._connections.close_upload_streams
                 )
 
-    async def _upload_needed_files(self, uploads: list[Upload]) -> None:
-        self._relay_errors.clear()
+    def list_holders(self) -> dict[str, str]:
+        """Return each relay that has stored files, with a relay that could take them over."""
+        return {
+            holder: substitute
+            for upload, holder in {item[1]: item for item in self._holders.values()}.values()
+            if (substitute := self._find_substitute(upload, holder))
+        }
+
+    async def replace_relays(self, errors: Mapping[str, RetryableError]) -> None:
+        """Upload the files that the relays in `errors` have stored to other relays."""
+        self._relay_errors.update(errors)
+        await self._upload_needed_files(
+            [upload for upload, holder in self._holders.values() if holder in errors], None
+        )
+
+    def _find_substitute(self, upload: Upload, relay_name: str) -> str | None:
+        return next(
+            (name for name in upload.relays if name != relay_name and name not in self._relay_errors), None
+        )
+
+    async def _upload_needed_files(self, uploads: list[Upload], on_progress: ProgressCallback | None) -> None:
         needed = {upload.name: upload for upload in uploads if upload.is_needed}
         pending = local_uploads = [needed[name] for name in self.paths_by_name if name in needed]
         if pending and self._release_timer is not None:
@@ -193,9 +218,11 @@ class FileUploader:
             if holder and upload.name not in holders:
                 shares.record_upload(upload)
             holders[upload.name] = holder
-            if self._on_progress is not None:
+            if holder is not None:
+                self._holders[upload.name] = upload, holder
+            if on_progress is not None:
                 total_count = len(self._files)
-                self._on_progress(total_count - len(local_uploads) + len(holders), total_count)
+                on_progress(total_count - len(local_uploads) + len(holders), total_count)
 
         with self._scheduler.track_upload(self._upload_class):
             while pending:
@@ -208,6 +235,8 @@ class FileUploader:
                     pending and self._relay_errors.keys() >= set(pending[0].relays)
                 ):
                     raise RetryableError("; ".join(map(str, self._relay_errors.values())))
+        if local_uploads and self._upload_class is UploadClass.FRESH:
+            self._on_uploaded(self._object_key, self)
 
     def _list_silent_relays(self) -> list[str]:
         return [name for name, error in self._relay_errors.items() if isinstance(error, UnreachableError)]
@@ -284,5 +313,5 @@ class FileUploader:
         later_relays = batch[0].relays[batch[0].relays.index(relay_name) + 1 :]
         substitute = next((name for name in later_relays if name not in self._relay_errors), None)
         return await self._connections.wait_while_healthy(
-            relay_name, task, _HEALTH_CHECK_INTERVAL_S, substitute
+            relay_name, task, HEALTH_CHECK_INTERVAL_S, substitute
         )
