@@ -33,6 +33,7 @@ SUSTAINED_RANGE = (0.25, 0.85)
 class Flap(NamedTuple):
     up_s: float
     cut_s: float
+    resets_connections: bool
 
 
 class Sample(NamedTuple):
@@ -62,7 +63,7 @@ def count_identical_copies(source_paths: list[Path], output_directories: list[Pa
 async def flap_link(transfer: PreparedTransfer, start_time: float, flap: Flap) -> None:
     for cycle_time in itertools.count(start_time, flap.up_s + flap.cut_s):
         await asyncio.sleep(cycle_time + flap.up_s - time.monotonic())
-        await transfer.change_link(LinkChange(state="blackhole"))
+        await transfer.change_link(LinkChange(state="blackhole", reset_connections=flap.resets_connections))
         await asyncio.sleep(cycle_time + flap.up_s + flap.cut_s - time.monotonic())
         await transfer.change_link(LinkChange(state="up"))
 
@@ -107,7 +108,11 @@ async def measure_mover(mover: str, workload: Workload, arguments: argparse.Name
     settings = {
         key: int(value) for key, value in (item.split("=") for item in settings_text.split(",") if item)
     }
-    flap = Flap(arguments.flap_s, arguments.cut_s or arguments.flap_s) if arguments.flap_s else None
+    flap = (
+        Flap(arguments.flap_s, arguments.cut_s or arguments.flap_s, arguments.reset)
+        if arguments.flap_s
+        else None
+    )
     async with importlib.import_module(f"movers.{name}").prepare_transfer(workload, **settings) as transfer:
         samples, is_complete = await sample_transfer(transfer, flap, arguments.timeout_s)
         load_average = os.getloadavg()[0]
@@ -162,6 +167,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--flap-s", type=float, help="cut the link silently after each uptime of this length")
     parser.add_argument("--cut-s", type=float, help="length of each cut; the default is that of --flap-s")
+    parser.add_argument("--reset", action="store_true", help="each cut also resets the connections")
     parser.add_argument("--file-count", type=int, default=64)
     parser.add_argument("--file-mb", type=float, default=32, help="the default is one real-size detector")
     parser.add_argument(

@@ -89,7 +89,7 @@ class Benchmark:
     async def measure_goodput(self) -> float:
         if self.options.flap_s:
             await self.network.change_link(
-                LINK, LinkChange(state="down" if self.options.reset else "blackhole")
+                LINK, LinkChange(state="blackhole", reset_connections=self.options.reset)
             )
             await asyncio.sleep(self.options.cut_s or self.options.flap_s)
         start_bytes, start_time = sum(await self.list_statistics("main", "bulk_bytes")), time.monotonic()

@@ -47,3 +47,30 @@ its images.
 | 3% | 8 s, 3 s | 7.29 | 7.51 | 6.17 |
 
 The last row misses the target. At 2 Mb/s with cuts of 3 s, the transport alone reached 62 to 65% before the reconnection changes, and was not measured again.
+
+## Cuts that also reset the connections
+
+A review still measured 57%, with cuts that reset every connection. We did not have its conditions. `goodput.py --reset` kills the sockets at both
+ends at the start of each cut, and gave 60% at 2 Mb/s and 73 to 78% at 5 to 10 Mb/s. So the loss grows as the rate falls, which points to bytes and not to round trips.
+A count of frames at 2 Mb/s found them: 48 TLS handshakes after each cut, four copies of every ledger heartbeat, a probe in the reverse direction
+after each reconnection, and a first window of 1.3 MB a channel that stayed after the queue had overflowed.
+
+A slow link's pool now follows its rate, each relay sends one copy of a small message there, the probe repeats at most once a minute, and an overflow ends the initial window.
+These four were timed only together. Mb/s of uptime, overall (from the first dial, with 2.5 s of reconciliation) and sustained; one run of 55 to 60 s each, load 35 to 70:
+
+| Link, loss | Up, cut | Before | After |
+| --- | --- | --- | --- |
+| 2 Mb/s, 2% | 13 s, 2 s | 1.19, 1.35 | 1.42, 1.55 |
+| 5 Mb/s, 3% | 10 s, 2 s | 3.66, 3.84 | 3.68, 3.89 |
+| 10 Mb/s, 3% | 12 s, 2 s | 7.83, 8.18 | **8.10, 8.36** |
+| 10 Mb/s, 3% | 8 s, 1 s | 7.28, 7.41 | 7.38, 7.53 |
+
+**Only the third row meets 80%.** In the last, headers and loss leave 93%. A new session needs 4.5 round trips to its first stored byte (TCP, TLS, heartbeat, query,
+data) and 1.3 more for slow start, and a cut discards 0.3 s of incomplete chunks. That puts the roofline at 79%.
+
+| Tried | Sustained at 10 Mb/s, 8 s up | Verdict |
+| --- | --- | --- |
+| The first 256 kB resume without a custody query | 7.53 | Not kept. It saves a round trip in a trace, which the runs cannot resolve, and it can send duplicates. |
+| 8 or 12 streams for chunks instead of 4 | 7.75, 7.59 | Not kept. No gain at 5 or 20 Mb/s, and more streams leave more incomplete chunks. |
+
+One run reported 24.7 Mb/s on a 20 Mb/s link. The benchmark counted `main`'s second copies, which are new, and now subtracts them. The corrected figure is 15.2.

@@ -49,3 +49,10 @@ Profiles then showed two larger causes:
 Throttling bulk by the loop's measured utilization was rejected without a trial, because it would also limit a relay that
 has only bulk to send. Giving each worker its own dispatch thread would make processing independent of the loop, and was not
 built. TLS handshakes remain: after an outage a relay opens about 200 streams at once, which is 13 to 17% of its profile.
+
+## One policy
+
+Three mechanisms in two packages held bulk back: this pause, the link reservation, and the scheduler's pause on a link. They are now
+`transport/bulk_policy.py`. The reservation gave way to a [throttle](racing-messages.md). The pause no longer asks the pipeline whether it is busy: it lasts 0.25 s
+after each fresh chunk, which covers a stand-in file's run, and real-size images reach the 3 s limit either way. The summit needs no pause of its own, since it has one link.
+The receiver's limits stay separate, because they protect another node's memory.

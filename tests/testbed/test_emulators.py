@@ -220,3 +220,10 @@ def test_clusters_with_the_same_key_get_different_ports():
     ):
         ports = [block.allocate_port() for block in (first, second) for _ in range(100)]
     assert len(set(ports)) == 200
+
+
+async def test_reset_ends_a_connection_at_both_ends_during_a_silent_cut(network, connection):
+    await network.change_link(LINK_NAME, LinkChange(state="blackhole", reset_connections=True))
+    for end in connection:
+        with contextlib.suppress(ConnectionError):
+            assert await asyncio.to_thread(end.recv, 1) == b""

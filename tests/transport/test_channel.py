@@ -30,10 +30,10 @@ def test_pool_is_open_before_the_first_image_unless_the_link_measured_slow(
     node: VirtualNode, channel: Channel
 ) -> None:
     assert channel.count_required_streams(is_control=False) == FAST_CHANNEL_STREAM_COUNT + 8
-    channel.estimator.capacity = 1e6
-    node.now = 10.0
-    node.receive_feedback(channel)
-    assert channel.count_required_streams(is_control=False) == 16
+    for node.now, capacity, expected_count in ((10.0, 2e6, 16), (11.0, 6e5, 9), (12.0, 1e5, 3)):
+        channel.estimator.capacity = channel.estimator.peak_rate = capacity
+        node.receive_feedback(channel)
+        assert channel.count_required_streams(is_control=False) == expected_count
 
 
 def test_limits_follow_the_tcp_delivery_rate_and_survive_the_session(
@@ -143,4 +143,4 @@ def test_slow_link_opens_the_streams_for_chunks_before_the_rest_of_the_pool(
     assert channel.count_required_streams(is_control=False) == channel.limits.stream_count + 1 == 3
     node.now = 4.0
     node.receive_feedback(channel)
-    assert channel.count_required_streams(is_control=False) == 16
+    assert channel.count_required_streams(is_control=False) == 8

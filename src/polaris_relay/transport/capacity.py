@@ -17,10 +17,10 @@ SLOW_LINK_BYTES_PER_S = 5_000_000
 """A faster link carries a batch in less than a round trip, even beside chunks."""
 MAX_STREAM_COUNT = 128
 LINK_STREAM_COUNT = 32
-"""Streams that stay open on a whole long link, however slow it is. Urgent messages use all of them."""
+"""Streams that chunks use on a whole long link, unless it is slow or its send buffers limit it."""
 FAST_CHANNEL_STREAM_COUNT = 32
 """Streams that a channel opens before it knows the rate of a long link. They carry 2.9 Gb/s or more."""
-_MIN_LINK_STREAM_COUNT = 4
+MIN_LINK_STREAM_COUNT = 4
 SHORT_CHANNEL_STREAM_COUNT = 8
 """On a fast short link the hosts' per-flow processing is the limit, which channels do not share."""
 _MIN_SHORT_STREAM_BYTES_PER_S = 5e6
@@ -79,11 +79,12 @@ def compute_limits(
     That room shrinks once the link's queue `has_overflowed`.
     """
     rate = rate_bytes_per_s
-    if not is_measured:
+    if not (is_measured or has_overflowed):
         rate = max(rate, _INITIAL_LINK_WINDOW_BYTES / max(rtt_s, LONG_RTT_S) / partner_count)
     window_rate, stream_count = rate, _count_useful_streams(rate, rtt_s, partner_count)
     if not is_measured and rtt_s > LONG_RTT_S:
         window_rate = max(rate, _MIN_STARTING_GAIN * rate_bytes_per_s)
+    if not (is_measured or has_overflowed) and rtt_s > LONG_RTT_S:
         stream_count = max(stream_count, math.ceil(LINK_STREAM_COUNT / partner_count))
     # The streams that slow start adds do not shrink fresh chunks, so a stand-in file is still sent whole.
     chunk_bytes = _compute_chunk_bytes(rate, stream_count)
@@ -118,7 +119,7 @@ def _count_useful_streams(rate_bytes_per_s: float, rtt_s: float, partner_count: 
     return math.ceil(
         max(
             min(short_link_count, SHORT_CHANNEL_STREAM_COUNT),
-            _MIN_LINK_STREAM_COUNT / partner_count,
+            MIN_LINK_STREAM_COUNT / partner_count,
             min(window_bytes / _MIN_STREAM_WINDOW_BYTES, LINK_STREAM_COUNT / partner_count),
             min(window_bytes / MAX_STREAM_WINDOW_BYTES, MAX_STREAM_COUNT),
         )

@@ -43,6 +43,8 @@ _PROBE_PAYLOAD = bytes(64 * 1024)
 _PROBE_DURATION_S = 4.0
 _UNMEASURED_PROBE_DURATION_S = 30.0
 """Urgent traffic or a busy host can interrupt a measurement."""
+_SLOW_LINK_PROBE_INTERVAL_S = 60.0
+"""A probe after each reconnection would keep a slow link that flaps saturated in both directions."""
 _REVERSE_PROBE_SHARE = 0.25
 """Only batches travel upstream, and they need smaller windows than images."""
 _BULK_READ_AHEAD = 2
@@ -71,6 +73,7 @@ class Channel:
         self._settings = settings
         self._last_transfer_id = 0
         self._control_write_count = 0
+        self._probe_start_time = math.inf
         self._clear_session()
 
     def _clear_session(self) -> None:
@@ -95,7 +98,6 @@ class Channel:
         self._sent_report: LinkReport | None = None
         self.retirement = StreamRetirement(self.data_streams, self.transfers.values())
         self._next_padding_time = self._fresh_write_time = 0.0
-        self._probe_start_time = math.inf
         share = (1.0 if self.spec.is_upstream else _REVERSE_PROBE_SHARE) / self.spec.partner_count
         self._probe_bytes = self._settings.link_probe_mb * 1e6 * share
 
@@ -106,6 +108,10 @@ class Channel:
     @property
     def keeps_idle_streams(self) -> bool:
         return self.spec.is_partner and self.rtt_s > LONG_RTT_S
+
+    @property
+    def is_measured_slow(self) -> bool:
+        return (self.estimator.capacity or math.inf) * self.spec.partner_count < SLOW_LINK_BYTES_PER_S
 
     @property
     def has_idle_stream(self) -> bool:
@@ -121,6 +127,8 @@ class Channel:
 
     def start_session(self, session_id: int, now: float) -> None:
         self.session_id = session_id
+        if not (self.is_measured_slow and now < self._probe_start_time + _SLOW_LINK_PROBE_INTERVAL_S):
+            self._probe_start_time = math.inf
         self.monitor.start_session(now)
         self.estimator.start_session()
 
@@ -144,7 +152,7 @@ class Channel:
             max(self._count_sending_streams(), requested_count),
             MAX_STREAM_COUNT + self._count_message_streams(),
         )
-        if (self.estimator.capacity or math.inf) * self.spec.partner_count < SLOW_LINK_BYTES_PER_S:
+        if self.is_measured_slow:
             # The handshakes of a whole pool would overflow a slow link's queue, and delay those of the
             # streams that chunks wait for.
             added_count = int(self.monitor.session_age_s * _SLOW_LINK_STREAMS_PER_S)
@@ -154,6 +162,8 @@ class Channel:
     def _count_sending_streams(self) -> int:
         is_rate_known = self.estimator.capacity is not None or self.rate_controller.has_overflowed
         rate = self.estimator.peak_rate if is_rate_known else math.inf
+        if not (is_rate_known or self.spec.is_upstream):
+            rate = self.downstream_capacity or math.inf
         minimum_count = count_minimum_streams(self.spec, self.rtt_s, rate)
         stream_count = max(minimum_count, min(self.limits.stream_count, self._demand.stream_count))
         return stream_count + self._count_message_streams() * (stream_count >= FAST_CHANNEL_STREAM_COUNT)
@@ -261,7 +271,7 @@ class Channel:
         slow_rate = SLOW_LINK_BYTES_PER_S / self.spec.partner_count
         if self.rtt_s <= LONG_RTT_S:
             return False
-        if self._throttled_streams or (self.estimator.capacity or math.inf) < slow_rate:
+        if self._throttled_streams or self.is_measured_slow:
             return True
         overdue_time = now - _OVERDUE_RTT_COUNT * self.rtt_s
         overdue_bytes = sum(
@@ -340,9 +350,8 @@ class Channel:
         ):
             return None
         # Padding is never queued behind other data, where it would precede the chunks that come later.
-        if (
-            self._unwritten_bytes[Priority.BULK]
-            or len(self.data_streams) < LINK_STREAM_COUNT / self.spec.partner_count
+        if self._unwritten_bytes[Priority.BULK] or len(self.data_streams) < min(
+            LINK_STREAM_COUNT / self.spec.partner_count, self._count_sending_streams()
         ):
             return None
         self._probe_start_time = min(self._probe_start_time, now)

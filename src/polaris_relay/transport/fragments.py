@@ -20,7 +20,7 @@ SMALL_MESSAGE_BYTES = 16_000
 MAX_RACED_BYTES = 4 * 1024**2
 """An urgent message to another site is sent redundantly up to this size, which is ten typical batches."""
 _PLAIN_FRAGMENT_BYTES = 64 * 1024
-_RACED_FRAGMENT_BYTES = 14_000
+RACED_FRAGMENT_BYTES = 14_000
 """Fits TCP's initial window of ten packets, so even an unused stream delivers it in half a round trip."""
 _MAX_RACED_COUNT = 64
 """Each fragment costs a system call and a header on every hop."""
@@ -55,7 +55,7 @@ def decompress_message(body: bytes) -> bytes:
 def split_body(body: bytes, *, is_raced: bool = False) -> list[Buffer]:
     size = _PLAIN_FRAGMENT_BYTES
     if is_raced and len(body) > SMALL_MESSAGE_BYTES:
-        size = max(_RACED_FRAGMENT_BYTES, math.ceil(len(body) / _MAX_RACED_COUNT))
+        size = max(RACED_FRAGMENT_BYTES, math.ceil(len(body) / _MAX_RACED_COUNT))
     return [memoryview(body)[offset : offset + size] for offset in range(0, len(body), size)]
 
 

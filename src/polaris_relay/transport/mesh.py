@@ -200,6 +200,8 @@ class Mesh:
             self._handle_fragment(channel, header, frame.payload, now)
         elif isinstance(header, ChunkHeader) and self._receiver and self._is_relay(peer):
             sent_time = channel.monitor.convert_peer_time(header.sent_time, now)
+            if channel.spec.link is None:
+                self._router.counters["sibling_chunk_bytes"] += len(frame.payload)
             if header.chunk.urgency.priority is Priority.FRESH:
                 self._scheduler.policy.handle_fresh_chunk(sent_time - header.chunk.age_s, now)
             return self._receiver.accept_chunk(

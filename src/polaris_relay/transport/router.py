@@ -171,10 +171,11 @@ class MessageRouter:
                 self.counters["unqueued_fragments"] += 1
 
     def _write_copies(self, peer: str, fragment: Fragment, payload: Buffer) -> bool:
-        """Write two copies on the best link and one on each other. False if the best link is congested."""
+        """Write one copy on each link, and two on the best unless it is slow. False if that is congested."""
         results = []
         for index, channel in enumerate(self._list_channels(peer)):
-            results.append(channel.write_control(Frame(fragment, payload), 2 if index == 0 else 1))
+            copy_count = 1 if index or (channel.is_measured_slow and channel.spec.partner_count > 1) else 2
+            results.append(channel.write_control(Frame(fragment, payload), copy_count))
             channel.sent_bytes[fragment.priority.name] += len(payload) if results[-1] else 0
         return results[0]
 

@@ -13,9 +13,11 @@ from polaris_relay.transport.capacity import (
     LINK_STREAM_COUNT,
     LONG_RTT_S,
     MAX_STREAM_WINDOW_BYTES,
+    MIN_LINK_STREAM_COUNT,
     SHORT_CHANNEL_STREAM_COUNT,
     SLOW_LINK_BYTES_PER_S,
 )
+from polaris_relay.transport.fragments import RACED_FRAGMENT_BYTES
 from polaris_relay.transport.peering import ChannelSpec
 from polaris_relay.transport.windowed_filter import WindowedFilter
 
@@ -31,9 +33,13 @@ def count_minimum_streams(spec: ChannelSpec, rtt_s: float, rate_bytes_per_s: flo
         return 1
     if rtt_s <= LONG_RTT_S:
         return SHORT_CHANNEL_STREAM_COUNT if spec.is_upstream else 1
+    link_rate = rate_bytes_per_s * spec.partner_count
+    if link_rate < SLOW_LINK_BYTES_PER_S:
+        # More fragments at once would overflow the queue, and every reconnection repeats the handshakes.
+        link_count = min(MIN_LINK_STREAM_COUNT + link_rate * rtt_s / RACED_FRAGMENT_BYTES, LINK_STREAM_COUNT)
+        return math.ceil(link_count / spec.partner_count)
     share_count = math.ceil(LINK_STREAM_COUNT / spec.partner_count)
-    is_fast = rate_bytes_per_s * spec.partner_count >= SLOW_LINK_BYTES_PER_S
-    return max(share_count, FAST_CHANNEL_STREAM_COUNT) if spec.is_upstream and is_fast else share_count
+    return max(share_count, FAST_CHANNEL_STREAM_COUNT) if spec.is_upstream else share_count
 
 
 class StreamDemand:

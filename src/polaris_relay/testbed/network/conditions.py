@@ -48,6 +48,8 @@ class LinkChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     queue_ms: Milliseconds | None = None
     reorder_percent: Percent | None = None
     mtu: Mtu | None = None
+    reset_connections: bool = False
+    """Also end every TCP connection across the link at both ends, as a restarted firewall would."""
 
     @property
     def directions(self) -> tuple[Direction, ...]:

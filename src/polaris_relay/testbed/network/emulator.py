@@ -116,6 +116,8 @@ class NetworkEmulator(abc.ABC):
             for direction in change.directions:
                 conditions = change.apply_to(self.get_conditions(link_name, direction))
                 await self._set_conditions(link_name, direction, conditions)
+            if change.reset_connections:
+                await self._reset_connections(link_name)
 
     def get_conditions(self, link_name: str, direction: Direction) -> LinkConditions:
         self._check_link_name(link_name)
@@ -136,6 +138,9 @@ class NetworkEmulator(abc.ABC):
     @abc.abstractmethod
     async def _create_sites(self) -> None:
         """Create whatever must exist before the link processes start."""
+
+    @abc.abstractmethod
+    async def _reset_connections(self, link_name: str) -> None: ...
 
     @abc.abstractmethod
     def _get_link_command(self, link_name: str) -> list[str]:

@@ -128,6 +128,13 @@ class NetnsEmulator(NetworkEmulator):
         namespace_paths = [self._namespaces[site].path for site in self.config.links[link_name].sites]
         return [str(self._executable), self._get_link_device(link_name), *namespace_paths]
 
+    async def _reset_connections(self, link_name: str) -> None:
+        for endpoint_index, site in enumerate(self.config.links[link_name].sites):
+            peer = self.get_link_address(link_name, 1 - endpoint_index)
+            await run_setup_command(
+                self.wrap_command(site, ["ss", "--kill", "--tcp", "--numeric", "dst", peer])
+            )
+
     async def _configure_link(self, link_name: str) -> None:
         device = self._get_link_device(link_name)
         for endpoint_index, site in enumerate(self.config.links[link_name].sites):

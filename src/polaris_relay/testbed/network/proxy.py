@@ -47,6 +47,11 @@ class ProxyEmulator(NetworkEmulator):
     async def _configure_link(self, link_name: str) -> None:
         """A link's process listens on its ports by itself."""
 
+    async def _reset_connections(self, link_name: str) -> None:
+        conditions = self.get_conditions(link_name, "forward")
+        for state in ("down", conditions.state):
+            await self._set_conditions(link_name, "forward", replace(conditions, state=state))
+
     def _get_link_command(self, link_name: str) -> list[str]:
         port_pairs = [
             f"{node.link_addresses[link_name].rpartition(':')[2]}:{node.port}"

@@ -1,0 +1,53 @@
+# Batches on a link that is slow but alive
+
+When the primary fell from 1,000 to 10 Mb/s without going down, `base` committed within 2 s, and subscribers who reach only `main` waited
+up to 16 s (`slow-link` on 0.4.0). No failure detector fires, the capacity estimate needs three saturated seconds, and the image's 60 MB are
+already in the socket buffers of 64 streams. A batch's fragments went behind those chunks, and the backup was not used.
+
+Figures are from `benchmarks/transport.py`: packet-level links, 150 ms, 1% loss, MTU 1500, two relays a site, a 350 kB message from ledger to
+ledger, on a shared machine (load 13 to 45). The links limit them, not the processor. Each cell is one run.
+
+## Design
+
+| Change | Reason |
+| --- | --- |
+| An urgent fragment takes every link to the next relay. The first acknowledgement cancels the unwritten ones. | No estimate can be newer than the fault. The cost is 0.3 s of the backup for each batch. |
+| A fast link keeps 16 streams free of chunks | A stream is first in, first out. |
+| While a batch is unacknowledged on a slow link, `SO_MAX_PACING_RATE` throttles the streams with chunks | It is the only way that we found to hold back what TCP already has, retransmissions included, without resetting the stream. |
+| Three copies of each fragment, through different relays | They cover a lost packet and a dead relay. A slow link drops the second and third. |
+
+| Case, seconds | 0.4.0 | After |
+| --- | --- | --- |
+| 1 s after a collapse to 10 Mb/s, no backup (streams and throttle alone) | 3.9, 5.7, 6.3, 4.3; three channel failures | 1.39, 1.26, 1.07; none |
+| 0.3 s after it, with the backup (also the race) | Not run | 0.60, 0.50, 0.57 |
+| A saturated 10 Mb/s link, median and maximum of 14 | 0.69, 0.80 | 0.64, 0.75; with the smaller pool of [brief-cuts.md](brief-cuts.md) 0.68, 0.83 |
+| A relay paused just before, 1 Gb/s, eight messages | Not run | 0.09 to 0.44 |
+| The same on a single 10 Mb/s link, where a healthy message takes 0.55 | Not run | 0.62 to 1.26 |
+
+The last row still waits for the stall, because a slow link carries one copy. Sending the spare copies there would double every batch's time.
+
+The throttle replaced the *link reservation* of [transport-messages.md](transport-messages.md), which kept a slow link idle from an image's first
+chunk until its batch. That needed a measured rate, the image's size and a duty cycle, and so could not help right after a collapse.
+
+The throttle is 2 Mb/s for the whole link. A lower one would delay the streams' return, because the kernel keeps the departure time that it
+computed for the last packet.
+
+## Parity against copies
+
+| Idle 1 Gb/s link | Median, s | Messages that waited for a retransmission |
+| --- | --- | --- |
+| Reed-Solomon, 100% parity (0.4.0) | 0.090 | 1 of the first 15 |
+| Two copies | 0.095 | 7 of the first 16 |
+| **Three copies** | 0.101 | 3 of the first 16: the first three, on streams that had carried nothing |
+
+We expected two copies to do, and they did not: a 14 kB fragment loses a packet one time in ten, so both copies of one among 25 do in 22% of the
+batches. With three that is 2%. Copies cost 1 MB a batch on a fast link instead of 0.7, and 10 ms. They need no library: reed-solomon-leopard has no wheel
+after Python 3.12, and pyeclib had corrupted its heap on malformed fragments. A change of code would also have needed a negotiation with 0.4.0
+peers, whose relays drop unknown header fields. On the slow link, 25% parity no longer gains anything (third row above). Parity is deleted.
+
+## Not built
+
+| Option | Why not |
+| --- | --- |
+| Also race the detour through `archive` | It would put every batch on a second 10 Mb/s link, and `base` publishes only after the same stall that opens the detour. |
+| Reset the collapsed link's streams | It would discard the chunks in flight, and a false alarm would cost a second of a healthy link. |
