@@ -10,7 +10,10 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import ImageManifest, Manifest, SupplementaryManifest
 from polaris_relay.model.partner import Partner, encode_token
 from polaris_relay.model.publication_messages import (
     AcceptReply,
@@ -42,6 +45,14 @@ def take_new_token(
 ) -> None:
     submission.is_first |= bool(submission.sent_tokens)
     original(camera, ledger, submission)
+
+
+def inherit_any_partner(original: Original, index: ManifestIndex, manifest: Manifest) -> Any:
+    if isinstance(manifest, SupplementaryManifest):
+        parents = index.list_manifests(ObjectKey(ObjectKind.IMAGE, manifest.parent_image_id))
+        partners = [parent.partner for parent in parents if isinstance(parent, ImageManifest)]
+        manifest = replace(manifest, partner=partners[0]) if partners else manifest
+    return original(index, manifest)
 
 
 def default_to_standby(original: Original, config: ClusterConfig, partner: Partner | None) -> Any:

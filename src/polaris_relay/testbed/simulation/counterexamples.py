@@ -42,6 +42,24 @@ def _resubmit_after_summit_loss(cluster: ScriptedCluster) -> None:
     _retry_after_summit_loss(cluster, is_resubmission=True)
 
 
+def _add_late_file_to_rival_parents(cluster: ScriptedCluster) -> None:
+    """The parent names M, and its rival names B. If B may choose, a late file commits twice as above."""
+    cluster.camera.stalled_names.add("D1.fits")
+    submission = cluster.submit_image_once(Partner.PRIMARY)
+    cluster.wait_for_commit()
+    cluster.advance_past_failover()
+    cluster.network.add_filter(*COMMIT_ANNOUNCEMENTS)
+    for ledger in (BASE, MAIN):
+        cluster.network.add_filter(ManifestDelivery, source=ledger)
+    cluster.deliver_rival(BASE, Partner.STANDBY)
+    cluster.connect_only(SUMMIT, MAIN)
+    cluster.camera.stalled_names.clear()
+    cluster.camera.submit_until_finished(submission)
+    cluster.scheduler.advance_clock(15.0)
+    cluster.connect_only(SUMMIT, BASE)
+    cluster.lose_disk(SUMMIT)
+
+
 def _commit_under_old_release(cluster: ScriptedCluster) -> None:
     cluster.network.add_filter(*COMMIT_ANNOUNCEMENTS)
     cluster.connect_only(BASE, MAIN)
@@ -174,6 +192,9 @@ def _give_image_two_numbers(cluster: ScriptedCluster) -> None:
 COUNTEREXAMPLES = (
     Counterexample(_retry_after_summit_loss, SeededBug.NEW_PARTNER_ON_RETRY, TWO_BATCHES),
     Counterexample(_resubmit_after_summit_loss, SeededBug.NO_PARTNER_MEANS_BASE, TWO_BATCHES),
+    Counterexample(
+        _add_late_file_to_rival_parents, SeededBug.PARTNER_OF_ANY_PARENT, TWO_BATCHES, bug_scope=Scope.SYSTEM
+    ),
     Counterexample(_upgrade_summit_first, SeededBug.PARTNER_DURING_UPGRADE, TWO_BATCHES),
     Counterexample(_upgrade_summit_first, SeededBug.CATCH_UP_ONLY_WITH_SUMMIT, LOST_VOTE),
     Counterexample(_commit_rivals_without_loss, SeededBug.REGISTER_PER_PARTNER, "P3"),

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from polaris_relay.model import publication_messages
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.config import Settings
 from polaris_relay.model.custody_messages import ManifestDelivery
 from polaris_relay.model.network import Envelope
 from polaris_relay.model.partner import Partner, encode_token
@@ -138,7 +139,10 @@ class Counterexample(NamedTuple):
     def run_script(self, scope: Scope) -> None:
         """Run the script, end its faults and wait for convergence. Raises PromiseViolationError."""
         ledger_counts = dict.fromkeys(self.replicated_sites, 3)
-        cluster = ScriptedCluster(SimulationOptions(scope, 1, 0, ledger_counts, tick_interval_s=0.1))
+        options = SimulationOptions(
+            scope, 1, 0, ledger_counts, settings=Settings(seal_timeout_s=10.0), tick_interval_s=0.1
+        )
+        cluster = ScriptedCluster(options)
         self.script(cluster)
         cluster.advance_past_failover()
         cluster.network.filters.clear()

@@ -9,6 +9,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from polaris_relay.ledger import eviction
+from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.receipts import ReceiptCalculator
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.model.batch import CommittedBatch
@@ -38,6 +39,7 @@ class SeededBug(enum.StrEnum):
     CONTINUE_SEQUENCE = "continue-sequence"
     LOCAL_SEQUENCE = "local-sequence"
     NEW_PARTNER_ON_RETRY = "new-partner-on-retry"
+    PARTNER_OF_ANY_PARENT = "partner-of-any-parent"
     NO_PARTNER_MEANS_BASE = "no-partner-means-base"
     PARTNER_DURING_UPGRADE = "partner-during-upgrade"
     HEARTBEATS_CHOOSE_PARTNER = "heartbeats-choose-partner"
@@ -107,6 +109,7 @@ _WRAPPERS: tuple[tuple[SeededBug, object, str, Callable[..., object]], ...] = (
     (SeededBug.CONTINUE_SEQUENCE, SequenceAllocator, "create_sequence", _continue_sequence),
     (SeededBug.LOCAL_SEQUENCE, Publisher, "__init__", _use_local_sequence),
     (SeededBug.NEW_PARTNER_ON_RETRY, SimulatedCamera, "_send_request", commit_bugs.take_new_token),
+    (SeededBug.PARTNER_OF_ANY_PARENT, ManifestIndex, "add_manifest", commit_bugs.inherit_any_partner),
     (SeededBug.NO_PARTNER_MEANS_BASE, proposer_module, "list_quorum_sites", commit_bugs.default_to_standby),
     (SeededBug.NO_PARTNER_MEANS_BASE, voter_module, "list_quorum_sites", commit_bugs.default_to_standby),
     (SeededBug.PARTNER_DURING_UPGRADE, Voter, "issue_token", commit_bugs.name_partner_while_upgrading),
