@@ -52,12 +52,26 @@ just starting. The reverse is not allowed, because `base` could then not publish
 | A peer or a local relay offers a manifest that may be a reference | Wait until it is merged. Inventories list `references`, so a catalog of millions of images does not delay this. |
 | `base` has lost its catalog | Its relays have the manifests. A reference found only there counts as delivered even without a receipt. Otherwise one corrupt file of it makes `base` publish with the old reference, which a simulator script shows. |
 | `base` has lost every disk, and the summit has heard an informed site since it started | Take the references from the summit. |
-| `base` has lost every disk, and the summit has restarted in the same outage | Wait. The summit may have been rolled back. |
+| `base` has lost every disk, and the summit has restarted in the same outage | At first: wait, because the summit may have been rolled back. See below. |
 | Summit and `base` restart with their disks | Publish. This cannot be told from a rollback of both, which is outside the fault model. |
 
 One case remains. A reference is added during an ocean outage, the summit is rolled back, and every ledger of `base` is
 dead when the ocean returns. `main` and the summit then publish with the previous reference. `main` cannot tell this from a
 dead `base` and a restarted summit, where it must publish.
+
+## Two later corrections
+
+**An empty `base` and a restarted summit.** Random schedules drew this in about 3 of 1,000 runs, and the wait broke the deadline although a
+path was up. The wait guarded against a rollback of the summit during the loss at `base`, which the fault model excludes, and which a
+rolled-back `base` never guarded against either. No node can tell that from a restart. The summit now stores that it had the history. An
+empty `base` publishes from that record, does not take it as history of its own, and puts a warning in the batch, so the excluded case is
+at least not silent. `main` must not do the same: one rollback, within the model, makes the summit's record wrong for it.
+
+**`main` believes that `base` is down, and is then cut off.** It kept the history, so that it could publish after a restart of the summit,
+while `base` returned and replaced a reference alone. Dropping the history at `main` would stop alerts in a far more common case. The wait
+went to the operator instead: `main` keeps the history only after the summit has confirmed the bypass, and `base` confirms a replacement
+alone only if a bypass can be excluded. The first version asked only the summit, which forgets on every restart, so any restart of the
+summit in an outage blocked `reference add`. `base` can vouch too, if it has been running and connected, and no link avoids it.
 
 ## Retirement
 

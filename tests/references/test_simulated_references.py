@@ -94,10 +94,12 @@ def test_base_without_its_catalog_takes_the_references_from_its_relays():
 
 def test_batch_waits_while_no_reachable_site_can_know_the_references():
     cluster = RecordingCluster(Scope.SYSTEM)
-    snapshots = copy_site_disks(cluster, "summit")
     expected_id = add_reference(cluster)
+    cluster.scheduler.advance_clock(3.0)
     cluster.cut_links(*OFFLINE_LINKS)
-    replace_disks(cluster, snapshots | dict.fromkeys(copy_site_disks(cluster, "base")))
+    replace_disks(
+        cluster, dict.fromkeys(copy_site_disks(cluster, "summit") | copy_site_disks(cluster, "base"))
+    )
     cluster.scheduler.advance_clock(3.0)
     manifest = seal_image(cluster)
     cluster.scheduler.advance_clock(20.0)
@@ -107,6 +109,50 @@ def test_batch_waits_while_no_reachable_site_can_know_the_references():
     assert not cluster.checker.published
     cluster.cut_links()
     assert wait_for_reference_ids(cluster, manifest) == {expected_id}
+
+
+@pytest.mark.parametrize("is_summit_rolled_back", [False, True])
+def test_empty_base_trusts_a_restarted_summit_and_says_so(is_summit_rolled_back):
+    """No node can tell the two cases apart. The rollback is a second site's loss, beyond the fault model."""
+    cluster = RecordingCluster(Scope.SYSTEM)
+    snapshots = copy_site_disks(cluster, "summit")
+    newest_id = add_reference(cluster)
+    cluster.cut_links(*OFFLINE_LINKS)
+    snapshots = snapshots if is_summit_rolled_back else copy_site_disks(cluster, "summit")
+    replace_disks(cluster, snapshots | dict.fromkeys(copy_site_disks(cluster, "base")))
+    cluster.scheduler.advance_clock(3.0)
+    manifest = seal_image(cluster)
+    assert wait_for_reference_ids(cluster, manifest) == {FIRST_ID if is_summit_rolled_back else newest_id}
+    batch = cluster.ledgers[BASE].batches.get_batch(manifest.sequence)
+    assert "only the summit's disks" in batch.manifest.reference_problem
+
+
+@pytest.mark.parametrize("restarts_summit", [False, True])
+def test_base_replaces_no_reference_alone_while_main_believes_that_it_is_down(restarts_summit):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.ledgers[BASE].crash_process()
+    cluster.scheduler.advance_clock(10.0)
+    cluster.cut_links(*OFFLINE_LINKS)
+    cluster.scheduler.advance_clock(5.0)
+    if restarts_summit:
+        cluster.restart_ledger(SUMMIT)
+    cluster.ledgers[BASE].start_process()
+    reference = cluster.submit_object(ObjectKind.REFERENCE)
+    cluster.scheduler.advance_clock(30.0)
+    assert cluster.ledgers[MAIN].machine._knowledge.has_history and not reference.is_finished
+    assert wait_for_reference_ids(cluster, seal_image(cluster)) == {reference.key.object_id}
+    cluster.cut_links()
+    cluster.wait_until(lambda: reference.is_finished, "the distribution")
+
+
+@pytest.mark.parametrize("restarted_ledger", [SUMMIT, BASE])
+def test_reference_is_replaced_in_an_ocean_outage_after_the_restart_of_one_site(restarted_ledger):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.cut_links(*OFFLINE_LINKS)
+    cluster.scheduler.advance_clock(5.0)
+    cluster.restart_ledger(restarted_ledger)
+    expected_id = add_reference(cluster)
+    assert wait_for_reference_ids(cluster, seal_image(cluster)) == {expected_id}
 
 
 @pytest.mark.parametrize("fault", ["power cut", "empty base"])

@@ -266,7 +266,7 @@ class LedgerCore:
                 self._record_commit_latency(key, now)
         self.images.update_states(now)
         self._knowledge.update_state(now)
-        self._inventory_publisher.publish_inventory(self._knowledge.has_history, now)
+        self._inventory_publisher.publish_inventory(self._knowledge, now)
         for image in self.pins.list_outdated_images(now):
             self._resolve_image(image, now)
         self.context.timeline.record_pending_stage("saved", self.inventories.is_saved, now)

@@ -7,6 +7,7 @@ from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.losses import LossDetector
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.object_store.contents import BucketContents
+from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.model.custody_messages import Inventory
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
@@ -33,7 +34,7 @@ class InventoryPublisher:
         self._second_copies = second_copies
         self._bucket = bucket
 
-    def publish_inventory(self, has_reference_history: bool, now: float) -> None:
+    def publish_inventory(self, knowledge: ReferenceKnowledge, now: float) -> None:
         reports = self._holdings.reports.values()
         pipeline_ids = set.intersection(*(set(report.pipeline_ids) for report in reports)) if reports else ()
         inventory = Inventory(
@@ -50,7 +51,9 @@ class InventoryPublisher:
             under_replicated=self._find_under_replicated(),
             is_full=not self._holdings.has_free_space(BULK_SPACE_MULTIPLE),
             references=self._manifests.references,
-            has_reference_history=has_reference_history,
+            has_reference_history=knowledge.has_history,
+            has_stored_history=knowledge.has_stored_history,
+            bypasses_standby=knowledge.bypasses_standby,
             duplicated=self._holdings.duplicated,
             duplicating=self._second_copies.planned,
             absent_relays=self._holdings.absent_relays,

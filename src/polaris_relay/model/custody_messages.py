@@ -266,6 +266,10 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     """The manifests that add or retire a reference."""
     has_reference_history: bool | None = None
     """The ledger knows every distributed reference. False is sent, because 0.4.0 reads None as true."""
+    has_stored_history: bool = False
+    """From the source site: it has the reference history, unless its disks were rolled back."""
+    bypasses_standby: bool = False
+    """From the primary site: it does not hear the standby site. From the source site: that may be so."""
     under_replicated: SequenceSet = EMPTY_SEQUENCES
     """New references that have a receipt, and of which a file still waits for its second copy."""
     lost: SequenceSet = EMPTY_SEQUENCES

@@ -4,9 +4,13 @@ Invariant: a reference is distributed only when the standby site holds it. So th
 such reference unless it has lost its disks, and any other ledger knows them once it has merged the
 references of a peer that does. A ledger with that knowledge "has the reference history".
 
-Only the standby site records that it has the history, and after the loss of its ledger's catalog it takes the
-history from its relays' manifests. The summit's disk may have been rolled back. The primary site loses the
-history whenever it is cut off or stopped, because the standby site then distributes references alone.
+Only the standby site trusts its own record that it has the history, and after the loss of its ledger's
+catalog it takes the history from its relays' manifests. The summit's disk may have been rolled back, so its
+record counts only for a standby site that has lost everything: two sites do not lose disks at one time.
+
+The primary site loses the history whenever it is cut off or stopped, because the standby site then
+distributes references alone. It keeps the history if the summit has confirmed that it bypasses the standby
+site. That site therefore replaces a reference alone only if it or the summit can exclude a bypass.
 """
 
 from functools import reduce
@@ -18,7 +22,8 @@ from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.manifest_offers import ManifestOffers
 from polaris_relay.model.config import SiteRole
-from polaris_relay.model.sequence import EMPTY_SEQUENCES
+from polaris_relay.model.custody_messages import Inventory
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.transport.routing import find_tree_path
 
 _HISTORY_KEY = "has-reference-history"
@@ -42,6 +47,7 @@ class ReferenceKnowledge:
         self._offers = offers
         self._primary_site = context.config.get_site(SiteRole.PRIMARY)
         self._standby_site = context.config.get_site(SiteRole.STANDBY)
+        self._source_site = context.config.get_site(SiteRole.SOURCE)
         self._primary_contact_time = self._standby_contact_time = self._update_time = context.start_time
         self._is_standby_down = False
         """The standby site has stayed silent while the summit answered, which it cannot do in an outage."""
@@ -52,14 +58,39 @@ class ReferenceKnowledge:
         self._uncataloged = EMPTY_SEQUENCES
         """Manifests that the relays held when they first reported, and that the catalog still lacks."""
         self.has_history = self._is_durable and stored == b"1"
+        self._was_history_stored = context.role is SiteRole.SOURCE and stored == b"1"
+        self._has_bypass_link = any(
+            link.role == "relay" and self._source_site in link.sites and self._standby_site not in link.sites
+            for link in context.config.links.values()
+        )
+        self._was_interrupted = True
+        """At the standby site: it may have been silent since the primary site last said that it hears it."""
+        self.bypasses_standby = context.role is SiteRole.SOURCE
+        """See `Inventory.bypasses_standby`. A summit that has just started cannot exclude it."""
         if self._is_catalog_new:
             # A catalog of release 0.3.0 has manifests and no record.
             self._record_history(bool(manifests.sequences))
 
+    @property
+    def has_stored_history(self) -> bool:
+        """A summit that has the history itself need not say so."""
+        return (
+            self._was_history_stored and not self.has_history and not self._offers.find_unmerged_references()
+        )
+
+    @property
+    def relies_on_summit(self) -> bool:
+        """Whether the standby site has lost the history, and knows only what the summit's disks have kept."""
+        source = self._get_reachable_inventory(self._source_site)
+        return self._is_durable and not self.has_history and source is not None and source.has_stored_history
+
     def update_state(self, now: float) -> None:
+        timeout_s = self._context.config.cluster.link_timeout_s
+        was_paused, self._update_time = now > self._update_time + 2 * timeout_s, now
+        self._update_bypass(was_paused)
         self._update_distributed(now)
         has_relay_history = self._merge_first_reports() and self._is_catalog_new
-        if self._context.role is SiteRole.PRIMARY and self._check_isolation(now):
+        if self._context.role is SiteRole.PRIMARY and self._check_isolation(was_paused, now):
             self.has_history = False
         elif not self.has_history and (has_relay_history or self._has_merged_history()):
             self._record_history(True)
@@ -75,19 +106,41 @@ class ReferenceKnowledge:
             return "this ledger is fetching manifests that may be references"
         if not needs_history:
             return None
-        if not self.has_history:
+        if not self.has_history and not self.relies_on_summit:
             cause = "started with empty disks" if self._is_durable else "has been stopped or cut off"
             return f"this site {cause}, and no site that knows all references has answered since"
         return None
 
-    def _check_isolation(self, now: float) -> bool:
+    def _get_reachable_inventory(self, site: str) -> Inventory | None:
+        return self._inventories.get_inventory(site) if site in self._inventories.reachable_sites else None
+
+    def _update_bypass(self, was_paused: bool) -> None:
+        primary = self._get_reachable_inventory(self._primary_site)
+        is_active = self._context.replicas.is_active
+        if self._context.role is SiteRole.PRIMARY:
+            self.bypasses_standby = self._standby_site not in self._inventories.reachable_sites
+        elif self._context.role is SiteRole.STANDBY:
+            if was_paused or not is_active or not self._holdings.reports:
+                self._was_interrupted = True
+            elif primary:
+                self._was_interrupted = primary.bypasses_standby
+        elif self._context.role is SiteRole.SOURCE:
+            # An inactive replica does not know what the active one has confirmed.
+            self.bypasses_standby = (
+                primary.bypasses_standby if primary else self.bypasses_standby or not is_active
+            )
+            siblings = self._inventories.sibling_inventories.values()
+            self._was_history_stored |= any(sibling.has_stored_history for sibling in siblings)
+
+    def _check_isolation(self, was_paused: bool, now: float) -> bool:
         """Return whether the standby site may be distributing a reference without the primary site."""
         timeout_s = self._context.config.cluster.link_timeout_s
-        was_paused, self._update_time = now > self._update_time + 2 * timeout_s, now
         if self._standby_site in self._inventories.reachable_sites:
             self._standby_contact_time, self._is_standby_down = now, False
         elif self._has_peer_with_history(self._inventories.list_other_voting_sites()):
-            self._is_standby_down |= now > self._standby_contact_time + timeout_s
+            source = self._get_reachable_inventory(self._source_site)
+            is_confirmed = source is not None and source.bypasses_standby
+            self._is_standby_down = is_confirmed and now > self._standby_contact_time + timeout_s
         elif not self._is_standby_down:
             # While a path is up, a running ledger of the standby site receives this site's inventory.
             path = find_tree_path(
@@ -127,7 +180,7 @@ class ReferenceKnowledge:
 
     def _record_history(self, has_history: bool) -> None:
         self.has_history = has_history
-        if self._is_durable:
+        if self._is_durable or self._context.role is SiteRole.SOURCE:
             self._context.catalog.put_state(_HISTORY_KEY, b"1" if has_history else b"0")
 
     def _update_distributed(self, now: float) -> None:
@@ -138,7 +191,29 @@ class ReferenceKnowledge:
         if pending := self._manifests.references - self._context.sets.distributed:
             timeout_s = _OUTAGE_TIMEOUT_MULTIPLE * self._context.config.cluster.link_timeout_s
             is_alone = self._context.role is SiteRole.STANDBY and now > self._primary_contact_time + timeout_s
+            if is_alone:
+                pending -= self._find_blocked_replacements(pending)
             sites = [self._context.site] if is_alone else self._context.config.processing_sites
             inventories = map(self._inventories.get_inventory, sites)
             receipts = (inventory.receipts - inventory.under_replicated for inventory in inventories)
             self._context.sets.distributed |= reduce(and_, receipts, pending)
+
+    def _find_blocked_replacements(self, pending: SequenceSet) -> SequenceSet:
+        """Return the references that must wait for the primary site, which may believe that it knows all.
+
+        The first reference of a field and band does not wait. A batch that misses it names its detectors.
+        """
+        source = self._get_reachable_inventory(self._source_site)
+        is_bypass_possible = self._has_bypass_link or self._was_interrupted
+        if not is_bypass_possible or (source is not None and not source.bypasses_standby):
+            return EMPTY_SEQUENCES
+        return SequenceSet.from_numbers(
+            manifest.sequence
+            for manifest in filter(None, map(self._manifests.get_manifest, pending))
+            if any(
+                row.object_key != manifest.object_key
+                for row in self._context.catalog.find_references(
+                    manifest.exposure.field, manifest.exposure.band
+                )
+            )
+        )

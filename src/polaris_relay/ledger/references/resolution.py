@@ -134,6 +134,10 @@ class PinResolver:
             )
         if reference is not None and manifest.pipeline_id is None:
             manifest = replace(manifest, pipeline_id=self._pipelines.get_active_pipeline())
+        if manifest.reference_selection is ReferenceSelection.NEWEST and self._knowledge.relies_on_summit:
+            site = self._context.site
+            problem = f"{site} had lost its disks, so only the summit's disks show which reference is newest"
+            manifest = replace(manifest, reference_problem=problem)
         return _check_band(_apply_reference(manifest, reference), reference)
 
     def _find_inputs(self, manifest: BatchManifest) -> SequenceSet:
