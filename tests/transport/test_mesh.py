@@ -2,6 +2,7 @@
 
 import itertools
 import time
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -13,6 +14,7 @@ from polaris_relay.runtime.encryption import create_codecs
 from polaris_relay.testbed.network.conditions import LinkChange
 from polaris_relay.transport.encrypted_stream import EncryptedStream
 from tests.polling import wait_until
+from tests.storage.samples import SampleFile
 from tests.transport.harness import (
     BACKUP,
     PRIMARY,
@@ -70,6 +72,20 @@ async def test_chunks_reach_partners_other_relays_and_siblings(cluster: MeshClus
     await wait_until(lambda: all(len(cluster.nodes[peer].handler.received) == len(chunks) for peer in peers))
     for peer in peers:
         assert cluster.nodes[peer].handler.received == {chunk: create_payload(chunk) for chunk in chunks}
+
+
+async def test_small_files_share_frames_and_arrive_whole(cluster: MeshCluster) -> None:
+    sender, receiver = cluster.nodes["base-relay-0"], cluster.nodes["main-relay-0"]
+    samples = [SampleFile(f"{index}.bin", size=index * 10) for index in range(200)]
+    contents = dict(sample.create_chunk() for sample in samples)
+    del contents[unreadable := next(iter(contents))]
+    sender.handler.read_chunk = AsyncMock(side_effect=contents.get)
+    sender.mesh._scheduler._start_read = start_read = Mock(wraps=sender.mesh._scheduler._start_read)
+    sender.handler.add_chunks("main-relay-0", [unreadable, *contents])
+    sender.mesh.notify_chunks("main-relay-0")
+    await wait_until(lambda: len(receiver.handler.received) == len(contents))
+    assert receiver.handler.received == {chunk: data.payload for chunk, data in contents.items()}
+    assert start_read.call_count < len(contents) / 10
 
 
 async def test_traffic_survives_a_silent_cut_of_the_primary_link(cluster: MeshCluster) -> None:

@@ -101,5 +101,6 @@ class VirtualNode:
         self.frames[channel].clear()
         return frames
 
-    def _read_chunk(self, channel: Channel, transfer_id: int, chunk: Chunk) -> None:
-        self.scheduler.handle_chunk_read(channel, transfer_id, ChunkData(b"", bytes(chunk.size)), self.now)
+    def _read_chunk(self, channel: Channel, transfer_id: int, chunks: list[Chunk]) -> None:
+        contents = [ChunkData(b"", bytes(chunk.size)) for chunk in chunks]
+        self.scheduler.handle_chunk_read(channel, transfer_id, contents, self.now)

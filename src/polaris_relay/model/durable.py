@@ -14,7 +14,7 @@ TEMPORARY_SUFFIX = ".tmp"
 
 
 @contextmanager
-def open_descriptor(path: Path, flags: int = os.O_RDONLY) -> Iterator[int]:
+def open_descriptor(path: Path | str, flags: int = os.O_RDONLY) -> Iterator[int]:
     descriptor = os.open(path, flags, 0o666)
     try:
         yield descriptor

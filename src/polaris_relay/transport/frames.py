@@ -4,12 +4,13 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
-from polaris_relay.model.custody_messages import Chunk
+from polaris_relay.model.custody_messages import Chunk, ChunkData
 from polaris_relay.model.network import LinkEstimate, Priority
 from polaris_relay.model.wire import decode_untrusted
 from polaris_relay.runtime.framing import Buffer, FrameDecoder, FrameEncoder, RawFrame
 
 MAX_FRAGMENT_COUNT = 1024
+MAX_APPENDED_CHUNKS = 63
 
 _Number = Annotated[float, msgspec.Meta(ge=0, le=1e15)]
 _Time = Annotated[float, msgspec.Meta(ge=-1e15, le=1e15)]
@@ -55,6 +56,8 @@ class Feedback(_Header, frozen=True, tag=1):
     """Never read. A dialer of release 0.4.0 retires surplus streams only if it is true."""
     stall_timeout_s: _Number | None = None
     """The silence that the sender's heartbeat rate cannot explain. None for the default rate."""
+    accepts_appended_chunks: bool = False
+    """False from release 0.4.0."""
 
 
 class LinkRoute(msgspec.Struct, frozen=True, array_like=True):
@@ -93,6 +96,21 @@ class ChunkHeader(_Header, frozen=True, tag=4):
     chunk: Chunk
     block_digests: bytes
     sent_time: _Time
+    appended: Annotated[tuple[tuple[Chunk, bytes], ...], msgspec.Meta(max_length=MAX_APPENDED_CHUNKS)] = ()
+    """Further chunks with their block digests, whose bytes follow in the payload."""
+
+    @property
+    def chunks(self) -> list[Chunk]:
+        return [self.chunk, *(chunk for chunk, _ in self.appended)]
+
+    def split_payload(self, payload: Buffer) -> list[tuple[Chunk, ChunkData]]:
+        """The last chunk gets the rest of `payload`, so that a wrong size shows there."""
+        writes, remainder = [], memoryview(payload)
+        *leading, (last_chunk, last_digests) = (self.chunk, self.block_digests), *self.appended
+        for chunk, block_digests in leading:
+            writes.append((chunk, ChunkData(block_digests, remainder[: chunk.size])))
+            remainder = remainder[chunk.size :]
+        return [*writes, (last_chunk, ChunkData(last_digests, remainder))]
 
 
 class Padding(_Header, frozen=True, tag=5):

@@ -204,9 +204,8 @@ class Mesh:
                 self._router.counters["sibling_chunk_bytes"] += len(frame.payload)
             if header.chunk.urgency.priority is Priority.FRESH:
                 self._scheduler.policy.handle_fresh_chunk(sent_time - header.chunk.age_s, now)
-            return self._receiver.accept_chunk(
-                peer, header.chunk, ChunkData(header.block_digests, frame.payload), sent_time
-            )
+            writes = header.split_payload(frame.payload)
+            return all(self._receiver.accept_chunk(peer, chunk, data, sent_time) for chunk, data in writes)
         elif isinstance(header, LinkReport) and self._is_relay(peer):
             self._link_state.put_report(channel.spec, header)
             self._refresh_view()
@@ -279,15 +278,17 @@ class Mesh:
             )
             self._request_scheduling(self._table.by_peer)
 
-    def _start_read(self, channel: Channel, transfer_id: int, chunk: Chunk) -> None:
-        self._tasks.start_task(self._read_chunk(channel, transfer_id, chunk))
+    def _start_read(self, channel: Channel, transfer_id: int, chunks: list[Chunk]) -> None:
+        self._tasks.start_task(self._read_chunks(channel, transfer_id, chunks))
 
-    async def _read_chunk(self, channel: Channel, transfer_id: int, chunk: Chunk) -> None:
-        data = None
+    async def _read_chunks(self, channel: Channel, transfer_id: int, chunks: list[Chunk]) -> None:
+        contents: list[ChunkData | None] = []
         try:
-            data = None if self._handler is None else await self._handler.read_chunk(chunk)
+            if self._handler is not None:
+                reads = [self._handler.read_chunk(chunk) for chunk in chunks]
+                contents = await asyncio.gather(*reads) if len(reads) > 1 else [await reads[0]]
         finally:
-            self._scheduler.handle_chunk_read(channel, transfer_id, data, time.monotonic())
+            self._scheduler.handle_chunk_read(channel, transfer_id, contents, time.monotonic())
             self.notify_chunks(channel.spec.peer)
 
     def _refresh_view(self) -> None:

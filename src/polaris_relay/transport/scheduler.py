@@ -7,16 +7,17 @@ Invariants:
 - A chunk is taken from the handler only when a channel can send it.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from polaris_relay.model.custody_messages import Chunk, ChunkData
+from polaris_relay.model.identifiers import BLOCK_BYTES
 from polaris_relay.model.network import Priority
 from polaris_relay.transport.bulk_policy import BulkPolicy
 from polaris_relay.transport.capacity import LONG_RTT_S
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelTable
 from polaris_relay.transport.chunk_handler import ChunkHandler
-from polaris_relay.transport.frames import ChunkHeader, Feedback, Fragment
+from polaris_relay.transport.frames import MAX_APPENDED_CHUNKS, ChunkHeader, Feedback, Fragment
 from polaris_relay.transport.router import MessageRouter
 from polaris_relay.transport.transfer import Transfer
 
@@ -35,9 +36,9 @@ class Scheduler:
         table: ChannelTable,
         router: MessageRouter,
         handler: ChunkHandler | None,
-        start_read: Callable[[Channel, int, Chunk], None],
+        start_read: Callable[[Channel, int, list[Chunk]], None],
     ) -> None:
-        """The driver answers each `start_read(channel, transfer_id, chunk)` with `handle_chunk_read`."""
+        """The driver answers each `start_read(channel, transfer_id, chunks)` with `handle_chunk_read`."""
         self.policy = BulkPolicy(table)
         self._table = table
         self._router = router
@@ -70,16 +71,19 @@ class Scheduler:
             channel.pad_tails(now)
 
     def handle_chunk_read(
-        self, channel: Channel, transfer_id: int, data: ChunkData | None, now: float
+        self, channel: Channel, transfer_id: int, contents: Sequence[ChunkData | None], now: float
     ) -> None:
+        """`contents` has the data of each chunk of the transfer. A chunk without data is dropped."""
         transfer = channel.transfers.get(transfer_id)
         if transfer is None or not isinstance(transfer.header, ChunkHeader):
             return
-        if data is None:
+        reads = [(chunk, data) for chunk, data in zip(transfer.header.chunks, contents, strict=False) if data]
+        if not reads:
             channel.remove_transfer(transfer_id)
             return
-        transfer.header = ChunkHeader(transfer.header.chunk, data.block_digests, transfer.header.sent_time)
-        transfer.payload = data.payload
+        first, *appended = ((chunk, data.block_digests) for chunk, data in reads)
+        transfer.header = ChunkHeader(*first, transfer.header.sent_time, tuple(appended))
+        transfer.payload = b"".join(data.payload for _, data in reads) if appended else reads[0][1].payload
         channel.mark_ready(transfer_id, now)
 
     def handle_feedback(self, channel: Channel, feedback: Feedback, now: float) -> None:
@@ -134,7 +138,8 @@ class Scheduler:
                 and self._handler
                 and not (transfer.original or transfer.is_delivered)
             ):
-                self._handler.handle_chunk_lost(peer, header.chunk)
+                for chunk in header.chunks:
+                    self._handler.handle_chunk_lost(peer, chunk)
 
     def _take_fragment(self, channel: Channel, priority: Priority, now: float) -> Transfer | None:
         """Drop the spare copies on a slow link, where they would take longer than a retransmission."""
@@ -160,7 +165,19 @@ class Scheduler:
             channel.limits.bulk_chunk_bytes if priority is Priority.BULK else channel.limits.chunk_bytes
         )
         if is_pending and (chunk := self._handler.take_chunk(peer, max_bytes, priority)):
-            return Transfer(ChunkHeader(chunk, b"", now), priority, chunk.size)
+            chunks, total_bytes = [chunk], chunk.size
+            while (
+                chunk.file.block_count == 1
+                and total_bytes + BLOCK_BYTES <= max(max_bytes, 2 * BLOCK_BYTES - 1)
+                and len(chunks) <= MAX_APPENDED_CHUNKS
+                and channel.peer_feedback is not None
+                and channel.peer_feedback.accepts_appended_chunks
+                and (chunk := self._handler.take_chunk(peer, BLOCK_BYTES, priority))
+            ):
+                chunks.append(chunk)
+                total_bytes += chunk.size
+            header = ChunkHeader(chunks[0], b"", now, tuple((chunk, b"") for chunk in chunks[1:]))
+            return Transfer(header, priority, total_bytes)
         return self._duplicate_tail(channel, now) if priority is Priority.FRESH else channel.create_probe(now)
 
     def _duplicate_tail(self, channel: Channel, now: float) -> Transfer | None:
@@ -193,7 +210,7 @@ class Scheduler:
     def _start_transfer(self, channel: Channel, transfer: Transfer, now: float) -> None:
         transfer_id = channel.add_transfer(transfer)
         if isinstance(transfer.header, ChunkHeader):
-            self._start_read(channel, transfer_id, transfer.header.chunk)
+            self._start_read(channel, transfer_id, transfer.header.chunks)
         else:
             channel.mark_ready(transfer_id, now)
 

@@ -106,6 +106,8 @@ class ChunkStore:
         return [custodies[file] for file in files]
 
     def read_chunk(self, chunk: Chunk) -> ChunkData | None:
+        if chunk.file.block_count == 1 and (data := self._read_small_file(chunk.file)):
+            return data
         with self.locks.get_lock(chunk.file):
             try:
                 transit = self.transit.get_partial(chunk.file)
@@ -325,6 +327,15 @@ class ChunkStore:
             if data and is_chunk_valid(chunk, data):
                 transit.write_chunks([(chunk, data)])
 
+    def _read_small_file(self, file: FileKey) -> ChunkData | None:
+        """The digest proves the content, so this needs no lock and no look-up."""
+        path = f"{self.layout.format_object_directory(file.object_key)}/{file.name}"
+        with contextlib.suppress(OSError), open_descriptor(path) as descriptor:
+            payload = os.pread(descriptor, file.size + 1, 0)
+            if blake3(payload).digest() == file.digest:
+                return ChunkData(compute_block_digests(payload), payload)
+        return None
+
     def _read_from_disk(self, chunk: Chunk) -> ChunkData | None:
         file = chunk.file
         path = None if self.partials.get_loaded(file) else self.complete.find_path(file)
@@ -334,11 +345,6 @@ class ChunkStore:
             if partial and data is None and not chunk.blocks - partial.blocks:
                 partial.verify_blocks()  # The file was truncated.
             return data
-        if file.block_count == 1:  # One read gives both the payload and its block digest.
-            with open_descriptor(path) as descriptor, contextlib.suppress(OSError):
-                payload = os.pread(descriptor, file.size, 0)
-                if blake3(payload).digest() == file.digest:
-                    return ChunkData(compute_block_digests(payload), payload)
         block_digests = self.complete.get_block_digests(file, path)
         if block_digests is None:
             return None

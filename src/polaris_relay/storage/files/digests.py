@@ -39,7 +39,7 @@ class FileHasher:
         self.size = 0
         self._hasher = blake3()
         self._block_digests = bytearray()
-        self._incomplete_block = b""
+        self._incomplete_block = self._last_digest = b""
 
     def add_part(self, part: Buffer) -> None:
         self.size += len(part)
@@ -47,13 +47,14 @@ class FileHasher:
         view = memoryview(self._incomplete_block + part if self._incomplete_block else part)
         if whole_bytes := len(view) - len(view) % BLOCK_BYTES:
             self._block_digests += compute_block_digests(view[:whole_bytes])
-        self._incomplete_block = bytes(view[whole_bytes:])
+        self._incomplete_block, self._last_digest = bytes(view[whole_bytes:]), b""
 
     def get_block_digests(self, start_block: int) -> bytes:
         """Return the digests of the blocks from `start_block` on. The last block may be incomplete."""
         digests = bytes(self._block_digests[get_digest_slice(start_block, start_block).start :])
         if self._incomplete_block or not self.size:
-            digests += compute_block_digests(self._incomplete_block)
+            self._last_digest = self._last_digest or compute_block_digests(self._incomplete_block)
+            digests += self._last_digest
         return digests
 
     def get_digests(self) -> FileDigests:

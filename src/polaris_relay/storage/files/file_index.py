@@ -109,6 +109,9 @@ class FileIndex:
 
     def get_entry(self, file: FileKey, is_alternate: bool) -> IndexEntry | None:
         """Return the entry for a path of `file`. The primary path may hold another digest."""
+        with self._mutex:  # The usual case, without the cost of `_lock_row`.
+            if row := self._cached_rows.get(file.object_key):
+                return row.entries.get(_get_entry_key(file, is_alternate))
         with self._lock_row(file.object_key) as row:
             return row.entries.get(_get_entry_key(file, is_alternate))
 

@@ -18,6 +18,7 @@ _MAX_CACHED_PATHS = 1024
 """Creating a Path costs more than the system call that uses it."""
 
 
+@functools.lru_cache(_MAX_CACHED_PATHS)
 def _format_object_path(key: ObjectKey) -> str:
     # 4,096 shards keep ten years of images under 1,000 entries per directory.
     shard = blake3(key.object_id.encode()).hexdigest(2)[:3]
@@ -25,11 +26,15 @@ def _format_object_path(key: ObjectKey) -> str:
 
 
 @functools.lru_cache(_MAX_CACHED_PATHS)
+def _create_directory_path(root: Path, key: ObjectKey) -> Path:
+    return root / _format_object_path(key)
+
+
+@functools.lru_cache(_MAX_CACHED_PATHS)
 def _create_file_path(root: Path, file: FileKey, is_alternate: bool) -> Path:
-    directory = _format_object_path(file.object_key)
     if is_alternate:
-        directory = f"alternates/{directory}/{file.digest.hex()}"
-    return root / f"{directory}/{file.name}"
+        return root / f"alternates/{_format_object_path(file.object_key)}/{file.digest.hex()}/{file.name}"
+    return _create_directory_path(root, file.object_key) / file.name
 
 
 def format_partial_name(file: FileKey) -> str:
@@ -69,7 +74,7 @@ class StoreLayout:
         self.catalog_marker_path = root / "catalog.current"
 
     def get_object_directory(self, key: ObjectKey) -> Path:
-        return self.root / _format_object_path(key)
+        return _create_directory_path(self.root, key)
 
     def format_object_directory(self, key: ObjectKey) -> str:
         """Like `get_object_directory`, without the cost of a Path."""
