@@ -60,20 +60,21 @@ async def wait_for_copies(cluster: LocalCluster, object_id: str, paths: list[Pat
                 await asyncio.sleep(0.25)
 
 
+async def wait_for_batch(cluster: LocalCluster, image_id: str, detector_count: int) -> float:
+    """Return the Unix time at which a subscriber has the batch."""
+    async with AsyncSubscriber(*get_gateway_access(cluster.config), start="earliest") as subscriber:
+        batch = await anext(batch async for batch in subscriber if batch.image_id == image_id)
+        arrival_time = time.time()
+    if len({alert.detector for alert in batch.alerts}) != detector_count:
+        raise AssertionError(f"a detector has no alerts: image_id={image_id}")
+    return arrival_time
+
+
 async def measure_frame(
     cluster: LocalCluster, client: AsyncIngestClient, paths: list[Path], image_id: str
 ) -> dict[str, float]:
     """Return the seconds from readout to the last file at each site and to the batch, and CPU seconds."""
-
-    async def wait_for_batch() -> float:
-        async with AsyncSubscriber(*get_gateway_access(cluster.config), start="earliest") as subscriber:
-            batch = await anext(batch async for batch in subscriber if batch.image_id == image_id)
-            arrival_time = time.time()
-        if len({alert.detector for alert in batch.alerts}) != len(paths):
-            raise AssertionError(f"a detector has no alerts: image_id={image_id}")
-        return arrival_time
-
-    batch_task = asyncio.create_task(wait_for_batch())
+    batch_task = asyncio.create_task(wait_for_batch(cluster, image_id, len(paths)))
     await asyncio.sleep(1)
     start_cpu_times, readout_time = read_cpu_times(cluster), time.time()
     await client.ingest_image(paths, image_id, readout_time=readout_time)
@@ -95,7 +96,7 @@ def print_figures(label: str, figures: dict[str, float]) -> None:
 
 async def measure_frames(directory: Path, arguments: argparse.Namespace) -> None:
     reference_paths, paths = await asyncio.to_thread(prepare_frames, arguments)
-    relay_options = {} if arguments.relays is None else {"relays_per_site": arguments.relays}
+    relay_options = {"relays_per_site": arguments.relays} if arguments.relays else {}
     options = ClusterOptions(profile=arguments.profile, mtu=arguments.mtu, **relay_options)
     image_ids, rows = [f"image-{index}" for index in range(arguments.repeats + 1)], []
     async with (

@@ -36,7 +36,7 @@ BACKLOG_AGE_S = 3600
 
 @contextlib.asynccontextmanager
 async def prepare_transfer(
-    workload: Workload, relays: int = 2, files_per_image: int = 189, connected: int = 0
+    workload: Workload, relays: int | None = None, files_per_image: int = 189, connected: int = 0
 ) -> AsyncIterator[PreparedTransfer]:
     topology_path = workload.run_directory / "topology.toml"
     links = {LINK_NAME: asdict(workload.conditions), UPSTREAM_LINK_NAME: {"mtu": workload.conditions.mtu}}

@@ -43,7 +43,9 @@ def run_cluster(
     network: Annotated[
         NetworkName | None, typer.Option(help="Link emulator. Default: netns if the machine allows it.")
     ] = None,
-    relays_per_site: Annotated[int, typer.Option(min=1, max=16)] = 2,
+    relays_per_site: Annotated[
+        int | None, typer.Option(min=1, max=16, help="[default: 2; up to 4 with --profile full]")
+    ] = None,
     gateways_per_site: Annotated[int, typer.Option(min=0, max=8, help="Gateways at base and at main.")] = 1,
     ledgers_per_site: Annotated[int, typer.Option(help="1 or 3.")] = 1,
 ) -> None:

@@ -8,6 +8,7 @@ from typing import Annotated, Literal, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from polaris_relay.deployment.layout import MIN_RELAYS_PER_SITE
 from polaris_relay.deployment.topology import STANDARD_LINKS, STANDARD_SITES, plan_site_nodes
 from polaris_relay.model.config import (
     ClusterConfig,
@@ -50,7 +51,8 @@ class ClusterOptions:
     profile: str = "standin"
     network: NetworkName | None = None
     """None selects `netns` if the machine allows it, and otherwise `proxy`."""
-    relays_per_site: int = 2
+    relays_per_site: int | None = None
+    """None selects two, or up to four for the `full` profile on a large machine."""
     gateways_per_site: int = 1
     """Gateways at each of the two processing sites."""
     ledgers_per_site: int = 1
@@ -191,6 +193,10 @@ def _plan_settings(topology: Topology, profile: ClusterProfile) -> Settings:
         raise ConfigError(f"topology table [cluster]: {error}") from None
 
 
+def _count_default_relays(profile: str) -> int:
+    return min(max(get_core_count() // 8, 2), MIN_RELAYS_PER_SITE) if profile == "full" else 2
+
+
 def _plan_nodes(topology: Topology, options: ClusterOptions) -> dict[str, NodeConfig]:
     nodes = {}
     for site_name, site in topology.sites.items():
@@ -198,7 +204,7 @@ def _plan_nodes(topology: Topology, options: ClusterOptions) -> dict[str, NodeCo
         if gateway_count is None:
             is_processing = _get_site_role(site_name, site) in (SiteRole.PRIMARY, SiteRole.STANDBY)
             gateway_count = options.gateways_per_site if is_processing else 0
-        relay_count = site.relay_count or options.relays_per_site
+        relay_count = site.relay_count or options.relays_per_site or _count_default_relays(options.profile)
         ledger_count = site.ledger_count or options.ledgers_per_site
         for node in plan_site_nodes(site_name, relay_count, gateway_count, ledger_count):
             capacity_gb = site.capacity_gb if node.role is NodeRole.RELAY else None
