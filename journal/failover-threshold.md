@@ -55,3 +55,19 @@ real cadence the hold-down ends before the next image.
 
 The time after an outage in which `base` does not wait rose from 2 to 5 s. With five relays a site, `main` had the first five
 images after an outage only 3.1 to 5.7 s after their readout.
+
+## One rule from the primary's progress
+
+The rules above guessed at `main` from the standby's own time, so a finished result waited 3 to 5 s and was then published anyway.
+They had grown to four reasons, an extension and a hold-down. The option that was first set aside replaced them all: `main` reports
+its number of results, at most once a tick.
+
+| Estimate of when `main` finishes | Assessment |
+| --- | --- |
+| Extrapolate its rate of results | Results come in bursts, and no rate exists before the first. Not built. |
+| The route's measured rate alone | It lags a collapse by 3 s or more, and says nothing of the workers. Kept only as a lower bound. |
+| **Its lag: the age of the standby's next result** | Chosen. Both sites process the same files, so the standby's curve is the schedule. It needs no rate and no size, and no memory of earlier images. |
+
+*Wrong guess:* that the lag covers a failed relay at `base`. Its files reach neither site, so both curves stop at the same count, and
+the results of the backup tasks then look new. `base` waited a full second for files that `main` had not been sent (3.25 and 3.64 s
+against 2.0 s for a healthy image, one run on a loaded machine). After backup tasks, the lag now counts from the first result.

@@ -81,8 +81,16 @@ def _has_files(cluster: SimulatedCluster, submission: Submission, site: str) -> 
     return all(cluster.checker.find_file_sites(file) & {"summit", site} for file in files)
 
 
+def _is_batch_unreachable(cluster: SimulatedCluster, submission: Submission, site: str) -> bool:
+    """Whether the image was published, and faults have destroyed each copy on this side of the outage."""
+    header = cluster.checker.published.get(submission.key.object_id)
+    holders = cluster.checker.find_batch_holders(header) if header else set()
+    return header is not None and not any(cluster.ledgers[name].site in ("summit", site) for name in holders)
+
+
 def _must_commit(cluster: SimulatedCluster, submission: Submission, site: str) -> bool:
-    """An image may wait for another partner, for a third site if it had none, or for unreachable files."""
+    """An image may wait for another partner, for a third site if it had none, or for unreachable bytes."""
     partners = set(map(get_token_partner, submission.sent_tokens))
     is_image = submission.key.kind is ObjectKind.IMAGE
-    return is_image and partners == {site} and _has_files(cluster, submission, site)
+    has_bytes = _has_files(cluster, submission, site) and not _is_batch_unreachable(cluster, submission, site)
+    return is_image and partners == {site} and has_bytes
