@@ -26,6 +26,7 @@ import time
 from multiprocessing.connection import Connection
 from pathlib import Path
 
+import msgspec
 import uvloop
 from cpu_time import read_cpu_time
 from msgspec.structs import replace
@@ -48,16 +49,20 @@ WARNINGS = (
 )
 
 
+class DeliveryLog(SubscriberLog):
+    gateway_urls: list[str] = msgspec.field(default_factory=list)
+
+
 async def run_subscribers(
-    access: GatewayAccess, logs: list[SubscriberLog], count: int, pipe: Connection
+    access: GatewayAccess, logs: list[DeliveryLog], count: int, pipe: Connection
 ) -> None:
-    async def receive_batches(subscriber: AsyncSubscriber, log: SubscriberLog) -> None:
+    async def receive_batches(subscriber: AsyncSubscriber, log: DeliveryLog) -> None:
         async for batch in subscriber:
             log.receive_times.append(time.monotonic())
             log.batches.append(
                 ReceivedBatch(*(getattr(batch, name) for name in ReceivedBatch.__struct_fields__))
             )
-            log.gateway_url = subscriber.gateway_url or ""
+            log.gateway_urls.append(subscriber.gateway_url or "")
 
     subscribers, tasks = [AsyncSubscriber(*access, filter=log.load_filter.text) for log in logs], []
     for index, (subscriber, log) in enumerate(zip(subscribers, logs, strict=True)):
@@ -76,6 +81,7 @@ async def run_subscribers(
 
 def run_load_process(*arguments: object) -> None:
     logging.getLogger("polaris_relay.client").setLevel(logging.ERROR)
+    logging.getLogger("asyncio").setLevel(logging.CRITICAL)  # uvloop logs each reset TLS connection.
     raise_open_file_limit()
     uvloop.run(run_subscribers(*arguments))
 
@@ -103,7 +109,7 @@ async def measure_fault(fault: str, options: argparse.Namespace, stack: contextl
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
     harness = GatewayHarness(directory, options.gateways, options.workers, sites=("main", "base"))
     await stack.enter_async_context(harness)
-    logs = list(map(SubscriberLog, create_standard_mix(options.subscribers, options.seed)))
+    logs = list(map(DeliveryLog, create_standard_mix(options.subscribers, options.seed)))
     context, pipes, pids = multiprocessing.get_context("spawn"), [], []
     for index in range(options.load_processes):
         pipe, child_pipe = context.Pipe()
@@ -145,6 +151,10 @@ async def measure_fault(fault: str, options: argparse.Namespace, stack: contextl
         "fault": fault,
         "healthy_last_s": statistics.median(last_s[:-2]),
         "healthy_spreads_s": spreads_s[:-2],
+        "moves": [
+            sum(log.gateway_urls[index] != [harness.access.urls[0], *log.gateway_urls][index] for log in logs)
+            for index in range(len(last_s))
+        ],
         "fault_and_next_last_s": last_s[-2:],
         **dict(zip(("gateway_cpu_s", "subscriber_cpu_s", "megabytes"), usage, strict=True)),
     }
