@@ -37,7 +37,7 @@ def test_subscriber_on_a_slow_link_moves_once_and_then_only_from_a_much_slower_g
     assert transfer_batch(policy, "d", 2000)
 
 
-def test_batch_that_was_slow_at_both_gateways_lengthens_the_wait_until_one_is_prompt(monkeypatch):
+def test_batch_that_was_slow_at_both_gateways_lengthens_the_wait_until_several_are_prompt(monkeypatch):
     policy, start_time = HedgePolicy(has_packets=False), time.monotonic()
     policy.add_announced_ids(["costly"])
     policy.record_move()
@@ -45,6 +45,10 @@ def test_batch_that_was_slow_at_both_gateways_lengthens_the_wait_until_one_is_pr
     policy.record_read(100, 3.0, [create_delivery("costly")], is_inside_event=False)
     policy.add_announced_ids(["next"])
     assert policy.credit_s > 2
-    policy.record_read(100, 2.0, [create_delivery("next"), create_delivery("prompt")], is_inside_event=False)
+    policy.record_read(100, 2.0, [create_delivery("next")], is_inside_event=False)
+    assert policy.penalty_s > 2
+    policy.record_read(
+        100, 0.0, [create_delivery(f"prompt-{index}") for index in range(20)], is_inside_event=False
+    )
     policy.add_announced_ids(["last"])
     assert policy.credit_s < 0.1

@@ -87,6 +87,7 @@ class EventStream:
         self._standby = Standby(gateways, self._create_request, self._handle_announcement)
         self._hedge = HedgePolicy(has_packets=path == PACKET_STREAM_PATH)
         self._silence_s = 0.0
+        self._previous_url = ""
         self._balancing_time = time.monotonic() + random.uniform(*_FIRST_BALANCING_RANGE_S)
         self._balancing: asyncio.Task[str] | None = None
         self._next_url = ""
@@ -113,6 +114,7 @@ class EventStream:
                     self._log_warning("%s; reconnecting", error)
                     self._ranking.record_failure(self.gateway_url)
                 self._hedge.record_move()
+                self._previous_url = self.gateway_url
                 self._balancing_time = time.monotonic() + random.uniform(*_BALANCING_INTERVAL_RANGE_S)
                 if time.monotonic() - start_time > _MAX_RETRY_DELAY_S:
                     delay_s = _MIN_RETRY_DELAY_S
@@ -208,6 +210,8 @@ class EventStream:
         if isinstance(event, Heartbeat):
             self.is_current = event.is_current
             self._ranking.record_heartbeat(event)
+            if self._ranking.is_reported_down(self._previous_url):
+                self._hedge.penalty_s, self._previous_url = 0.0, ""
             if event.monotonic_time is not None:
                 clock.add_sample(event.monotonic_time)
             if not event.pending_count:

@@ -6,7 +6,8 @@ cut-off and slow gateway all exhaust it.
 Invariants, which keep a slow link or a costly filter from sending a subscriber back and forth:
 - A subscriber moves at most once for one image.
 - The required rate is a fraction of the rate at which this subscriber received its last batch.
-- If a batch took long at the standby gateway too, the next one gets that much time.
+- The time that a batch took at the standby gateway is added to the wait for later batches, unless the old
+  gateway turns out to be down. If every gateway is slow, the moves therefore stop after the first.
 """
 
 import time
@@ -23,7 +24,8 @@ _TRANSFER_CREDIT_S = 0.25
 """Outlasts one round trip or one TCP retransmission."""
 _PACKET_CREDIT_S = 2.0
 """Relays compute the cutouts on demand."""
-_SLOW_SERVICE_S = 0.7
+_PENALTY_DECAY = 0.8
+"""For each batch that arrives before its announcement."""
 _MAX_CREDIT_S = 10.0
 _REQUIRED_RATE_FRACTION = 1 / 8
 _MAX_REQUIRED_BYTES_PER_S = 1e6
@@ -37,10 +39,11 @@ class HedgePolicy:
         self.awaited_ids: set[str] = set()
         """The images that the standby has announced and the active stream has not delivered."""
         self.credit_s = 0.0
+        self.penalty_s = 0.0
+        """The least credit, after moves that may have been needless."""
         self._has_packets = has_packets
         self._known_ids: deque[str] = deque(maxlen=_REMEMBERED_IMAGE_COUNT)
         self._required_bytes_per_s = _MAX_REQUIRED_BYTES_PER_S
-        self._service_s = 0.0
         self._move_time: float | None = None
         self._transfer_bytes, self._transfer_s = 0, 0.0
 
@@ -79,14 +82,14 @@ class HedgePolicy:
             bytes_per_s = self._transfer_bytes / max(self._transfer_s, _MIN_MEASURED_S)
             self._required_bytes_per_s = min(_REQUIRED_RATE_FRACTION * bytes_per_s, _MAX_REQUIRED_BYTES_PER_S)
         if self._move_time is not None:
-            service_s, self._move_time = time.monotonic() - self._move_time, None
-            self._service_s = min(service_s, _MAX_CREDIT_S) if service_s > _SLOW_SERVICE_S else 0.0
+            self.penalty_s = min(self.penalty_s + time.monotonic() - self._move_time, _MAX_CREDIT_S)
+            self._move_time = None
         elif image_id not in self.awaited_ids:
-            self._service_s = 0.0
+            self.penalty_s *= _PENALTY_DECAY
         self.awaited_ids.discard(image_id)
         if not delivery.envelope.late:
             self._known_ids.append(image_id)
 
     def _get_full_credit_s(self, *, is_transferring: bool) -> float:
         credit_s = _TRANSFER_CREDIT_S if is_transferring else _IDLE_CREDIT_S
-        return max(credit_s, self._service_s, _PACKET_CREDIT_S * self._has_packets)
+        return max(credit_s, self.penalty_s, _PACKET_CREDIT_S * self._has_packets)

@@ -198,7 +198,10 @@ async def _handle_standby(request: web.Request) -> web.StreamResponse:
     feed.announcer.check_limit(claims)
     transport = get_transport(request)
     socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_CURSOR_LENGTH + 1)
-    await socket.prepare(request)
+    try:
+        await socket.prepare(request)
+    except ConnectionError:
+        return web.Response()
     # After any failure the client opens an ordinary stream, whose response names the cause.
     with contextlib.suppress(ConnectionError, PolarisError), contextlib.closing(transport):
         with feed.announcer.serve_standby(transport, claims, cursor):
