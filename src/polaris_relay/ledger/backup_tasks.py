@@ -7,6 +7,7 @@ Only the standby site needs this, because it publishes in place of a slow primar
 """
 
 import dataclasses
+import itertools
 import logging
 
 from polaris_relay.ledger.context import LedgerContext
@@ -28,6 +29,8 @@ logger = logging.getLogger(__name__)
 _CHECK_INTERVAL_S = 0.25
 _REQUEST_INTERVAL_S = 1.0
 _MAX_GRACE_DEADLINE_SHARE = 1 / 3
+_MAX_FAILURE_BYTES = 256 * 10**6
+"""Limits one request for the files of a silent relay, which may only be stalled."""
 _RESTART_S = 5.0
 """A relay that has returned may need this long to start its workers and to reach the summit."""
 
@@ -57,17 +60,13 @@ class BackupScheduler:
         self._summit_site = context.config.get_site(SiteRole.SOURCE)
         self._images: dict[SequenceNumber, _ImageProgress] = {}
         self._responsive_relays: set[str] = set()
-        self._seen_relays: set[str] = set()
-        self._change_times: dict[str, float] = {}
-        """When each relay last fell silent or returned."""
+        self._incarnations: dict[str, bytes] = {}
+        self._failure_times: dict[str, float] = {}
+        """When each relay fell silent or restarted. One that was only stalled is removed when it answers."""
 
     def handle_tick(self, view: NetworkView, now: float) -> None:
         context, manifests = self._context, self._tracker.fresh_manifests
-        responsive_relays = self._holdings.reports.keys() & view.responsive_peers
-        changed_relays = (responsive_relays ^ self._responsive_relays) & self._seen_relays
-        self._change_times |= dict.fromkeys(changed_relays, now)
-        self._responsive_relays = responsive_relays
-        self._seen_relays |= responsive_relays
+        self._update_failure_times(view, now)
         # A link outage delays relays unequally, so their progress is compared anew after it.
         is_connected = self._summit_site in list_neighbors(context.config, view.live_links, context.site)
         self._images = {
@@ -79,13 +78,25 @@ class BackupScheduler:
             results = self._publisher.get_results(manifests[sequence].object_id)
             if results is None or not results.missing_tasks:
                 continue
-            changes = self._change_times.items()
+            changes = self._failure_times.items()
             failed_relays = frozenset(
                 relay for relay, time in changes if time > results.start_time - _RESTART_S
             )
             if now >= progress.check_time or failed_relays != progress.failed_relays:
                 progress.failed_relays = failed_relays
                 self._check_image(manifests[sequence], results, progress, now)
+
+    def _update_failure_times(self, view: NetworkView, now: float) -> None:
+        reports, previous_relays = self._holdings.reports, self._responsive_relays
+        self._responsive_relays = reports.keys() & view.responsive_peers
+        self._failure_times |= dict.fromkeys(previous_relays - self._responsive_relays, now)
+        for relay in self._responsive_relays - previous_relays:
+            incarnation = reports[relay].incarnation
+            if self._incarnations.get(relay, incarnation) == incarnation:
+                self._failure_times.pop(relay, None)
+            else:
+                self._failure_times[relay] = now
+            self._incarnations[relay] = incarnation
 
     def _check_image(
         self, manifest: BatchManifest, results: ImageResults, progress: _ImageProgress, now: float
@@ -105,6 +116,10 @@ class BackupScheduler:
                 entry
                 for entry in unfinished
                 if choose_relay(context.site, entry.placement_index, candidates) in failed_relays
+            ]
+            sizes = itertools.accumulate((entry.file.size for entry in entries), initial=0)
+            entries = [
+                entry for entry, size in zip(entries, sizes, strict=False) if size < _MAX_FAILURE_BYTES
             ]
             targets = relays - failed_relays
         if not entries or not targets:
