@@ -20,7 +20,7 @@ import msgspec
 from polaris_relay.client.node_connection import Connection, TicketedFile
 from polaris_relay.model.api import Milestone, ObjectStatus
 from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.credentials import create_client_context
+from polaris_relay.model.credentials import ReloadingClientContext
 from polaris_relay.model.errors import AuthenticationError, PolarisError, ProtocolError, RetryableError
 from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.identifiers import ObjectKey
@@ -68,7 +68,7 @@ class ConnectionPool:
 
     def __init__(self, config: ClusterConfig, credential_name: str) -> None:
         self._config = config
-        self._context = create_client_context(config, credential_name)
+        self._credentials = ReloadingClientContext(config, credential_name)
         self._generations = GenerationTable(config)
         self._executor = ThreadPoolExecutor(_MAX_CONCURRENT_REQUESTS, thread_name_prefix="polaris-request")
         self._idle: defaultdict[tuple[str, bool], list[Connection]] = defaultdict(list)
@@ -79,6 +79,9 @@ class ConnectionPool:
         for health_check in self._health_checks.values():
             health_check.cancel()
         self._executor.shutdown(wait=False, cancel_futures=True)
+        self._close_idle_connections()
+
+    def _close_idle_connections(self) -> None:
         for connections in list(self._idle.values()):
             while connections:
                 connections.pop().close()
@@ -185,13 +188,15 @@ class ConnectionPool:
 
     async def _use_connection(self, node_name: str, call: Callable[[Connection], T], *, is_upload: bool) -> T:
         """Run `call` in a thread. It is repeated if a pooled connection turns out to be closed."""
+        if self._credentials.reload_files():
+            self._close_idle_connections()
         idle_connections = self._idle[node_name, is_upload]
         while True:
             try:
                 connection = idle_connections.pop()
             except IndexError:
                 connection = Connection(
-                    node_name, self._config.nodes[node_name], self._context, self._generations
+                    node_name, self._config.nodes[node_name], self._credentials.context, self._generations
                 )
             is_reused = connection.sock is not None
             try:

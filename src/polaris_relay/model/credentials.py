@@ -6,6 +6,7 @@ holder's name, and its organizational unit is the holder's role. The certificate
 another also has a generation qualifier: see `model.generations`.
 """
 
+import contextlib
 import enum
 import ssl
 import time
@@ -86,6 +87,32 @@ def create_client_context(config: ClusterConfig, name: str) -> ssl.SSLContext:
     authenticates one particular node.
     """
     return _create_context(ssl.PROTOCOL_TLS_CLIENT, config, name)
+
+
+class ReloadingClientContext:
+    """The client context of a long-lived process, which follows renewals and a new authority."""
+
+    def __init__(self, config: ClusterConfig, name: str) -> None:
+        self._config, self._name = config, name
+        self._paths = get_ca_path(config), get_certificate_path(config, name), get_key_path(config, name)
+        self._file_versions = self._get_file_versions()
+        self.context = create_client_context(config, name)
+
+    def reload_files(self) -> bool:
+        """Return whether `context` has changed. It is kept while a bundle is only partly installed."""
+        if (file_versions := self._get_file_versions()) == self._file_versions:
+            return False
+        self._file_versions = file_versions
+        try:
+            self.context = create_client_context(self._config, self._name)
+        except ConfigError:
+            return False
+        return True
+
+    def _get_file_versions(self) -> list[tuple[int, int, int]]:
+        with contextlib.suppress(OSError):
+            return [(item.st_ino, item.st_ctime_ns, item.st_size) for item in map(Path.stat, self._paths)]
+        return []
 
 
 def _create_context(protocol: int, config: ClusterConfig, name: str) -> ssl.SSLContext:
