@@ -21,6 +21,7 @@ SLOW_PATHS = (
     "end_to_end/",
     "health/test_delivery_outages.py",
     "health/test_displays.py",
+    "health/test_host_failures.py",
     "node/",
     "pipeline/test_pool.py",
     "simulation/test_schedules.py",

@@ -53,6 +53,24 @@ tests:
       - {series: 'polaris_problems{site="good", kind="images_partial"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="bad", kind="detectors_lost"}', values: "1x40"}
       - {series: 'polaris_problems{site="good", kind="detectors_lost"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="watcher_down"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="watcher_down"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="disk_not_mounted"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="disk_not_mounted"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="relays_down"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="relays_down"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="ledger_majority_lost"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="ledger_majority_lost"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="files_unavailable"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="files_unavailable"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="disk_refilling"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="disk_refilling"}', values: "0+0x40"}
+      # A second ledger, at another site, sees the same late batches and the same image without a batch.
+      - {series: 'polaris_commit_latency_seconds_bucket{node="other", le="60"}', values: "0+1x40"}
+      - {series: 'polaris_commit_latency_seconds_bucket{node="other", le="120"}', values: "0+2x40"}
+      - {series: 'polaris_commit_latency_seconds_bucket{node="other", le="+Inf"}', values: "0+2x40"}
+      - {series: 'polaris_deadline_seconds{node="other"}', values: "60x40"}
+      - {series: 'polaris_problems{site="other", kind="publication_stalled"}', values: "1x40"}
     promql_expr_test:
       - expr: ALERTS{alertstate="firing", node="good"} or ALERTS{alertstate="firing", link="good"} or ALERTS{alertstate="firing", site="good"}
         eval_time: 30m
@@ -82,3 +100,23 @@ tests:
           - {labels: '{alertname="PolarisImagesPartial"}', value: 1}
           - {labels: '{alertname="PolarisDetectorsLost"}', value: 1}
           - {labels: '{alertname="PolarisSiteDown"}', value: 1}
+          - {labels: '{alertname="PolarisWatcherDown"}', value: 1}
+          - {labels: '{alertname="PolarisDiskNotMounted"}', value: 1}
+          - {labels: '{alertname="PolarisRelaysDown"}', value: 1}
+          - {labels: '{alertname="PolarisLedgerMajorityLost"}', value: 1}
+          - {labels: '{alertname="PolarisFilesUnavailable"}', value: 1}
+          - {labels: '{alertname="PolarisDiskRefilling"}', value: 1}
+  # The rules that fire once for the cluster have no label that could name the healthy node.
+  - interval: 1m
+    input_series:
+      - {series: 'polaris_commit_latency_seconds_bucket{node="good", le="60"}', values: "0+2x40"}
+      - {series: 'polaris_commit_latency_seconds_bucket{node="good", le="120"}', values: "0+2x40"}
+      - {series: 'polaris_commit_latency_seconds_bucket{node="good", le="+Inf"}', values: "0+2x40"}
+      - {series: 'polaris_deadline_seconds{node="good"}', values: "60x40"}
+      - {series: 'polaris_problems{site="good", kind="files_lost"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="good", kind="subtraction_failed"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="good", kind="publication_stalled"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="good", kind="images_partial"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="good", kind="detectors_lost"}', values: "0+0x40"}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 30m, exp_samples: []}

@@ -14,13 +14,13 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.client.connections import UnreachableError
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.deployment.doctor.network_checks import find_bind_error, probe_node
 from polaris_relay.deployment.layout import HostLayout, create_config
 from polaris_relay.deployment.topology import STANDARD_SITES
 from polaris_relay.model.config_file import load_config, write_config
 from polaris_relay.model.credentials import create_client_context
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.testbed.cluster_processes import SupervisedProcess, run_reaper
 
 POLARIS_COMMAND = [sys.executable, "-m", "polaris_relay"]
@@ -153,7 +153,7 @@ class Deployment:
         """Wait for every ledger that answers. One that is stopped, or is not admitted yet, does not."""
         async with AsyncOperatorClient(self.config) as client, asyncio.timeout(TIMEOUT_S):
             for ledger in (name for site in self.config.sites for name in self.config.list_ledgers(site)):
-                with contextlib.suppress(UnreachableError):
+                with contextlib.suppress(RetryableError):
                     while not (await client.get_ledger_status(ledger)).is_recovered:
                         await asyncio.sleep(0.05)
 

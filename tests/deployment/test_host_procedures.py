@@ -1,6 +1,7 @@
 """Hosts are replaced and sites grow, on real processes, while a camera and a subscriber run."""
 
 import asyncio
+import json
 import os
 import shutil
 
@@ -149,8 +150,7 @@ async def assert_ledgers_wait(deployment, names):
         for name in names:
             log_path = deployment.processes[name].log_path
             await wait_until(lambda: "this new ledger joins when" in log_path.read_text(), TIMEOUT_S)  # noqa: B023
-            is_summit = deployment.config.nodes[name].site == "summit"
-            with pytest.raises(RetryableError, match="is not admitted" if is_summit else "is unreachable"):
+            with pytest.raises(RetryableError, match="is not admitted"):
                 await client.get_ledger_status(name)
 
 
@@ -172,6 +172,10 @@ async def test_sites_of_release_0_4_grow_to_three_ledgers(tmp_path, old_environm
             await restart_hosts(deployment, [first, *added])
             await wait_for_images(observatory)
             await assert_ledgers_wait(deployment, added)
+            problems = json.loads(await deployment.run_command("status", "--json"))["problems"]
+            kinds = {problem["subject"]: problem["kind"] for problem in problems}
+            assert [kinds[name] for name in added] == ["node_waiting"] * 2
+            assert "ledger_majority_lost" not in kinds.values()
             await deployment.restart_nodes(first)
             await assert_ledgers_hold_every_batch(deployment, observatory, site)
 

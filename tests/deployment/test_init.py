@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.deployment.bundles import write_bundles
-from polaris_relay.deployment.systemd import EXECUTABLE_PATH, format_unit
+from polaris_relay.deployment.systemd import EXECUTABLE_PATH, WATCHER_UNIT_NAME, format_unit
 from polaris_relay.model.config_file import get_link_address, load_config
 from tests.deployment.loopback import run_polaris
 
@@ -111,6 +111,15 @@ def test_systemd_accepts_the_unit(config, tmp_path, data_directory):
     config.nodes["main-relay-0"] = replace(config.nodes["main-relay-0"], data_directory=data_directory)
     unit_path = tmp_path / "polaris-main-relay-0.service"
     unit_path.write_text(format_unit(config, "main-relay-0").replace(EXECUTABLE_PATH, sys.executable))
+    result = subprocess.run(["systemd-analyze", "verify", unit_path], capture_output=True, text=True)
+    assert result.returncode == 0 and unit_path.name not in result.stderr, result.stderr
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd-analyze is not installed")
+def test_systemd_accepts_the_watchers_unit(tmp_path):
+    run_polaris("init", "--directory", tmp_path, *HOST_OPTIONS)
+    unit_path = tmp_path / "clients/ingest/systemd" / WATCHER_UNIT_NAME
+    unit_path.write_text(unit_path.read_text().replace(EXECUTABLE_PATH, sys.executable))
     result = subprocess.run(["systemd-analyze", "verify", unit_path], capture_output=True, text=True)
     assert result.returncode == 0 and unit_path.name not in result.stderr, result.stderr
 

@@ -8,9 +8,13 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.deployment.certificates import read_certificates
+from polaris_relay.model.config_file import load_config
+from tests.deployment.loopback import TIMEOUT_S, assert_no_crash, run_deployment
 from tests.deployment.observatory import run_observatory
+from tests.polling import wait_until
 
 pytestmark = pytest.mark.slow
 
@@ -70,6 +74,41 @@ async def test_authority_and_certificates_rotate_during_observing(config_path):
                 while (await anext(batches)).image_id in earlier_ids:
                     pass
         assert old_authority not in read_certificates(deployment.config, "ca")
+
+
+async def test_watcher_and_ingest_client_continue_through_renewal_and_a_new_authority(config_path, tmp_path):
+    (watched := tmp_path / "watched").mkdir()
+    bundle, notices = tmp_path / "camera-bundle", tmp_path / "saved"
+
+    def install_bundle():
+        shutil.copytree(config_path.parent / "clients/ingest", bundle, dirs_exist_ok=True)
+
+    async def wait_for_image(image_id):
+        await wait_until(lambda: list(notices.glob(f"{image_id}.*")) or watcher.restart_count, TIMEOUT_S)
+        assert_no_crash(watcher)
+        await client.ingest_image([config_path], f"direct-{image_id}", timeout_s=TIMEOUT_S)
+
+    async with run_deployment(config_path) as deployment:
+        install_bundle()
+        options = ["--watch", watched, "--settle", 0, "--saved-directory", notices]
+        options += ["--journal-directory", tmp_path / "journal", "--config", bundle / "polaris.toml"]
+        await (watcher := deployment.create_process("watcher", "ingest", *options)).start()
+        async with AsyncIngestClient(load_config(bundle / "polaris.toml"), tmp_path / "direct") as client:
+            (watched / "first.dat").write_text("first")
+            await wait_for_image("first")
+            # The camera's host misses the bundle of `add-ca`, so it cannot verify the renewed nodes at first.
+            for step in ("add-ca", "renew"):
+                await deployment.run_command("certificates", step)
+            await deployment.restart_nodes(*deployment.config.nodes)
+            (watched / "renewed.dat").write_text("renewed")
+            await wait_until(lambda: "cannot verify the certificate" in watcher.log_path.read_text())
+            install_bundle()
+            await wait_for_image("renewed")
+            await deployment.run_command("certificates", "retire-ca")
+            await deployment.restart_nodes(*deployment.list_nodes("summit"))
+            install_bundle()
+            (watched / "retired.dat").write_text("retired")
+            await wait_for_image("retired")
 
 
 async def test_nodes_restart_one_at_a_time_as_in_an_upgrade(config_path):

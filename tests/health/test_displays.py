@@ -1,36 +1,26 @@
 """Injects each fault into one running cluster, and compares what every display says about it."""
 
 import asyncio
-import itertools
-import os
-import shutil
+import json
 
 import pytest
 import pytest_asyncio
 from blake3 import blake3
 from msgspec.structs import replace
-from playwright.async_api import async_playwright, expect
+from playwright.async_api import expect
 
 from polaris_relay.client.declaration import create_declaration
-from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.dashboard.server import serve_dashboard
-from polaris_relay.model.api import Milestone
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
-from polaris_relay.testbed.network.conditions import LinkChange
 from polaris_relay.testbed.site_pipeline import register_pipelines
-from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from tests.dashboard.browser import open_dashboard
-from tests.health.displays import Displays, retry_assertions
+from tests.end_to_end.cli_cluster import POLARIS
+from tests.health.displays import retry_assertions
+from tests.health.observatory import MARKS, run_observatory
+from tests.polling import wait_until
 
-CHROMIUM_PATH = shutil.which("chromium")
-pytestmark = [
-    pytest.mark.slow,
-    pytest.mark.skipif(not CHROMIUM_PATH, reason="chromium is not on PATH"),
-    pytest.mark.asyncio(loop_scope="module"),
-]
-expect.set_options(timeout=60_000)
+pytestmark = MARKS
 
 DEADLINE_S = 5
 PROCESSING_RELAYS = ["base-relay-0", "main-relay-0"]
@@ -42,45 +32,6 @@ def detect_changes(science, reference, parameters):
         raise ZeroDivisionError("bad flat field")
     return Detections([1], [2], [100], [1])
 """
-
-
-class Observatory(Displays):
-    def __init__(self, cluster, page, camera, directory):
-        super().__init__(cluster, page)
-        self.camera = camera
-        self.directory = directory
-        self.sky = SyntheticSky(PROFILES["tiny"], seed=1)
-        self._indexes = itertools.count()
-
-    async def ingest_exposure(self, **options):
-        index = next(self._indexes)
-        paths = self.sky.write_exposure(self.directory / f"image-{index}", index).paths
-        await self.camera.ingest_image(paths, f"image-{index}", **options)
-        return f"image-{index}"
-
-    async def ingest_data_files(self, count, **options):
-        """Ingest `count` images of one small file that has no detector, and return their IDs."""
-        (path := self.directory / "log.dat").write_bytes(os.urandom(2000))
-        image_ids = [f"data-{next(self._indexes)}" for _ in range(count)]
-        for image_id in image_ids:
-            await self.camera.ingest_image([path], image_id, **options)
-        return image_ids
-
-    async def restart_nodes(self, names):
-        for action in (self.cluster.kill_nodes, self.cluster.start_nodes):
-            await asyncio.gather(*map(action, names))
-
-    async def set_link_state(self, name, state):
-        await self.cluster.change_link(name, LinkChange(state=state))
-
-    async def wait_for_backlogs(self, **expected_counts):
-        async def check():
-            sites = (await self.read_json("status"))["site_health"]
-            assert {
-                name: sites[name]["backlog"]["image_count"] for name in expected_counts
-            } == expected_counts
-
-        await retry_assertions(check)
 
 
 @pytest_asyncio.fixture(scope="module", loop_scope="module")
@@ -95,34 +46,8 @@ async def shared_observatory(tmp_path_factory):
         environments={"*": environment},
         edit_config=lambda config: replace(config, cluster=replace(config.cluster, deadline_s=DEADLINE_S)),
     )
-    async with (
-        LocalCluster(directory / "cluster", options) as cluster,
-        AsyncIngestClient(cluster.config, directory / "journal") as camera,
-        async_playwright() as playwright,
-    ):
-        browser = await playwright.chromium.launch(executable_path=CHROMIUM_PATH)
-        observatory = Observatory(cluster, await browser.new_page(), camera, directory)
-        await camera.add_reference(observatory.sky.write_reference(directory / "reference"), "sky")
-        await observatory.ingest_exposure(wait=Milestone.SAVED)
+    async with run_observatory(directory, options) as observatory:
         yield observatory
-        await browser.close()
-
-
-@pytest_asyncio.fixture(loop_scope="module")
-async def observatory(shared_observatory):
-    """A healthy cluster with a new dashboard. Every test must leave the cluster able to recover."""
-    page, errors = shared_observatory.page, []
-    await shared_observatory.wait_for_problems()
-    await shared_observatory.wait_for_backlogs(base=0, main=0, archive=0)
-    page.on("pageerror", lambda error: errors.append(error))
-    async with serve_dashboard(shared_observatory.cluster.config) as url:
-        await open_dashboard(page, url)
-        yield shared_observatory
-        await page.goto("about:blank")
-    await asyncio.gather(
-        *map(shared_observatory.cluster.start_nodes, shared_observatory.cluster.config.sites)
-    )
-    assert errors == []
 
 
 async def test_healthy_cluster_is_healthy_everywhere(observatory):
@@ -172,10 +97,30 @@ async def test_failed_and_skipped_detectors_are_counted_with_their_reasons(obser
     assert (metrics["polaris_failed_detectors_total"], metrics["polaris_skipped_detectors_total"]) == (1, 6)
     assert "bad flat field" in observatory.cluster.get_log_path("main-ledger").read_text()
 
-    await observatory.read_output("reprocess", skipped_id, "--reference-id", "sky")
+    async def list_selected_ids(kind):
+        return [image["image_id"] for image in await observatory.read_json("images", "--problems", kind)]
+
+    assert await list_selected_ids("any") == [failing_id, skipped_id]
+    assert (await observatory.run_command("reprocess"))[0] == 2
+    results = await observatory.read_json("reprocess", "--problems", "no_reference", "--reference-id", "sky")
+    assert [result["parent_image_id"] for result in results] == [skipped_id]
     await observatory.read_output("reprocess", failing_id)
     status = await observatory.compare_displays()
     assert status["timeliness"]["recovered_detector_count"] == 7
+
+    report = await observatory.read_json("report")
+    assert (report["failed_image_ids"], report["repaired_image_ids"]) == ([], [failing_id, skipped_id])
+    assert (await list_selected_ids("any"), await list_selected_ids("repaired")) == (
+        [],
+        [failing_id, skipped_id],
+    )
+    for output in [await observatory.read_output(command) for command in ("status", "report", "images")]:
+        assert "repaired" in output and "failed (" not in output and "skipped (" not in output
+    await observatory.find_image(skipped_id, "of 6 detectors 6 repaired")
+    await expect(observatory.page.locator(f"[data-image-id={skipped_id}]")).to_have_attribute(
+        "data-state", "repaired"
+    )
+    await expect(observatory.page.locator(f"[data-image-id={failing_id}] .mark")).to_have_count(0)
 
 
 async def test_overdue_images_give_one_share_beyond_the_chart_and_after_a_restart(observatory):
@@ -232,10 +177,10 @@ async def test_batch_without_a_gateway_is_not_delivered_and_then_late(observator
     assert image_id in (await observatory.read_json("report"))["late_image_ids"]
 
 
-async def test_dead_ledger_is_one_node_down(observatory):
+async def test_dead_single_ledger_is_a_node_down_and_no_site_down(observatory):
     await observatory.cluster.kill_nodes("main-ledger")
-    status = await observatory.compare_displays("node_down")
-    assert [problem["subject"] for problem in status["problems"]] == ["main-ledger"]
+    status = await observatory.compare_displays("ledger_majority_lost", "node_down")
+    assert [problem["subject"] for problem in status["problems"]] == ["main", "main-ledger"]
     assert status["site_health"]["main"]["state"] == "degraded" and status["unreachable_sites"] == {}
     await expect(observatory.page.locator("[data-node=main-ledger]")).to_contain_text("down")
     await expect(observatory.page.locator("[data-node=main-gateway-0]")).to_contain_text("up")
@@ -289,3 +234,107 @@ async def test_storage_error_is_named_with_its_cause(observatory):
         await observatory.find_image("blocked", "Not a directory")
     finally:
         path.unlink()
+
+
+async def test_overdue_images_become_unknown_when_the_summit_dies(observatory):
+    page, cluster = observatory.page, observatory.cluster
+    await observatory.set_link_state("summit-base", "down")
+    try:
+        await observatory.ingest_data_files(3)
+        await expect(page.locator("#problems")).to_contain_text("No batch for 3 images")
+        await cluster.kill_nodes("summit")
+        await expect(page.locator("#events .unknown", has_text="No batch for 3 images")).to_have_count(1)
+        for figure in ("on-time", "latency"):
+            await expect(page.locator(f"[data-figure={figure}] strong")).to_have_text("unknown")
+        await expect(page.locator("[data-figure=publishing]")).to_contain_text("summit is down")
+        assert (await observatory.read_json("status"))["timeliness"]["on_time_share"] is None
+        for command in ("status", "report"):
+            assert "unknown within 5 s (summit does not answer" in await observatory.read_output(command)
+
+        await asyncio.gather(*map(cluster.kill_nodes, ["base", "main", "archive"]))
+        await expect(page.locator("#summary strong")).to_have_text(["none", *["unknown"] * 5])
+        await expect(page.locator("#events .resolved", has_text="No batch for 3")).to_have_count(0)
+    finally:
+        await observatory.set_link_state("summit-base", "up")
+    await asyncio.gather(*map(cluster.start_nodes, cluster.config.sites))
+    await observatory.compare_displays()
+    await expect(page.locator("#events .resolved", has_text="No batch for").first).to_be_attached()
+
+
+async def test_watcher_names_saved_files_and_is_reported_when_it_exits(observatory):
+    (watched := observatory.directory / "watched").mkdir()
+    notices = observatory.directory / "saved"
+    exit_status, output = await observatory.run_command(
+        "ingest", "--watch", watched, "--saved-directory", watched / "saved"
+    )
+    assert exit_status == 1 and "inside the watched directory" in output
+    options = ["--watch", watched, "--settle", "0.1", "--saved-directory", notices]
+    options += ["--journal-directory", observatory.directory / "watch-journal"]
+    watcher = await asyncio.create_subprocess_exec(
+        *POLARIS, "ingest", *options, "--config", observatory.cluster.config_path
+    )
+    try:
+        await observatory.set_link_state("summit-base", "down")
+        paths = observatory.sky.write_exposure(watched / "watched-1", 1000).paths
+        await observatory.find_image("watched-1", "no second site has confirmed a copy")
+        assert list(notices.iterdir()) == []
+        await observatory.set_link_state("summit-base", "up")
+        await wait_until(lambda: list(notices.glob("*.json")))
+        (notice,) = (json.loads(path.read_text()) for path in notices.glob("*.json"))
+        assert (notice["image_id"], sorted(notice["paths"])) == ("watched-1", sorted(map(str, paths)))
+        for path in paths:
+            path.unlink()
+        status = await observatory.compare_displays()
+        ((name, is_up),) = status["sites"]["summit"]["watchers"].items()
+        assert is_up and name.endswith(f":{watched}")
+    finally:
+        watcher.kill()
+        await watcher.wait()
+        await observatory.set_link_state("summit-base", "up")
+    assert (await observatory.compare_displays("watcher_down"))["problems"][0]["subject"] == name
+    await observatory.restart_nodes(["summit-ledger"])
+    await observatory.cluster.wait_until_ready("summit-ledger")
+    assert (await observatory.read_json("status"))["sites"]["summit"]["watchers"] == {name: False}
+    assert name in (await observatory.run_command("ingest", "--forget-watcher", "absent"))[1]
+    await observatory.read_output("ingest", "--forget-watcher", name)
+    await observatory.compare_displays()
+
+
+async def test_search_finds_an_old_alert_with_its_cutouts_or_says_not_found(observatory):
+    page = observatory.page
+    for _ in range(2):
+        image_id = await observatory.ingest_exposure()
+    await expect(page.locator("#alerts")).to_contain_text(image_id)
+    alert = (await observatory.read_json("fetch", "image-0", "--batch"))["alerts"][-1]
+    await page.fill("#search input", alert["alertId"])
+    await page.keyboard.press("Enter")
+    await expect(page.locator("#details img")).to_have_count(3)
+    await expect(page.locator("#details img").last).not_to_have_js_property("naturalWidth", 0)
+    await expect(page.locator("#details dt:text-is('alertId') + dd")).to_have_text(alert["alertId"])
+    assert float(await observatory.read_page("#details dt:text-is('x') + dd")) == pytest.approx(alert["x"])
+    await page.keyboard.press("Escape")
+    for text, expected in (
+        ("image-0:D000:999999", "not found"),
+        ("absent:D000:0", "not found"),
+        ("image-0:D000", "invalid alert ID"),
+    ):
+        await page.fill("#search input", text)
+        await page.keyboard.press("Enter")
+        await expect(page.locator("#details")).to_contain_text(expected)
+        await page.keyboard.press("Escape")
+
+
+async def test_focus_stays_on_its_alert_and_the_stale_banner_stays_in_view(observatory):
+    page = observatory.page
+    async with serve_dashboard(observatory.cluster.config) as url:
+        await open_dashboard(page, url)
+        await expect(page.locator("#alerts")).to_contain_text(await observatory.ingest_exposure())
+        await page.locator("[data-alert-id]").first.focus()
+        alert_id = await page.evaluate("document.activeElement.dataset.alertId")
+        for _ in range(3):
+            await expect(page.locator("#alerts")).to_contain_text(await observatory.ingest_exposure())
+            assert await page.evaluate("document.activeElement.dataset.alertId") == alert_id
+    await expect(page.locator("#error")).to_contain_text("not updating")
+    await page.evaluate("scrollTo(0, document.body.scrollHeight)")
+    assert await page.evaluate("scrollY") > 200
+    await expect(page.locator("#error")).to_be_in_viewport(ratio=1)

@@ -52,7 +52,9 @@ def observe_cluster(silent_nodes=()):
 @pytest.mark.parametrize(("dead_count", "publishing_site"), [(1, "main"), (2, "base")])
 def test_dead_ledger_replicas_are_nodes_down(dead_count, publishing_site):
     health = evaluate_health(CONFIG, observe_cluster(MAIN_LEDGERS[:dead_count]))
-    assert [problem.subject for problem in health.problems] == MAIN_LEDGERS[:dead_count]
+    assert [problem.subject for problem in health.problems] == ["main"] * (dead_count - 1) + MAIN_LEDGERS[
+        :dead_count
+    ]
     assert (health.sites["main"].state, health.publishing.site) == ("degraded", publishing_site)
 
 
@@ -113,5 +115,34 @@ def test_batch_counts_from_the_end_of_its_sites_gateway_outage(site, end_time, s
 def test_share_is_rounded_down_and_excludes_supplementary_images():
     summaries = [create_summary(f"i{index}", 1, 2 if index else 61) for index in range(3000)]
     images = evaluate_images(CONFIG, [*summaries, create_summary("i1+supp1", 1, 900)], [], [], wall_time=1000)
-    timeliness = compute_timeliness(images, 60, since=0, until=1000)
+    timeliness = compute_timeliness(CONFIG, images, [], since=0, until=1000)
     assert (format_share(timeliness), timeliness.due_count, timeliness.alert_count) == ("99.9%", 3000, 30_010)
+
+
+def test_ledgers_of_a_growing_site_are_waiting_and_the_site_still_votes():
+    observation = observe_cluster(MAIN_LEDGERS[2:])
+    del observation.ledger_statuses[MAIN_LEDGERS[1]]
+    observation.waiting_reasons[MAIN_LEDGERS[1]] = "not admitted yet"
+    status = observation.ledger_statuses[MAIN_LEDGERS[0]]
+    status.nodes = [node for node in status.nodes if node.name not in MAIN_LEDGERS[1:]]
+    health = evaluate_health(CONFIG, observation)
+    assert [problem.kind for problem in health.problems] == ["node_waiting"] * 2
+    assert (health.sites["main"].limitation, health.publishing.site) == (None, "main")
+
+
+def test_site_that_is_cut_off_from_the_summit_does_not_call_published_images_overdue():
+    observation = observe_cluster()
+    for name in MAIN_LEDGERS:
+        observation.ledger_statuses[name] = replace(
+            create_status("main"), overdue_count=1, unreachable_sites=["summit"], linked_sites=[]
+        )
+    assert [problem.kind for problem in evaluate_health(CONFIG, observation).problems] == ["site_partitioned"]
+
+
+def test_watcher_is_up_while_any_summit_ledger_hears_it():
+    observation = observe_cluster()
+    for index, name in enumerate(CONFIG.list_ledgers("summit")):
+        observation.ledger_statuses[name].watchers = {"heard": index == 2} | (
+            {"dead": False} if index else {}
+        )
+    assert [problem.subject for problem in evaluate_health(CONFIG, observation).problems] == ["dead"]

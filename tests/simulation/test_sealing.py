@@ -125,7 +125,7 @@ def test_most_files_are_published_in_time_and_the_image_is_saved_only_with_the_r
         assert status.list_objects(core, ObjectKind.IMAGE, None, None, 10) == [actual.summary]
         (problem,) = status.list_partial_images(core, VerifyRequest())
         assert (problem.problem, problem.file_names) == ("partial", ["D1.fits"])
-        assert status.get_site_status(core).partial_count == 1
+        assert status.get_site_status(core, 0.0).partial_count == 1
 
     cluster.scheduler.advance_clock(2 * cluster.config.cluster.seal_timeout_s)
     cluster.camera.restart_client()

@@ -11,6 +11,7 @@ from polaris_relay.cli.output import print_json, print_table
 from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption
 from polaris_relay.health.notes import format_image_note
 from polaris_relay.model.image_selection import ImageSelection
+from polaris_relay.model.repairs import is_repaired
 from polaris_relay.model.stream import ImageListing
 from polaris_relay.model.times import parse_time
 
@@ -25,6 +26,8 @@ def _format_latency(image: ImageListing) -> str | None:
 
 
 def _format_state(image: ImageListing) -> str:
+    if is_repaired(image.outcome, image.repaired_statuses):
+        return "repaired"
     if image.outcome and image.outcome.is_failure:
         return "failed"
     return "partial" if image.partial else image.state
@@ -35,6 +38,7 @@ def _format_note(image: ImageListing) -> str | None:
         partial=image.partial,
         missing_file_count=image.missing_file_count,
         outcome=image.outcome,
+        repaired_statuses=image.repaired_statuses,
         failover_reason=image.failover_reason,
     )
     return note or None

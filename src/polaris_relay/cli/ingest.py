@@ -12,8 +12,12 @@ from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import format_bytes, print_json, show_progress
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient, IngestClient
+from polaris_relay.client.watch.heartbeat import forget_watcher
+from polaris_relay.client.watch.journal import PendingFile, PendingImage
 from polaris_relay.client.watch.planner import WatchOptions
+from polaris_relay.client.watch.saved_notices import SavedNotices
 from polaris_relay.client.watch.watcher import DirectoryWatcher
+from polaris_relay.health.problems import format_count
 from polaris_relay.model.api import Milestone, ObjectStatus
 from polaris_relay.model.config_file import load_config
 from polaris_relay.model.identifiers import ObjectKind
@@ -123,9 +127,24 @@ def ingest_image(
     image_id_pattern: Annotated[
         str, typer.Option(metavar="REGEX", help="With --watch: the part of a name that is the image ID.")
     ] = ".+",
+    saved_directory: Annotated[
+        Path | None,
+        typer.Option(help="With --watch: list each saved image's files here. The camera may delete those."),
+    ] = None,
+    retired_watcher: Annotated[
+        str | None,
+        typer.Option(
+            "--forget-watcher", metavar="HOST:DIRECTORY", help="Stop reporting that this watcher is down."
+        ),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Submit the files as one image, and return when the summit holds it durably. Idempotent."""
+    if retired_watcher is not None:
+        if paths or watch_directory:
+            raise typer.BadParameter("--forget-watcher excludes PATH and --watch")
+        asyncio.run(forget_watcher(load_config(config_path), retired_watcher))
+        return
     if watch_directory is not None:
         if paths or image_id or readout_time or timeout_s is not None or wait is not Milestone.HELD:
             raise typer.BadParameter(
@@ -139,15 +158,26 @@ def ingest_image(
             is_calibration=is_calibration,
         )
         options = WatchOptions(settle_s, file_count, image_id_pattern, resubmit)
+        notices = saved_directory and SavedNotices(saved_directory, watch_directory)
+
+        def report_saved_files(image: PendingImage, files: list[PendingFile]) -> None:
+            if notices:
+                notices.write_notice(image, files)
+            count = format_count(len(files), "file")
+            typer.echo(f"image {image.image_id} is saved at two sites: {count} may be deleted", err=True)
 
         async def run_watcher() -> None:
             async with AsyncIngestClient(load_config(config_path), journal_directory) as client:
                 watcher = DirectoryWatcher(client, watch_directory, options, describe_files)
                 typer.echo(f"Watching {watch_directory}", err=True)
-                await watcher.submit_images(lambda status: print_submission(status, as_json))
+                await watcher.submit_images(
+                    lambda status: print_submission(status, as_json), report_saved_files
+                )
 
         asyncio.run(run_watcher())
         return
+    if saved_directory is not None:
+        raise typer.BadParameter("--saved-directory requires --watch")
     if not paths or image_id is None:
         raise typer.BadParameter("expected PATH... with --image-id ID, or --watch DIRECTORY")
     readout_unix_time = time.time() if readout_time is None else parse_time(readout_time, "--readout-time")

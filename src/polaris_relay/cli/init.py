@@ -110,7 +110,7 @@ def _print_summary(config: ClusterConfig, directory: Path) -> None:
         (CONFIG_FILE_NAME, "the configuration; after editing it, run this command again"),
         ("credentials/", "every key, including the authority's; keep it private and backed up"),
         *((f"hosts/{host}/", " ".join(names)) for host, names in group_nodes_by_host(config).items()),
-        ("clients/ingest/", "for the camera"),
+        ("clients/ingest/", "for the camera, with a systemd unit for the watcher"),
         ("clients/admin/", "for operators and the dashboard"),
         ("clients/monitor/", "for Prometheus, with prometheus.yml and alerts.yml"),
     ]

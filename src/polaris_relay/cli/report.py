@@ -36,6 +36,7 @@ def _print_totals(report: NightReport) -> None:
         "No batch": format_names(report.pending_image_ids),
         "Undelivered": format_names(report.undelivered_image_ids),
         "Failed": format_names(report.failed_image_ids),
+        "Repaired": format_names(report.repaired_image_ids),
         "Partial": format_names(report.partial_image_ids),
         "Detectors": describe_detectors(report.timeliness),
     }

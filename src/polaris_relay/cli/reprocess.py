@@ -4,20 +4,48 @@ from typing import Annotated
 
 import typer
 
+from polaris_relay.cli import image_selection
 from polaris_relay.cli.operator_session import run_operator_query
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import print_json
+from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption
 from polaris_relay.client import reprocessing
+from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.client.subscriber import get_gateway_access
+from polaris_relay.health.problems import format_count
 from polaris_relay.model.batch_outcome import format_problem_counts
 from polaris_relay.model.config_file import load_config
+from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError
+from polaris_relay.model.image_selection import ImageSelection
+from polaris_relay.model.stream import FrameType
 
 app = create_app()
 
 
+def _print_result(result: reprocessing.Reprocessing) -> None:
+    if result.batch is None:
+        typer.echo(f"image {result.parent_image_id}: every stored detector already has its alerts")
+    else:
+        typer.echo(
+            f"image {result.image_id}: {result.batch.alert_count:,} alerts from "
+            f"{format_count(len(result.detectors), 'detector')} of image {result.parent_image_id} "
+            f"(reference {result.reference_id})"
+        )
+
+
 @app.command()
-def reprocess_image(
-    image_id: Annotated[str, typer.Argument(metavar="IMAGE_ID")],
+def reprocess_images(
     config_path: ConfigOption,
+    image_id: Annotated[str | None, typer.Argument(metavar="IMAGE_ID", show_default=False)] = None,
+    night: NightOption = None,
+    since: SinceOption = None,
+    until: UntilOption = None,
+    field: image_selection.FieldOption = None,
+    band: image_selection.BandOption = None,
+    frame_type: image_selection.FrameTypeOption = None,
+    min_mjd: image_selection.MinMjdOption = None,
+    max_mjd: image_selection.MaxMjdOption = None,
+    problems: image_selection.ProblemsOption = None,
     reference_id: Annotated[
         str | None,
         typer.Option(
@@ -25,31 +53,51 @@ def reprocess_image(
         ),
     ] = None,
     timeout_s: Annotated[
-        float, typer.Option("--timeout", min=0, metavar="SECONDS", help="How long to wait for the batch.")
+        float, typer.Option("--timeout", min=0, metavar="SECONDS", help="How long to wait for each batch.")
     ] = reprocessing.DEFAULT_TIMEOUT_S,
     as_json: JsonOption = False,
 ) -> None:
     """Publish the alerts of the detectors that failed or had no reference, under a supplementary image ID.
 
-    No detector's alerts are published twice. The exit status is 1 if a detector still has no alerts.
+    Name one image, or select images as for `polaris images`. No detector's alerts are published twice.
+    The exit status is 1 if a detector still has no alerts.
     """
-    result = run_operator_query(
-        load_config(config_path),
-        lambda client: reprocessing.reprocess_image(
-            client, image_id, reference_id=reference_id, timeout_s=timeout_s
-        ),
-    )
-    failures = result.list_failures()
-    if as_json:
-        print_json(result)
-    elif result.batch is None:
-        typer.echo(f"image {result.parent_image_id}: every stored detector already has its alerts")
-    else:
-        typer.echo(
-            f"image {result.image_id}: {result.batch.alert_count:,} alerts from {len(result.detectors):,} "
-            f"detector{'s' * (len(result.detectors) != 1)} of image {result.parent_image_id} "
-            f"(reference {result.reference_id})"
+    selection = ImageSelection(field, band, frame_type, min_mjd, max_mjd, problems)
+    has_selection = selection != ImageSelection() or any((night, since, until))
+    if has_selection == (image_id is not None):
+        raise typer.BadParameter("expected either IMAGE_ID or a selection, such as --problems any")
+    config = load_config(config_path)
+    if image_id is None:
+        access = get_gateway_access(config)
+        images = image_selection.list_selected_images(access, (night, since, until), selection)
+        image_ids = image_selection.list_exposure_ids(
+            [image for image in images if image.frame_type is not FrameType.CALIBRATION]
         )
-    if failures:
-        typer.echo(f"Still without alerts: {format_problem_counts(failures)}", err=True)
+        typer.echo(f"Reprocessing {format_count(len(image_ids), 'image')}", err=True)
+    else:
+        image_ids = [image_id]
+    results: list[reprocessing.Reprocessing] = []
+    failed_ids: list[str] = []
+
+    async def reprocess_in_order(client: AsyncOperatorClient) -> None:
+        for selected_id in image_ids:
+            try:
+                result = await reprocessing.reprocess_image(
+                    client, selected_id, reference_id=reference_id, timeout_s=timeout_s
+                )
+            except (InvalidInputError, NotFoundError, ConflictError) as error:
+                typer.echo(f"Error: {f'image {selected_id}: ' * has_selection}{error}", err=True)
+                failed_ids.append(selected_id)
+                continue
+            results.append(result)
+            if not as_json:
+                _print_result(result)
+            if failures := result.list_failures():
+                typer.echo(f"Still without alerts: {format_problem_counts(failures)}", err=True)
+                failed_ids.append(selected_id)
+
+    run_operator_query(config, reprocess_in_order)
+    if as_json and (has_selection or results):
+        print_json(results if has_selection else results[0])
+    if failed_ids:
         raise typer.Exit(1)

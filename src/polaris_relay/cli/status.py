@@ -35,7 +35,7 @@ def _describe_site(name: str, site: SiteHealth) -> list[object]:
     free_sizes = [node.free_bytes for node in site.nodes if node.free_bytes is not None]
     return [
         name,
-        site.state,
+        f"{site.state}, {site.limitation}" if site.limitation else site.state,
         f"{sum(node.is_up for node in site.nodes)}/{len(site.nodes)}",
         status and f"{status.held_count:,}/{status.image_count:,}",
         status and f"{status.second_copy_count:,}",
@@ -70,13 +70,25 @@ def _print_properties(properties: dict[str, object]) -> None:
     typer.echo()
 
 
+def _format_latency(health: ClusterHealth) -> str | None:
+    if health.timeliness.silent_source:
+        return "unknown"
+    if (image := health.latency) is None:
+        return None
+    duration = f"{image.elapsed_s:.1f} s{'' if image.is_available else ' so far'}"
+    return f"{duration} ({image.summary.object_key.object_id}: {image.state.replace('_', ' ')})"
+
+
 def _print_health(health: ClusterHealth) -> None:
+    publishing = health.publishing
+    publishing_site = publishing.site or ("no site" if publishing.is_known else "unknown")
     on_time = describe_timeliness(health.timeliness)
     detector_problems = describe_detectors(health.timeliness)
     _print_properties(
         {
             "Health": health.state,
-            "Publishing": f"{health.publishing.site or 'no site'} ({health.publishing.reason})",
+            "Publishing": f"{publishing_site} ({publishing.reason})",
+            "Alert latency": _format_latency(health),
             "On time, last 24 h": on_time,
             "Detectors, last 24 h": detector_problems,
         }
@@ -123,14 +135,17 @@ def _show_cluster(config: ClusterConfig, as_json: bool) -> None:
             "publishing": health.publishing,
             "timeliness": health.timeliness,
             "site_health": {
-                name: {"state": site.state, "nodes": site.nodes, "backlog": site.backlog}
+                name: {
+                    "state": site.state,
+                    "limitation": site.limitation,
+                    "nodes": site.nodes,
+                    "backlog": site.backlog,
+                }
                 for name, site in sites.items()
             },
             "sites": statuses,
             "unreachable_sites": {
-                name: error
-                for name, error in errors.items()
-                if not any(node.is_up for node in sites[name].nodes)
+                name: error for name, error in errors.items() if not sites[name].state.is_visible
             },
         }
     )

@@ -1,13 +1,16 @@
 """Everything that the ledgers know about one image or reference, for `polaris status` and the dashboard."""
 
+import contextlib
+
 import msgspec
 
 from polaris_relay.client.listing import merge_summaries
 from polaris_relay.client.operator import AsyncOperatorClient, list_unreachable_sites, select_replies
+from polaris_relay.health.notes import describe_outcome
 from polaris_relay.health.publishing import describe_failover
 from polaris_relay.health.timeliness import AlertState, ImageHealth, evaluate_images
 from polaris_relay.model.api import ObjectStatus, ObjectSummary, Stage, StageEvent
-from polaris_relay.model.batch_outcome import format_problem_counts, get_status_label
+from polaris_relay.model.batch_outcome import get_status_label
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -63,7 +66,8 @@ async def fetch_object_details(
     image = None
     if key.kind is ObjectKind.IMAGE:
         outages = await _fetch_outages(client, [site for site in config.processing_sites if site in statuses])
-        (image,) = evaluate_images(config, [summary], outages, unreachable_sites, wall_time)
+        supplements = await _fetch_supplements(client, statuses)
+        image, *_ = evaluate_images(config, [summary, *supplements], outages, unreachable_sites, wall_time)
         if summary.batch is None:
             pipeline_ids = {
                 manifest.pipeline_id
@@ -103,6 +107,23 @@ async def _explain_broken_pipelines(
         for pipeline_id, error in node.pipeline_errors.items()
         if pipeline_id in pipeline_ids
     }
+
+
+async def _fetch_supplements(
+    client: AsyncOperatorClient, statuses: dict[str, ObjectStatus]
+) -> list[ObjectSummary]:
+    """Return the supplementary images, as a processing site that knows the most of them sees them."""
+    site = max(
+        statuses,
+        key=lambda site: (len(statuses[site].supplement_ids), site in client.config.processing_sites),
+    )
+    summaries = []
+    with contextlib.suppress(PolarisError):
+        for image_id in statuses[site].supplement_ids:
+            summaries.append(
+                (await client.get_object_status(site, ObjectKey(ObjectKind.IMAGE, image_id))).summary
+            )
+    return summaries
 
 
 async def _fetch_outages(client: AsyncOperatorClient, sites: list[str]) -> list[LinkOutage]:
@@ -159,10 +180,8 @@ def _describe_batch(config: ClusterConfig, image: ImageHealth) -> str:
         parts.append("not delivered, because no gateway is up")
     elif image.elapsed_s > commit_s:
         parts.append(f"no gateway was up until {image.elapsed_s:.0f} s after readout")
-    if batch.outcome and batch.outcome.problems:
-        parts.append(
-            f"of {batch.outcome.detector_count:,} detectors {format_problem_counts(batch.outcome.problems)}"
-        )
+    if description := describe_outcome(batch.outcome, image.repaired_statuses):
+        parts.append(description)
     return ", ".join([*parts, f"digest {batch.digest[:16]}"])
 
 

@@ -7,13 +7,14 @@ import time
 
 import msgspec
 
+from polaris_relay.client.connections import UnreachableError
 from polaris_relay.client.listing import list_site_objects, merge_listings
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.health.cluster import TIMELINESS_RANGE_S, ClusterHealth, evaluate_health
 from polaris_relay.health.sites import Observation, select_ledgers
 from polaris_relay.model.api import ObjectSummary
 from polaris_relay.model.config import NodeRole
-from polaris_relay.model.errors import PolarisError
+from polaris_relay.model.errors import PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.outages import LinkOutage
 
@@ -62,7 +63,12 @@ class HealthObserver:
             else:
                 await self._client.connections.check_health(name)
         except PolarisError as error:
+            if isinstance(error, RetryableError) and not isinstance(error, UnreachableError):
+                observation.waiting_reasons[name] = str(error).removeprefix(f"{name}: ")
+                return
             observation.node_errors[name] = str(error)
+            if isinstance(error.__cause__, ConnectionRefusedError):
+                observation.stopped_nodes.add(name)
 
     async def _update_records(self, site: str, ledger: str) -> None:
         """A ledger that has just failed keeps its previous records until the next observation names it."""

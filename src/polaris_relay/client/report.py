@@ -15,6 +15,7 @@ from polaris_relay.model.batch_outcome import ProblemCount
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.outages import LinkOutage, merge_outages
+from polaris_relay.model.repairs import is_repaired
 
 _REPORTED_PERCENTILES = {"p50": 50, "p99": 99, "max": 100}
 
@@ -41,6 +42,8 @@ class NightReport(msgspec.Struct, kw_only=True):
     undelivered_image_ids: list[str]
     failed_image_ids: list[str]
     """Images of which no detector was subtracted."""
+    repaired_image_ids: list[str]
+    """Images whose batch lacks alerts, all of which supplementary images have."""
     partial_image_ids: list[str]
     detector_problems_by_image: dict[str, tuple[ProblemCount, ...]]
     outages: list[LinkOutage]
@@ -66,7 +69,7 @@ def create_report(
     wall_time: float,
 ) -> NightReport:
     images = evaluate_images(config, listing.objects, outages, listing.unreachable_sites, wall_time)
-    timeliness = compute_timeliness(images, config.cluster.deadline_s, since, until)
+    timeliness = compute_timeliness(config, images, listing.unreachable_sites, since, until)
     images = [image for image in images if not image.is_supplement]
     summaries = [image.summary for image in images]
     batches = {summary.object_key.object_id: summary.batch for summary in summaries if summary.batch}
@@ -97,11 +100,16 @@ def create_report(
         pending_image_ids=list_image_ids(AlertState.PENDING, AlertState.OVERDUE),
         undelivered_image_ids=list_image_ids(AlertState.UNDELIVERED),
         failed_image_ids=list_image_ids(AlertState.FAILED),
+        repaired_image_ids=[
+            image.summary.object_key.object_id
+            for image in images
+            if image.summary.batch and is_repaired(image.summary.batch.outcome, image.repaired_statuses)
+        ],
         partial_image_ids=[summary.object_key.object_id for summary in summaries if summary.partial],
         detector_problems_by_image={
-            image_id: batch.outcome.problems
-            for image_id, batch in batches.items()
-            if batch.outcome and batch.outcome.problems
+            image.summary.object_key.object_id: image.remaining_problems
+            for image in images
+            if image.remaining_problems
         },
         outages=merge_outages(
             outage

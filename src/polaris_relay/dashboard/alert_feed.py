@@ -6,12 +6,15 @@ import heapq
 from collections import deque
 from operator import attrgetter
 
+import msgspec
 from cachetools import LRUCache
 
 from polaris_relay.client.alert_batch import AlertBatch
+from polaris_relay.client.search_results import SearchResult
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.dashboard.snapshot import AlertView
-from polaris_relay.model.alerts import Alert
+from polaris_relay.model.alert_search import ResultFormat
+from polaris_relay.model.alerts import Alert, parse_alert_id
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.gateway_messages import CUTOUT_KINDS
@@ -38,12 +41,28 @@ class AlertFeed:
 
     def list_alerts(self) -> list[AlertView]:
         return [
-            AlertView(alert, batch.image_id, batch.readout_time, alert.alert_id in self._cutouts)
+            AlertView(
+                msgspec.to_builtins(alert),
+                batch.image_id,
+                batch.readout_time,
+                alert.alert_id in self._cutouts,
+            )
             for batch, alert in self._alerts
         ]
 
     def get_cutout(self, alert_id: str, kind: str) -> bytes | None:
         return self._cutouts.get(alert_id, {}).get(kind)
+
+    async def find_alert(self, alert_id: str) -> AlertView:
+        """Return any published alert, and load its cutouts. Raises NotFoundError if there is none."""
+        async with AsyncSubscriber(*get_gateway_access(self._config)) as subscriber:
+            result = SearchResult.decode(
+                await subscriber.export_alerts(ResultFormat.COLUMNS, alert_id=alert_id)
+            )
+            if alert_id not in self._cutouts:
+                await self._load_cutouts(subscriber, alert_id)
+        fields = {field.name: column[0] for field, column in zip(result.fields, result.columns, strict=True)}
+        return AlertView(fields, parse_alert_id(alert_id)[0], None, alert_id in self._cutouts)
 
     async def run_subscription(self) -> None:
         while True:

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from polaris_relay.client.observer import NEWEST_IMAGE_COUNT, HealthObserver
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.dashboard import estimates
-from polaris_relay.dashboard.snapshot import Descriptions, Event, HistoryPoint, SiteForecast, Snapshot
+from polaris_relay.dashboard.snapshot import Descriptions, HistoryPoint, SiteForecast, Snapshot
 from polaris_relay.health.cluster import ClusterHealth
+from polaris_relay.health.events import Event, EventTracker
 from polaris_relay.health.notes import describe_image
-from polaris_relay.health.problems import HealthProblem
 from polaris_relay.health.timeliness import describe_counts, describe_detectors, format_share
 from polaris_relay.model.config import SiteRole
 from polaris_relay.model.network import Priority
@@ -29,8 +29,7 @@ class Collector:
         self._rates: dict[str, estimates.CounterRates] = defaultdict(estimates.CounterRates)
         self._history: deque[HistoryPoint] = deque(maxlen=_HISTORY_POINT_COUNT)
         self._events: deque[Event] = deque(maxlen=_EVENT_COUNT)
-        self._problems: dict[tuple[str, str], HealthProblem] = {}
-        self._publishing_site: str | None = self._config.get_site(SiteRole.PRIMARY)
+        self._event_tracker = EventTracker(self._config.get_site(SiteRole.PRIMARY))
         self._has_snapshot = asyncio.Event()
 
     async def get_snapshot(self) -> Snapshot:
@@ -42,7 +41,7 @@ class Collector:
             start_time = time.monotonic()
             health = await self._observer.observe_health()
             self._record_samples(health)
-            self._record_events(health)
+            self._events.extendleft(self._event_tracker.record_health(health))
             self._snapshot = self._create_snapshot(
                 replace(health, images=health.images[-NEWEST_IMAGE_COUNT:])
             )
@@ -58,28 +57,10 @@ class Collector:
         counts = {name: site.backlog.image_count for name, site in health.sites.items() if site.backlog}
         self._history.append(HistoryPoint(health.time, counts))
 
-    def _record_events(self, health: ClusterHealth) -> None:
-        problems = {(problem.kind.value, problem.subject): problem for problem in health.problems}
-        down_subjects = {link.name for link in health.links if not link.is_up} | {
-            node.name for site in health.sites.values() for node in site.nodes if not node.is_up
-        }
-        for key, problem in self._problems.items():
-            if key not in problems and problem.subject in down_subjects:
-                problems[key] = problem  # The failure of its whole site hides this problem.
-            elif key not in problems:
-                self._events.appendleft(Event(health.time, problem.message, "resolved"))
-        for key, problem in problems.items():
-            if key not in self._problems:
-                self._events.appendleft(Event(health.time, problem.message, problem.severity))
-        if (site := health.publishing.site) != self._publishing_site:
-            text = f"{site or 'No site'} publishes: {health.publishing.reason}"
-            self._events.appendleft(Event(health.time, text, "publishing"))
-        self._problems, self._publishing_site = problems, site
-
     def _create_snapshot(self, health: ClusterHealth) -> Snapshot:
         summaries = [image.summary for image in health.images]
         observing_rate = estimates.estimate_observing_rate(summaries, health.time)
-        notes = {summary.object_key.object_id: describe_image(summary) for summary in summaries}
+        notes = {image.summary.object_key.object_id: describe_image(image) for image in health.images}
         priorities = [priority.name.lower() for priority in Priority]
         return Snapshot(
             health=health,
@@ -104,10 +85,20 @@ class Collector:
     def _create_forecast(self, health: ClusterHealth, name: str, observing_rate: float) -> SiteForecast:
         site = health.sites[name]
         if site.status is None or site.backlog is None:
-            return SiteForecast(None, {})
+            return SiteForecast(None, 0.0, {})
         stored_rate = sum(self._rates[name].get_rate((node.name, "stored_bytes")) for node in site.nodes)
+        # On a slow link, chunks of a large file arrive for a long time before the file counts as stored.
+        received_rate = sum(
+            self._rates[sender].get_rate((link.name, priority.name.lower()))
+            for link in health.links
+            if name in link.sites
+            for sender in set(link.sites) - {name}
+            for priority in (Priority.FRESH, Priority.BULK)
+        )
+        incoming_rate = max(stored_rate, received_rate)
         return SiteForecast(
-            drain_s=estimates.estimate_drain_time(site.backlog.size_bytes, stored_rate, observing_rate),
+            drain_s=estimates.estimate_drain_time(site.backlog.size_bytes, incoming_rate, observing_rate),
+            incoming_bytes_per_s=incoming_rate,
             disk_full_s=estimates.estimate_disk_full_times(
                 site.status, site.backlog.size_bytes, observing_rate
             ),

@@ -43,7 +43,7 @@ class CounterRates:
 
 def estimate_observing_rate(images: Sequence[ObjectSummary], now: float) -> float:
     """Return the bytes per second that the camera produces. `images` is sorted by readout time."""
-    recent = [image for image in images if now - image.exposure.readout_time < OBSERVING_WINDOW_S]
+    recent = [image for image in images if 0 <= now - image.exposure.readout_time < OBSERVING_WINDOW_S]
     if len(recent) < 2:
         return 0.0
     times = [image.exposure.readout_time for image in recent]

@@ -43,6 +43,7 @@ class DashboardRoutes:
         app.router.add_static("/static", _STATIC_DIRECTORY)
         app.router.add_get("/api/snapshot", self._get_snapshot)
         app.router.add_get("/api/image", self._get_image)
+        app.router.add_get("/api/alert", self._get_alert)
         app.router.add_get("/api/cutout", self._get_cutout)
         app.router.add_put("/api/{kind:links|sites}/{name}/{state:up|down}", self._set_fault)
 
@@ -65,6 +66,15 @@ class DashboardRoutes:
             return _create_reply(await fetch_object_details(self._client, key, time.time()))
         except NotFoundError:
             return _create_reply(ErrorBody(f"No site that answers knows an image with the ID {image_id}."))
+        except PolarisError as error:
+            return _create_reply(ErrorBody(str(error)))
+
+    async def _get_alert(self, request: web.Request) -> web.Response:
+        alert_id = request.query.get("id", "")
+        try:
+            return _create_reply(await self._feed.find_alert(alert_id))
+        except NotFoundError:
+            return _create_reply(ErrorBody(f"Alert {alert_id} not found: no gateway that answers has it."))
         except PolarisError as error:
             return _create_reply(ErrorBody(str(error)))
 

@@ -4,12 +4,14 @@ import msgspec
 
 from polaris_relay.dashboard.faults import FaultStates
 from polaris_relay.health.cluster import ClusterHealth
-from polaris_relay.model.alerts import Alert
+from polaris_relay.health.events import Event
 
 
 class SiteForecast(msgspec.Struct):
     drain_s: float | None
     """None unless the site stores bytes faster than the camera produces them."""
+    incoming_bytes_per_s: float
+    """The rate at which files reach the site."""
     disk_full_s: dict[str, float]
     """By relay, at the current observing rate. Empty while the telescope is not observing."""
 
@@ -25,22 +27,16 @@ class Descriptions(msgspec.Struct):
 
 
 class AlertView(msgspec.Struct):
-    alert: Alert
+    alert: dict[str, object]
+    """The fields of the alert's Avro record."""
     image_id: str
-    readout_time: str
+    readout_time: str | None
     has_cutouts: bool
 
 
 class HistoryPoint(msgspec.Struct):
     time: float
     backlog_counts: dict[str, int]
-
-
-class Event(msgspec.Struct):
-    time: float
-    text: str
-    kind: str
-    """A problem's severity when it begins, "resolved" when it ends, or "publishing"."""
 
 
 class Snapshot(msgspec.Struct, kw_only=True):

@@ -6,11 +6,11 @@ groups:
     rules:
       - alert: PolarisBatchesLate
         expr: >
-          histogram_quantile(0.99, increase(polaris_commit_latency_seconds_bucket[15m]))
-          > polaris_deadline_seconds
+          max(histogram_quantile(0.99, increase(polaris_commit_latency_seconds_bucket[15m]))
+          > polaris_deadline_seconds)
         labels: {severity: critical}
         annotations:
-          summary: "More than 1% of recent batches reached {{ $labels.site }} after the deadline."
+          summary: "More than 1% of recent batches were committed after the deadline."
       - alert: PolarisNodeRestarting
         # Not changes(): any worker of a gateway may answer a scrape, and their start times differ.
         expr: time() - max_over_time(process_start_time_seconds{job="polaris"}[5m]) < 300

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from polaris_relay.deployment.certificates import list_reader_names
 from polaris_relay.deployment.prometheus import RULES_FILE_NAME, format_scrape_config, read_alert_rules
-from polaris_relay.deployment.systemd import format_unit
+from polaris_relay.deployment.systemd import WATCHER_UNIT, WATCHER_UNIT_NAME, format_unit
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.config_file import write_config
 from polaris_relay.model.credentials import SUBSCRIBER_TOKEN_FILE, TOKEN_PUBLIC_KEY_FILE, get_credential_path
@@ -37,7 +37,7 @@ def write_bundles(config: ClusterConfig, output_directory: Path) -> None:
     for host, node_names in group_nodes_by_host(config).items():
         _write_host_bundle(config, output_directory / "hosts" / host, node_names)
     _write_bundle(config, output_directory / "clients/admin", ["admin"], SUBSCRIBER_TOKEN_FILE)
-    _write_bundle(config, output_directory / "clients/ingest", ["ingest"])
+    _write_ingest_bundle(config, output_directory / "clients/ingest")
     _write_bundle(config, output_directory / "clients/reader", ["reader"])
     for name in list_reader_names(config):
         _write_reader_bundle(config, output_directory / "clients" / name, name)
@@ -53,6 +53,12 @@ def _write_host_bundle(config: ClusterConfig, directory: Path, node_names: list[
     (directory / "systemd").mkdir(exist_ok=True)
     for name in node_names:
         (directory / "systemd" / f"polaris-{name}.service").write_text(format_unit(config, name))
+
+
+def _write_ingest_bundle(config: ClusterConfig, directory: Path) -> None:
+    _write_bundle(config, directory, ["ingest"])
+    (directory / "systemd").mkdir(exist_ok=True)
+    (directory / "systemd" / WATCHER_UNIT_NAME).write_text(WATCHER_UNIT)
 
 
 def _write_reader_bundle(config: ClusterConfig, directory: Path, name: str) -> None:

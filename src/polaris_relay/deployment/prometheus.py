@@ -14,6 +14,14 @@ _SCRAPE_RULES = {
     ProblemKind.LINK_DOWN: ("min by (link) (polaris_link_up) == 0", "link"),
 }
 """The expression and the subject's label of each problem that Prometheus can attribute more precisely."""
+_IMAGE_KINDS = (
+    ProblemKind.FILES_LOST,
+    ProblemKind.SUBTRACTION_FAILED,
+    ProblemKind.PUBLICATION_STALLED,
+    ProblemKind.IMAGES_PARTIAL,
+    ProblemKind.DETECTORS_LOST,
+)
+"""Every site reports these problems of the same images, so each fires once for the cluster."""
 
 _HEADER = f"""\
 # Written by `polaris init`. Paths are relative to this file.
@@ -45,7 +53,9 @@ def format_scrape_config(config: ClusterConfig) -> str:
 
 def read_alert_rules() -> str:
     trend_rules = files("polaris_relay.deployment").joinpath(RULES_FILE_NAME).read_text()
-    return trend_rules + "".join(map(_format_problem_rule, ProblemKind))
+    # A waiting ledger serves no metrics, so the rule for a node that is down covers it.
+    kinds = (kind for kind in ProblemKind if kind is not ProblemKind.NODE_WAITING)
+    return trend_rules + "".join(map(_format_problem_rule, kinds))
 
 
 def get_alert_name(kind: ProblemKind) -> str:
@@ -56,7 +66,10 @@ def _format_problem_rule(kind: ProblemKind) -> str:
     definition = PROBLEM_DEFINITIONS[kind]
     default_rule = f'max by (site) (polaris_problems{{kind="{kind}"}}) > 0', "site"
     expression, label = _SCRAPE_RULES.get(kind, default_rule)
-    summary = f"{{{{ $labels.{label} }}}}: {kind.replace('_', ' ')}. `polaris status` gives the details."
+    subject = f"{{{{ $labels.{label} }}}}"
+    if kind in _IMAGE_KINDS:
+        expression, subject = f'max(polaris_problems{{kind="{kind}"}}) > 0', "Cluster"
+    summary = f"{subject}: {kind.replace('_', ' ')}. `polaris status` gives the details."
     return (
         f"      - alert: {get_alert_name(kind)}\n"
         f"        expr: {json.dumps(expression)}\n"

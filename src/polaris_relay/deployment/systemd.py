@@ -1,4 +1,4 @@
-"""The systemd unit of a node."""
+"""The systemd units of a node and of the camera's watcher."""
 
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.generations import MEMBERSHIP_DIRECTORY_NAME
@@ -7,6 +7,33 @@ from polaris_relay.runtime.host import OPEN_FILE_LIMIT
 EXECUTABLE_PATH = "/opt/polaris/bin/polaris"
 INSTALLED_CONFIG_PATH = "/etc/polaris/polaris.toml"
 _MEMBERSHIP_DIRECTORY = f"/etc/polaris/credentials/{MEMBERSHIP_DIRECTORY_NAME}"
+
+WATCHER_UNIT_NAME = "polaris-watcher.service"
+WATCHER_UNIT = f"""\
+# Written by `polaris init`. Run `systemctl edit polaris-watcher` to set WATCH_DIRECTORY and WATCH_OPTIONS,
+# and to set User to the one who writes the files: the watcher sees only that user's open files.
+[Unit]
+Description=Polaris Relay directory watcher
+Wants=network-online.target
+After=network-online.target remote-fs.target
+StartLimitIntervalSec=0
+
+[Service]
+User=polaris
+Environment=WATCH_DIRECTORY=/var/lib/camera WATCH_OPTIONS=
+Environment=POLARIS_CONFIG=/etc/polaris-camera/polaris.toml POLARIS_JOURNAL_DIRECTORY=%S/polaris-watcher
+ExecStart={EXECUTABLE_PATH} ingest --watch ${{WATCH_DIRECTORY}} \\
+    --saved-directory %S/polaris-watcher/saved $WATCH_OPTIONS
+Restart=always
+RestartSec=1
+StateDirectory=polaris-watcher
+UMask=0027
+NoNewPrivileges=yes
+ProtectSystem=full
+
+[Install]
+WantedBy=multi-user.target
+"""
 
 
 def format_unit(config: ClusterConfig, node_name: str) -> str:

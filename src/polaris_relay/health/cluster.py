@@ -6,17 +6,31 @@ from statistics import fmean
 
 import msgspec
 
+from polaris_relay.health.node_problems import find_outage_problems, has_live_relay
 from polaris_relay.health.problems import HealthProblem, ProblemKind, Severity, create_problem
 from polaris_relay.health.publishing import Publishing, find_publishing_site
-from polaris_relay.health.site_problems import create_node_problem, find_batch_problems, find_site_problems
-from polaris_relay.health.sites import Observation, SiteHealth, SiteState, evaluate_sites
-from polaris_relay.health.timeliness import ImageHealth, Timeliness, compute_timeliness, evaluate_images
-from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.health.site_problems import find_batch_problems, find_site_problems
+from polaris_relay.health.sites import Observation, SiteHealth, SiteState, evaluate_sites, list_members
+from polaris_relay.health.timeliness import (
+    ImageHealth,
+    Timeliness,
+    compute_timeliness,
+    evaluate_images,
+    find_current_latency,
+)
+from polaris_relay.model.api import SiteStatus
+from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 
 TIMELINESS_RANGE_S = 86_400
 """Equals the default range of `polaris report`."""
-_REPLICA_PROBLEM_KINDS = (ProblemKind.LEDGER_NOT_RECOVERED, ProblemKind.STORAGE_FAILING)
+_REPLICA_PROBLEM_KINDS = (
+    ProblemKind.LEDGER_NOT_RECOVERED,
+    ProblemKind.STORAGE_FAILING,
+    ProblemKind.WATCHER_DOWN,
+)
 """The problems that a ledger replica can have without its siblings knowing."""
+_OUTAGE_KINDS = (ProblemKind.NODE_DOWN, ProblemKind.RELAYS_DOWN, ProblemKind.LEDGER_MAJORITY_LOST)
+"""The problems for which the nodes' own answers replace the reports of ledgers."""
 
 
 class HealthState(enum.StrEnum):
@@ -43,6 +57,8 @@ class ClusterHealth(msgspec.Struct, kw_only=True):
     problems: list[HealthProblem]
     publishing: Publishing
     timeliness: Timeliness
+    latency: ImageHealth | None
+    """The image whose `elapsed_s` is the alert latency now."""
     sites: dict[str, SiteHealth]
     links: list[LinkHealth]
     """Ledgers report the links of their relays only, so gateway links are omitted."""
@@ -67,7 +83,8 @@ def evaluate_health(config: ClusterConfig, observation: Observation) -> ClusterH
         state=state,
         problems=problems,
         publishing=find_publishing_site(config, sites),
-        timeliness=compute_timeliness(images, config.cluster.deadline_s, now - TIMELINESS_RANGE_S, now),
+        timeliness=compute_timeliness(config, images, silent_sites, now - TIMELINESS_RANGE_S, now),
+        latency=find_current_latency(images, now),
         sites=sites,
         links=[_evaluate_link(config, name, sites) for name in relay_links],
         images=[image for image in images if not image.is_supplement],
@@ -77,23 +94,41 @@ def evaluate_health(config: ClusterConfig, observation: Observation) -> ClusterH
 def _merge_problems(
     config: ClusterConfig, observation: Observation, sites: dict[str, SiteHealth]
 ) -> list[HealthProblem]:
-    """Keep the first report of each problem, and omit those that only repeat that a site is down."""
-    down_sites = {name for name, site in sites.items() if site.state is SiteState.DOWN}
-    down_nodes = {node.name for site in sites.values() for node in site.nodes if not node.is_up}
+    """Keep the first report of each problem, and omit those that only repeat the effect of another."""
+    stopped_sites = {
+        name
+        for name, site in sites.items()
+        if site.state is SiteState.DOWN or (site.state.is_visible and not has_live_relay(site.nodes))
+    }
+    summit = config.get_site(SiteRole.SOURCE)
+    statuses = observation.ledger_statuses.values()
+    live_watchers = {name for status in statuses for name, is_up in status.watchers.items() if is_up}
     has_gateway = any(
         node.role is NodeRole.GATEWAY and node.is_up for site in sites.values() for node in site.nodes
     )
+    has_hidden_gateway = any(
+        sites[name].state in (SiteState.UNKNOWN, SiteState.UNREACHABLE) for name in config.processing_sites
+    )
 
     def is_informative(problem: HealthProblem) -> bool:
+        site = problem.reporting_site
         match problem.kind:
-            case ProblemKind.NODE_DOWN:
-                return problem.subject in down_nodes and config.nodes[problem.subject].site not in down_sites
+            case kind if kind in _OUTAGE_KINDS:
+                return site is None
             case ProblemKind.LINK_DOWN:
-                return down_sites.isdisjoint(config.links[problem.subject].sites)
-            case ProblemKind.SITE_PARTITIONED:
-                return not down_sites.issuperset(problem.subject.split(", "))
+                return stopped_sites.isdisjoint(config.links[problem.subject].sites)
+            case ProblemKind.SITE_PARTITIONED if site:
+                connected_sites = _find_connected_sites(config, site, stopped_sites)
+                return not connected_sites.isdisjoint(problem.subject.split(", "))
+            case ProblemKind.ALERTS_NOT_DELIVERED if site:
+                return (has_gateway or has_hidden_gateway) and site not in stopped_sites
             case ProblemKind.ALERTS_NOT_DELIVERED:
-                return has_gateway == (problem.subject in sites)
+                return not (has_gateway or has_hidden_gateway)
+            case ProblemKind.WATCHER_DOWN:
+                return problem.subject not in live_watchers
+            case ProblemKind.PUBLICATION_STALLED if site and (status := sites[site].status):
+                # The summit votes on every batch. A site that is cut off from it has only missed the news.
+                return summit not in status.unreachable_sites or sites[summit].status is None
         return True
 
     problems: dict[tuple[ProblemKind, str], HealthProblem] = {}
@@ -102,29 +137,53 @@ def _merge_problems(
     return sorted(problems.values(), key=lambda problem: list(ProblemKind).index(problem.kind))
 
 
+def _find_connected_sites(config: ClusterConfig, site: str, stopped_sites: set[str]) -> set[str]:
+    """Return the sites that `site` would reach if every link worked."""
+    links = [set(link.sites) for link in config.links.values() if link.role == "relay"]
+    connected = {site} - stopped_sites
+    for _ in config.sites:
+        connected = connected.union(*(ends for ends in links if ends & connected)) - stopped_sites
+    return connected
+
+
 def _list_candidate_problems(
     config: ClusterConfig, observation: Observation, sites: dict[str, SiteHealth]
 ) -> Iterator[HealthProblem]:
     message = "Alerts are not being delivered: no gateway is up"
     yield create_problem(ProblemKind.ALERTS_NOT_DELIVERED, "every gateway", message)
     for name, site in sites.items():
-        if site.state is SiteState.DOWN:
-            message = f"Site {name} is down: no node answers, and no other site has contact with it"
-            yield create_problem(ProblemKind.SITE_DOWN, name, message)
-        elif site.state is SiteState.UNREACHABLE:
-            message = f"Cannot see site {name}, although other sites have contact with it: {site.error}"
-            yield create_problem(ProblemKind.SITE_DOWN, name, message)
-        else:
-            yield from (create_node_problem(node.name) for node in site.nodes)
+        yield from _find_observed_problems(config, name, site)
     statuses = [site.status for site in sites.values() if site.status]
     # The ledger that knows the most images has the most complete counts.
     for status in sorted(statuses, key=lambda status: -status.image_count):
-        yield from find_site_problems(config, status)
+        yield from _add_reporting_site(find_site_problems(config, status), status)
     for status in observation.ledger_statuses.values():
-        problems = find_site_problems(config, status)
+        problems = _add_reporting_site(find_site_problems(config, status), status)
         yield from (problem for problem in problems if problem.kind in _REPLICA_PROBLEM_KINDS)
     if statuses:
-        yield from find_batch_problems(max(statuses, key=lambda status: status.batch_count))
+        status = max(statuses, key=lambda status: status.batch_count)
+        yield from _add_reporting_site(find_batch_problems(status), status)
+
+
+def _add_reporting_site(problems: Iterator[HealthProblem], status: SiteStatus) -> Iterator[HealthProblem]:
+    return (msgspec.structs.replace(problem, reporting_site=status.site) for problem in problems)
+
+
+def _find_observed_problems(config: ClusterConfig, name: str, site: SiteHealth) -> Iterator[HealthProblem]:
+    if site.state.is_visible:
+        yield from find_outage_problems(config, name, list_members(site.nodes, site.status))
+        for node in site.nodes:
+            if node.waiting_reason:
+                yield create_problem(ProblemKind.NODE_WAITING, node.name, node.waiting_reason)
+        return
+    messages = {
+        SiteState.DOWN: f"Site {name} is down: no ledger or relay runs",
+        SiteState.UNKNOWN: f"Site {name} is down or cut off: it does not answer, and no site that does "
+        f"has contact with it ({site.error})",
+        SiteState.UNREACHABLE: f"Cannot see site {name}, although other sites have contact with it: "
+        f"{site.error}",
+    }
+    yield create_problem(ProblemKind.SITE_DOWN, name, messages[site.state])
 
 
 def _evaluate_link(config: ClusterConfig, name: str, sites: dict[str, SiteHealth]) -> LinkHealth:

@@ -17,15 +17,22 @@ class ProblemKind(enum.StrEnum):
     """In the order of display, which puts a cause before its effects."""
 
     ALERTS_NOT_DELIVERED = "alerts_not_delivered"
+    WATCHER_DOWN = "watcher_down"
     PIPELINE_BROKEN = "pipeline_broken"
     STORAGE_FAILING = "storage_failing"
+    DISK_NOT_MOUNTED = "disk_not_mounted"
     FILES_LOST = "files_lost"
     SUBTRACTION_FAILED = "subtraction_failed"
+    RELAYS_DOWN = "relays_down"
+    LEDGER_MAJORITY_LOST = "ledger_majority_lost"
     PUBLICATION_STALLED = "publication_stalled"
     SITE_DOWN = "site_down"
     SITE_PARTITIONED = "site_partitioned"
     LEDGER_NOT_RECOVERED = "ledger_not_recovered"
     NODE_DOWN = "node_down"
+    NODE_WAITING = "node_waiting"
+    FILES_UNAVAILABLE = "files_unavailable"
+    DISK_REFILLING = "disk_refilling"
     LINK_DOWN = "link_down"
     OBJECT_STORE_FAILING = "object_store_failing"
     DISK_FULL = "disk_full"
@@ -42,9 +49,32 @@ class ProblemDefinition(NamedTuple):
     """How long the problem must last before its alert rule fires."""
 
 
+_NODE_ACTION = "Read the node's log, and start it. If its host is gone, run `polaris hosts replace HOST`."
+
 PROBLEM_DEFINITIONS = {
     ProblemKind.ALERTS_NOT_DELIVERED: ProblemDefinition(
         Severity.CRITICAL, "Start a gateway. Subscribers then receive every batch that they missed.", 30
+    ),
+    ProblemKind.WATCHER_DOWN: ProblemDefinition(
+        Severity.CRITICAL,
+        "Start the watcher, or repair the camera's network or bundle. If the watcher is retired, run "
+        "`polaris ingest --forget-watcher HOST:DIRECTORY`.",
+        30,
+    ),
+    ProblemKind.DISK_NOT_MOUNTED: ProblemDefinition(
+        Severity.CRITICAL, "Stop the relay, empty its data directory, mount the disk and start the relay.", 0
+    ),
+    ProblemKind.RELAYS_DOWN: ProblemDefinition(Severity.CRITICAL, _NODE_ACTION),
+    ProblemKind.LEDGER_MAJORITY_LOST: ProblemDefinition(Severity.CRITICAL, _NODE_ACTION),
+    ProblemKind.NODE_WAITING: ProblemDefinition(
+        Severity.WARNING, "Install the current bundle on the site's other hosts, and restart their nodes."
+    ),
+    ProblemKind.FILES_UNAVAILABLE: ProblemDefinition(
+        Severity.WARNING, "Start or replace the relay. Until then, take no other site's disk out of service."
+    ),
+    ProblemKind.DISK_REFILLING: ProblemDefinition(
+        Severity.WARNING,
+        "If the disk was not replaced, check that it is mounted. After the refill, run `polaris verify`.",
     ),
     ProblemKind.PIPELINE_BROKEN: ProblemDefinition(
         Severity.CRITICAL, "Repair the installation on the relay's host. `polaris doctor` tests it there.", 0
@@ -70,7 +100,7 @@ PROBLEM_DEFINITIONS = {
     ProblemKind.LEDGER_NOT_RECOVERED: ProblemDefinition(
         Severity.WARNING, "Restore contact among the sites, and replace no disk elsewhere until it ends.", 300
     ),
-    ProblemKind.NODE_DOWN: ProblemDefinition(Severity.WARNING, "Read the node's log, and start it."),
+    ProblemKind.NODE_DOWN: ProblemDefinition(Severity.WARNING, _NODE_ACTION),
     ProblemKind.LINK_DOWN: ProblemDefinition(
         Severity.WARNING, "Repair the link. Transfers resume by themselves."
     ),
@@ -98,11 +128,13 @@ class HealthProblem(msgspec.Struct, frozen=True):
     message: str
     severity: Severity
     action: str
+    reporting_site: str | None = None
+    """The site whose ledger has reported the problem. None if the operator's client has seen it itself."""
 
 
-def create_problem(kind: ProblemKind, subject: str, message: str) -> HealthProblem:
+def create_problem(kind: ProblemKind, subject: str, message: str, action: str | None = None) -> HealthProblem:
     definition = PROBLEM_DEFINITIONS[kind]
-    return HealthProblem(kind, subject, message, definition.severity, definition.action)
+    return HealthProblem(kind, subject, message, definition.severity, action or definition.action)
 
 
 def format_count(count: int, noun: str) -> str:

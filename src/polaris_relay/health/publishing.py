@@ -2,7 +2,8 @@
 
 import msgspec
 
-from polaris_relay.health.sites import SiteHealth, SiteState, has_ledger_majority
+from polaris_relay.health.node_problems import has_ledger_majority, has_live_relay
+from polaris_relay.health.sites import SiteHealth, SiteState, list_members
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 
 _FAILOVER_DESCRIPTIONS = {
@@ -18,6 +19,8 @@ class Publishing(msgspec.Struct):
     site: str | None
     """None if neither processing site can publish."""
     reason: str
+    is_known: bool = True
+    """False if the sites that publish may be working beyond a cut link."""
 
 
 def describe_failover(reason: str, primary_site: str = "the primary site") -> str:
@@ -28,6 +31,11 @@ def describe_failover(reason: str, primary_site: str = "the primary site") -> st
 def find_publishing_site(config: ClusterConfig, sites: dict[str, SiteHealth]) -> Publishing:
     """Return the only site that can publish or, if both can, the one that published the newest batch."""
     primary, standby = config.processing_sites
+    summit = config.get_site(SiteRole.SOURCE)
+    if sites[summit].state is SiteState.UNKNOWN:
+        return Publishing(None, f"no site that answers has contact with {summit}", is_known=False)
+    if summit_obstacle := _find_voting_obstacle(summit, sites[summit]):
+        return Publishing(None, f"{summit_obstacle}, and every batch needs its vote")
     primary_obstacle, standby_obstacle = (_find_obstacle(config, site, sites) for site in (primary, standby))
     if primary_obstacle and standby_obstacle:
         return Publishing(None, f"{primary_obstacle}, and {standby_obstacle}")
@@ -42,15 +50,25 @@ def find_publishing_site(config: ClusterConfig, sites: dict[str, SiteHealth]) ->
     return Publishing(standby, f"failover: {reason}" if reason else "the newest batch failed over")
 
 
+def _find_voting_obstacle(name: str, site: SiteHealth) -> str | None:
+    if not site.state.is_visible:
+        return {SiteState.DOWN: f"{name} is down", SiteState.UNKNOWN: f"{name} is down or cut off"}.get(
+            site.state
+        )
+    if not has_live_relay(site.nodes):
+        return f"no relay of {name} is up"
+    if not has_ledger_majority(list_members(site.nodes, site.status)):
+        return f"{name} has no working ledger majority"
+    return None
+
+
 def _find_obstacle(config: ClusterConfig, name: str, sites: dict[str, SiteHealth]) -> str | None:
     """Return why site `name` cannot publish a new image, or None if nothing is known to prevent it."""
     site, summit = sites[name], config.get_site(SiteRole.SOURCE)
     summit_status = sites[summit].status
-    if site.state is SiteState.DOWN:
-        return f"{name} is down"
-    if site.state is not SiteState.UNREACHABLE:
-        if not has_ledger_majority(site):
-            return f"{name} has no working ledger majority"
+    if obstacle := _find_voting_obstacle(name, site):
+        return obstacle
+    if site.state.is_visible:
         relays = [node for node in site.nodes if node.role is NodeRole.RELAY and node.is_up]
         active_id = summit_status and summit_status.active_pipeline_id
         if all((active_id or config.cluster.pipeline_id) in relay.pipeline_errors for relay in relays):

@@ -1,24 +1,35 @@
 """The problems that one ledger can see. It exports them as metrics, and `health.cluster` merges them."""
 
+import math
 from collections.abc import Iterator
 
+from polaris_relay.health.node_problems import find_outage_problems, has_live_relay
 from polaris_relay.health.problems import HealthProblem, ProblemKind, create_problem, format_count
 from polaris_relay.model.api import NodeStatus, SiteStatus
 from polaris_relay.model.batch_outcome import add_problem_counts, format_problem_counts
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
-from polaris_relay.model.supplements import format_supplement_id, is_supplement_id
+from polaris_relay.model.repairs import find_repaired_statuses, list_later_outcomes, list_remaining_losses
+from polaris_relay.model.supplements import is_supplement_id
+from polaris_relay.model.times import format_time
 
 _MAX_NAMED_FILES = 5
 
 
 def find_site_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[HealthProblem]:
     site = status.site
+    yield from find_outage_problems(config, site, status.nodes)
     for node in status.nodes:
-        yield from _find_node_problems(node)
+        yield from _find_node_problems(node, status)
+    for name in (name for name, is_up in status.watchers.items() if not is_up):
+        message = f"The watcher {name} has stopped or cannot reach {site}: new images there are not submitted"
+        yield create_problem(ProblemKind.WATCHER_DOWN, name, message)
+    if status.unavailable_count:
+        yield create_problem(ProblemKind.FILES_UNAVAILABLE, site, _describe_unavailable_files(config, status))
     for link in status.links:
         if not link.is_up:
             yield create_problem(ProblemKind.LINK_DOWN, link.name, f"Link {link.name} is down")
-    yield from _find_contact_problems(config, status)
+    if has_live_relay(status.nodes):
+        yield from _find_contact_problems(config, status)
     yield from _find_image_problems(config, status)
     if not status.has_live_gateway:
         message = f"Alerts are not being delivered from {site}: it hears from no gateway"
@@ -32,8 +43,9 @@ def find_site_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[He
     if status.object_store_error:
         message = f"The object store of {site} is failing: {status.object_store_error}"
         yield create_problem(ProblemKind.OBJECT_STORE_FAILING, site, message)
-    if status.is_full:
-        yield create_problem(ProblemKind.DISK_FULL, site, f"Site {site} has no space for its backlog")
+    if status.is_full or status.space_shortage:
+        cause = f": {status.space_shortage}" if status.space_shortage else ""
+        yield create_problem(ProblemKind.DISK_FULL, site, f"Site {site} has no space for its backlog{cause}")
     if count := status.second_copies_lacking_space:
         message = (
             f"Site {site} is short of space, and keeps no second copy of {format_count(count, 'object')}"
@@ -43,26 +55,34 @@ def find_site_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[He
 
 def find_batch_problems(status: SiteStatus) -> Iterator[HealthProblem]:
     """Yield the problems of the detectors in the newest batches that `status` lists."""
+    all_outcomes = {image_id: batch.outcome for image_id, batch in status.recent_batches.items()}
     outcomes = {
-        image_id: batch.outcome
-        for image_id, batch in status.recent_batches.items()
-        if batch.outcome and batch.outcome.detector_count and not is_supplement_id(image_id)
-    }
-    affected = {
         image_id: outcome
+        for image_id, outcome in all_outcomes.items()
+        if outcome and outcome.detector_count and not is_supplement_id(image_id)
+    }
+    # A supplementary image has its parent's readout time, so the two are listed together.
+    affected = {
+        image_id: losses
         for image_id, outcome in outcomes.items()
-        if sum(loss.count for loss in outcome.losses) > _count_recovered_detectors(status, image_id)
+        if (
+            losses := list_remaining_losses(
+                outcome, find_repaired_statuses(image_id, outcome, all_outcomes.get)
+            )
+        )
     }
     if not affected:
         return
     newest_id = next(iter(outcomes))
-    if outcomes[newest_id].is_failure and not _count_recovered_detectors(status, newest_id):
-        losses = format_problem_counts(outcomes[newest_id].losses)
-        message = f"No detector of the newest image, {newest_id}, was subtracted: {losses}"
+    if all(
+        item.is_failure for item in (outcomes[newest_id], *list_later_outcomes(newest_id, all_outcomes.get))
+    ):
+        description = format_problem_counts(outcomes[newest_id].losses)
+        message = f"No detector of the newest image, {newest_id}, was subtracted: {description}"
         yield create_problem(ProblemKind.SUBTRACTION_FAILED, "newest image", message)
         if len(affected) == 1:
             return
-    totals = add_problem_counts(loss for outcome in affected.values() for loss in outcome.losses)
+    totals = add_problem_counts(loss for losses in affected.values() for loss in losses)
     message = (
         f"Detectors lack alerts in {len(affected)} of the last {format_count(len(outcomes), 'image')}, "
         f"most recently {next(iter(affected))}: {format_problem_counts(totals)}"
@@ -70,23 +90,38 @@ def find_batch_problems(status: SiteStatus) -> Iterator[HealthProblem]:
     yield create_problem(ProblemKind.DETECTORS_LOST, "recent images", message)
 
 
-def create_node_problem(name: str) -> HealthProblem:
-    return create_problem(ProblemKind.NODE_DOWN, name, f"Node {name} is down")
-
-
-def _count_recovered_detectors(status: SiteStatus, image_id: str) -> int:
-    """A supplementary image has its parent's readout time, so the two are listed together."""
-    supplement_ids = (
-        format_supplement_id(image_id, number + 1) for number in range(len(status.recent_batches))
+def _describe_unavailable_files(config: ClusterConfig, status: SiteStatus) -> str:
+    relays = ", ".join(node.name for node in status.nodes if node.role is NodeRole.RELAY and not node.is_up)
+    message = (
+        f"{status.site} lacks files of {format_count(status.unavailable_count, 'image')}, "
+        f"which are on {relays or 'a relay that has not reported yet'}"
     )
-    batches = filter(None, map(status.recent_batches.get, supplement_ids))
-    return sum(batch.outcome.subtracted_count for batch in batches if batch.outcome)
+    if not has_live_relay(status.nodes):
+        return f"{message}. No relay is left to fetch them again"
+    parts = [f"{status.at_risk_count:,} at risk, with fewer than two other copies"]
+    if fetched_count := status.unavailable_count - status.postponed_count:
+        parts.append(f"{fetched_count:,} being fetched again now")
+    if status.postponed_count:
+        parts.append(
+            f"{status.postponed_count:,} held by three other sites, and fetched again if the relay is absent "
+            f"for {config.cluster.relay_replacement_timeout_s:g} s"
+        )
+    return f"{message}: {'; '.join(parts)}"
 
 
-def _find_node_problems(node: NodeStatus) -> Iterator[HealthProblem]:
+def _find_node_problems(node: NodeStatus, status: SiteStatus) -> Iterator[HealthProblem]:
     if not node.is_up:
-        yield create_node_problem(node.name)
         return
+    if history := node.disk_history:
+        if history.mount_error:
+            message = f"The disk of {node.name} is not mounted: {history.mount_error}"
+            yield create_problem(ProblemKind.DISK_NOT_MOUNTED, node.name, message)
+        if (status.oldest_needed_time or math.inf) < (start_time := history.empty_start_time or 0):
+            message = (
+                f"{node.name} started on an empty data directory at {format_time(start_time)}, and is being "
+                f"refilled: {status.site} lacks {format_count(status.backlog_count, 'object')}"
+            )
+            yield create_problem(ProblemKind.DISK_REFILLING, node.name, message)
     if node.pipeline_errors:
         pipeline_ids, causes = ", ".join(node.pipeline_errors), dict.fromkeys(node.pipeline_errors.values())
         message = f"{node.name} cannot run {pipeline_ids}: {'; '.join(causes)}"
@@ -100,7 +135,8 @@ def _find_contact_problems(config: ClusterConfig, status: SiteStatus) -> Iterato
     """A silent site at the end of a live link has working relays, so only its ledgers are down."""
     for site in status.unreachable_sites:
         if site in status.linked_sites:
-            yield from map(create_node_problem, config.list_nodes(site, NodeRole.LEDGER))
+            ledgers = [NodeStatus(name, NodeRole.LEDGER, is_up=False) for name in config.list_ledgers(site)]
+            yield from find_outage_problems(config, site, ledgers)
     if sites := ", ".join(site for site in status.unreachable_sites if site not in status.linked_sites):
         yield create_problem(
             ProblemKind.SITE_PARTITIONED, sites, f"{status.site} has no contact with {sites}"

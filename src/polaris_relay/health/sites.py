@@ -4,6 +4,7 @@ import enum
 
 import msgspec
 
+from polaris_relay.health.node_problems import has_ledger_majority, has_live_relay
 from polaris_relay.model.api import NodeStatus, ObjectSummary, SiteStatus
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.outages import LinkOutage
@@ -17,6 +18,10 @@ class Observation(msgspec.Struct, kw_only=True):
     """By the name of the ledger."""
     node_errors: dict[str, str]
     """Why each node that gave no answer did not."""
+    stopped_nodes: set[str] = set()
+    """Those of `node_errors` whose host has refused the connection. The others may be running."""
+    waiting_reasons: dict[str, str] = {}
+    """What each ledger that is not admitted yet waits for."""
     images: list[ObjectSummary] = []
     """Oldest readout first."""
     outages: list[LinkOutage] = []
@@ -29,12 +34,19 @@ class SiteState(enum.StrEnum):
     DEGRADED = "degraded"
     """A node is down, or cannot process or store files."""
     UNREACHABLE = "unreachable"
-    """No node answers the operator, but another site has contact with it."""
+    """No ledger or relay answers the operator, but another site has contact with it."""
+    UNKNOWN = "unknown"
+    """Neither the operator nor a site that answers has contact with it. It is down or cut off."""
     DOWN = "down"
+    """The host of every ledger and relay refuses connections."""
+
+    @property
+    def is_visible(self) -> bool:
+        return self not in (SiteState.UNREACHABLE, SiteState.UNKNOWN, SiteState.DOWN)
 
 
 class Backlog(msgspec.Struct):
-    """The images that a site lacks, including those that it has not heard of. References are not counted."""
+    """The images that a site lacks, including unknown ones and those on a dead relay, but no references."""
 
     image_count: int
     size_bytes: int
@@ -51,6 +63,14 @@ class SiteHealth(msgspec.Struct):
     """Of the best-informed ledger. None while no ledger of the site answers."""
     error: str | None
     """Why there is no `status`."""
+    limitation: str | None
+    """Why a site that answers does not perform its `role`."""
+
+
+def list_members(nodes: list[NodeStatus], status: SiteStatus | None) -> list[NodeStatus]:
+    """Return those of `nodes` that the site's running configuration has. It lags while a site grows."""
+    names = {node.name for node in status.nodes} if status else None
+    return [node for node in nodes if names is None or node.name in names]
 
 
 def select_ledgers(statuses: dict[str, SiteStatus]) -> dict[str, str]:
@@ -75,13 +95,17 @@ def evaluate_sites(
     sites = {}
     for name in sorted(config.sites, key=lambda site: list(SiteRole).index(config.sites[site].role)):
         status, nodes = statuses.get(name), _merge_nodes(config, name, statuses.get(name), observation)
+        state = _get_site_state(config, name, nodes, observation)
         sites[name] = SiteHealth(
             role=config.sites[name].role,
-            state=_get_site_state(config, name, nodes, observation),
+            state=state,
             nodes=nodes,
             backlog=_estimate_backlog(name, statuses, mean_image_bytes),
             status=status,
             error=None if status else observation.node_errors.get(config.list_ledgers(name)[0]),
+            limitation=_find_limitation(config.sites[name].role, list_members(nodes, status))
+            if state.is_visible
+            else None,
         )
     return sites
 
@@ -95,9 +119,12 @@ def _merge_nodes(
         if node.site == site:
             source = observation.ledger_statuses.get(name, status)
             reports = (report for report in (source.nodes if source else []) if report.name == name)
-            report = next(reports, NodeStatus(name, node.role, is_up=True))
-            is_up = report.is_up and name not in observation.node_errors
-            nodes.append(msgspec.structs.replace(report, is_up=is_up))
+            report, reason = next(reports, None), observation.waiting_reasons.get(name)
+            if source and report is None:
+                reason = reason or f"{name} is not in the configuration that the ledgers of {site} run with"
+            is_up = (report is None or report.is_up) and name not in observation.node_errors and not reason
+            report = report or NodeStatus(name, node.role, is_up)
+            nodes.append(msgspec.structs.replace(report, is_up=is_up, waiting_reason=reason))
     return nodes
 
 
@@ -105,11 +132,15 @@ def _get_site_state(
     config: ClusterConfig, site: str, nodes: list[NodeStatus], observation: Observation
 ) -> SiteState:
     statuses = observation.ledger_statuses.values()
-    if not any(node.is_up for node in nodes):
+    # Gateways are reached over the public internet, so one may answer from beyond a cut link.
+    names = {node.name for node in nodes if node.role is not NodeRole.GATEWAY}
+    if names <= observation.node_errors.keys():
         has_contact = any(
             site in set(status.linked_sites) - set(status.unreachable_sites) for status in statuses
         )
-        return SiteState.UNREACHABLE if has_contact else SiteState.DOWN
+        if has_contact:
+            return SiteState.UNREACHABLE
+        return SiteState.DOWN if names <= observation.stopped_nodes else SiteState.UNKNOWN
     if any(not node.is_up or node.pipeline_errors or node.storage_error for node in nodes):
         return SiteState.DEGRADED
     is_recovered = all(status.is_recovered for status in statuses if status.site == site)
@@ -118,9 +149,10 @@ def _get_site_state(
     )
 
 
-def has_ledger_majority(site: SiteHealth) -> bool:
-    ledgers = [node for node in site.nodes if node.role is NodeRole.LEDGER]
-    return 2 * sum(ledger.is_up for ledger in ledgers) > len(ledgers)
+def _find_limitation(role: SiteRole, members: list[NodeStatus]) -> str | None:
+    if not has_live_relay(members):
+        return "no relay"
+    return None if role is SiteRole.ARCHIVE or has_ledger_majority(members) else "cannot vote"
 
 
 def _estimate_backlog(site: str, statuses: dict[str, SiteStatus], mean_image_bytes: float) -> Backlog | None:
@@ -131,9 +163,8 @@ def _estimate_backlog(site: str, statuses: dict[str, SiteStatus], mean_image_byt
         for status in sources
         if site in status.lacking_image_counts
     ]
-    if own_status and not held_counts:  # A ledger of release 0.3.0 does not report `lacking_image_counts`.
-        held_counts = [own_status.held_count + own_status.evicted_count]
     if not held_counts:
         return None
     image_count = max(0, max(status.image_count for status in statuses.values()) - max(held_counts))
+    image_count += own_status.unavailable_count if own_status else 0
     return Backlog(image_count, round(image_count * mean_image_bytes), is_estimate=own_status is None)

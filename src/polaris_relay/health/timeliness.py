@@ -3,14 +3,16 @@
 import enum
 import math
 from collections import Counter
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Sequence
 
 import msgspec
 
 from polaris_relay.model.api import BatchSummary, ObjectSummary
+from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.batch_outcome import ProblemCount, add_problem_counts, format_problem_counts
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.outages import LinkOutage, get_delivery_outage_name, merge_outages
+from polaris_relay.model.repairs import find_repaired_statuses, is_repaired
 from polaris_relay.model.supplements import is_supplement_id
 
 
@@ -19,6 +21,8 @@ class AlertState(enum.StrEnum):
     LATE = "late"
     FAILED = "failed"
     """The image has a batch, but none of its detectors was subtracted."""
+    REPAIRED = "repaired"
+    """The image was FAILED, and supplementary images have the alerts of all of its detectors."""
     UNDELIVERED = "undelivered"
     """The batch is committed, and no gateway has been up since."""
     OVERDUE = "overdue"
@@ -32,6 +36,14 @@ class ImageHealth(msgspec.Struct):
     elapsed_s: float
     """From readout until a gateway could serve the batch, or until now if none could yet."""
     is_available: bool
+    repaired_statuses: tuple[DetectorStatus, ...] = ()
+    """The losses of the batch that supplementary images have made up for."""
+
+    @property
+    def remaining_problems(self) -> tuple[ProblemCount, ...]:
+        outcome = self.summary.batch.outcome if self.summary.batch else None
+        problems = outcome.problems if outcome else ()
+        return tuple(problem for problem in problems if problem.status not in self.repaired_statuses)
 
     @property
     def is_supplement(self) -> bool:
@@ -48,17 +60,21 @@ class Timeliness(msgspec.Struct, kw_only=True):
     due_count: int
     """Images whose batch is available, or whose deadline has passed."""
     on_time_share: float | None
+    """None if no image is due, or if there is a `silent_source`."""
+    silent_source: str | None
+    """The summit, if none of its ledgers answers. The counts then lack the images that never left it."""
     state_counts: dict[AlertState, int]
     alert_count: int
     detector_count: int
     detector_problems: tuple[ProblemCount, ...]
+    """Without those that have been repaired."""
     recovered_detector_count: int
     """Detectors that a supplementary image subtracted later. Its alerts are part of `alert_count`."""
 
 
 def evaluate_images(
     config: ClusterConfig,
-    summaries: Iterable[ObjectSummary],
+    summaries: Sequence[ObjectSummary],
     outages: Iterable[LinkOutage],
     silent_sites: Container[str],
     wall_time: float,
@@ -70,27 +86,35 @@ def evaluate_images(
         name = get_delivery_outage_name(other_site if site in silent_sites else site)
         outages_by_site[site] = [outage for outage in merged if outage.link == name]
 
+    outcomes = {item.object_key.object_id: item.batch.outcome for item in summaries if item.batch}
+
     def evaluate_image(summary: ObjectSummary) -> ImageHealth:
         batch, deadline_s = summary.batch, config.cluster.deadline_s
         time = _get_delivery_time(batch, outages_by_site.get(batch.processing_site, [])) if batch else None
         elapsed_s = (wall_time if time is None else time) - summary.exposure.readout_time
+        image_id = summary.object_key.object_id
+        repaired_statuses = find_repaired_statuses(image_id, outcomes.get(image_id), outcomes.get)
         if batch is None:
             state = AlertState.OVERDUE if elapsed_s > deadline_s else AlertState.PENDING
         elif batch.outcome and batch.outcome.is_failure:
-            state = AlertState.FAILED
+            state = (
+                AlertState.REPAIRED if is_repaired(batch.outcome, repaired_statuses) else AlertState.FAILED
+            )
         elif time is None:
             state = AlertState.UNDELIVERED
         else:
             state = AlertState.LATE if elapsed_s > deadline_s else AlertState.ON_TIME
-        return ImageHealth(summary, state, elapsed_s, is_available=time is not None)
+        return ImageHealth(summary, state, elapsed_s, time is not None, repaired_statuses)
 
     return list(map(evaluate_image, summaries))
 
 
 def compute_timeliness(
-    images: list[ImageHealth], deadline_s: float, since: float, until: float
+    config: ClusterConfig, images: list[ImageHealth], silent_sites: Container[str], since: float, until: float
 ) -> Timeliness:
     """`images` is sorted by readout time."""
+    deadline_s, summit = config.cluster.deadline_s, config.get_site(SiteRole.SOURCE)
+    silent_source = summit if summit in silent_sites else None
     images = [image for image in images if since <= image.summary.exposure.readout_time < until]
     supplements = [image.summary.batch for image in images if image.is_supplement and image.summary.batch]
     images = [image for image in images if not image.is_supplement]
@@ -103,11 +127,16 @@ def compute_timeliness(
         until=until,
         deadline_s=deadline_s,
         due_count=due_count,
-        on_time_share=state_counts[AlertState.ON_TIME] / due_count if due_count else None,
+        on_time_share=state_counts[AlertState.ON_TIME] / due_count
+        if due_count and not silent_source
+        else None,
+        silent_source=silent_source,
         state_counts=state_counts,
         alert_count=sum(batch.alert_count for batch in batches + supplements),
         detector_count=sum(outcome.detector_count for outcome in outcomes),
-        detector_problems=add_problem_counts(count for outcome in outcomes for count in outcome.problems),
+        detector_problems=add_problem_counts(
+            count for image in reversed(images) for count in image.remaining_problems
+        ),
         recovered_detector_count=sum(
             batch.outcome.subtracted_count for batch in supplements if batch.outcome
         ),
@@ -116,6 +145,8 @@ def compute_timeliness(
 
 def format_share(timeliness: Timeliness) -> str | None:
     """Return the share as every display shows it. It is rounded down, so that 100% means every image."""
+    if timeliness.silent_source:
+        return "unknown"
     if not timeliness.due_count:
         return None
     return f"{1000 * timeliness.state_counts[AlertState.ON_TIME] // timeliness.due_count / 10:g}%"
@@ -124,9 +155,19 @@ def format_share(timeliness: Timeliness) -> str | None:
 def describe_counts(timeliness: Timeliness) -> str:
     """Return a text such as "5 of 8 images, 3 overdue"."""
     counts = timeliness.state_counts
-    misses = (AlertState.LATE, AlertState.FAILED, AlertState.UNDELIVERED, AlertState.OVERDUE)
+    misses = (
+        AlertState.LATE,
+        AlertState.FAILED,
+        AlertState.REPAIRED,
+        AlertState.UNDELIVERED,
+        AlertState.OVERDUE,
+    )
     details = "".join(f", {counts[state]:,} {state}" for state in misses if counts[state])
-    return f"{counts[AlertState.ON_TIME]:,} of {timeliness.due_count:,} images{details}"
+    text = f"{counts[AlertState.ON_TIME]:,} of {timeliness.due_count:,} images{details}"
+    if timeliness.silent_source:
+        known_counts = f"; elsewhere {text}" if timeliness.due_count else ""
+        return f"{timeliness.silent_source} does not answer{known_counts}"
+    return text
 
 
 def describe_timeliness(timeliness: Timeliness) -> str | None:
@@ -136,13 +177,24 @@ def describe_timeliness(timeliness: Timeliness) -> str | None:
 
 def describe_detectors(timeliness: Timeliness) -> str:
     """Return the counts and reasons of the detector problems, or an empty string without any."""
-    text, recovered_count = (
-        format_problem_counts(timeliness.detector_problems),
-        timeliness.recovered_detector_count,
-    )
-    return (
-        f"{text}; {recovered_count:,} recovered by supplementary images" if text and recovered_count else text
-    )
+    recovered_count = timeliness.recovered_detector_count
+    recovery = f"{recovered_count:,} recovered by supplementary images" if recovered_count else ""
+    return "; ".join(filter(None, (format_problem_counts(timeliness.detector_problems), recovery)))
+
+
+def find_current_latency(images: list[ImageHealth], wall_time: float) -> ImageHealth | None:
+    """Return the newest image with available alerts, or a later one that has already waited longer.
+
+    `images` is sorted by readout time. One with a readout time in the future has no latency.
+    """
+    waiting = None
+    for image in reversed(images):
+        if image.summary.exposure.readout_time > wall_time or image.is_supplement:
+            continue
+        if image.is_available:
+            return waiting if waiting and waiting.elapsed_s > image.elapsed_s else image
+        waiting = image
+    return waiting
 
 
 def _get_delivery_time(batch: BatchSummary, outages: list[LinkOutage]) -> float | None:

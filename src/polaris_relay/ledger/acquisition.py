@@ -238,7 +238,7 @@ class Acquirer:
             selected.append(sequence)
         return SequenceSet.from_numbers(selected)
 
-    def _find_postponed(self) -> SequenceSet:
+    def find_postponed(self) -> SequenceSet:
         """Return the objects that can wait for an absent relay, because they are safe and not needed."""
         images, peers = self._images, self._inventories.list_reachable_inventories()
         urgent = join_sequences([images.without_local_batch, images.required, self._manifests.references])
@@ -251,7 +251,7 @@ class Acquirer:
         self._incomplete &= needed
         needed -= self._holdings.evicted - self._images.required - refills
         needed -= self._holdings.awaiting_object_store  # The disks could not hold what the bucket does.
-        return needed and needed - self._find_postponed()
+        return needed and needed - self.find_postponed()
 
     def _split_by_alert_urgency(self, sequences: SequenceSet) -> dict[Urgency, SequenceSet]:
         """Partition `sequences`. BACKLOG has all those that no batch depends on."""

@@ -4,6 +4,7 @@ import itertools
 import math
 from collections.abc import Callable
 
+from polaris_relay.ledger import health_facts
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.ingest.contents import ObjectContents
 from polaris_relay.ledger.ingest.submission import Submission, list_absent_names
@@ -146,12 +147,13 @@ def list_stalled_objects(
     return summaries
 
 
-def get_site_status(core: LedgerCore) -> SiteStatus:
+def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
     """Return the status without link figures and node counters, which the driver adds."""
     inventory = core.inventories.get_inventory(core.context.site)
     backlog = inventory.manifests - inventory.receipts - inventory.unavailable - inventory.evicted
     newest_headers = core.batches.list_headers(None, None, _RECENT_BATCH_COUNT)
     visible_sites = [core.context.site, *core.inventories.reachable_sites]
+    unavailable = health_facts.find_unavailable_images(core)
     return SiteStatus(
         site=core.context.site,
         wall_time=core.context.get_wall_time(),
@@ -182,9 +184,12 @@ def get_site_status(core: LedgerCore) -> SiteStatus:
         if core.context.role is SiteRole.SOURCE
         else None,
         partial_count=len(core.contents.incomplete) + len(_list_stalled_submissions(core, ObjectKind.IMAGE)),
-        overdue_count=len(
-            core.images.without_known_batch - SequenceSet.from_numbers(core.images.fresh_manifests)
-        ),
+        overdue_count=health_facts.count_overdue_images(core, now),
+        unavailable_count=len(unavailable),
+        postponed_count=len(unavailable and unavailable & core.acquirer.find_postponed()),
+        at_risk_count=health_facts.count_unsaved_images(core, unavailable),
+        space_shortage=health_facts.find_space_shortage(core),
+        oldest_needed_time=health_facts.find_oldest_needed_time(core),
         lacking_image_counts=_count_lacking_images(core),
         linked_sites=sorted(
             {site for name in core.context.view.live_links for site in core.context.config.links[name].sites}
@@ -358,6 +363,8 @@ def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
         return f"no site has an intact copy of {names}: ingest it again"
     if acquisition and (missing_files := core.acquirer.list_missing_files(sequence)):
         progress = f"{len(missing_files)} of {len(acquisition.manifest.entries)} files are missing"
+        if shortage := health_facts.explain_space_shortage(core, acquisition):
+            return f"{progress}, and the disk is full: {shortage}"
         if inventory.is_full:
             return f"{progress}, and the disk is full"
         if not list_neighbors(core.context.config, core.context.view.live_links, core.context.site):

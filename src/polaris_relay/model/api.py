@@ -229,6 +229,15 @@ class LinkStatus(msgspec.Struct):
     congestion_control: str
 
 
+class DiskHistory(msgspec.Struct, omit_defaults=True):
+    """How a relay's data directory differed at its start from the start before."""
+
+    empty_start_time: float | None = None
+    """When the relay started, if the directory had become empty."""
+    mount_error: str | None = None
+    """Set if the file system that held the directory is not mounted."""
+
+
 class NodeStatus(msgspec.Struct):
     name: str
     role: NodeRole
@@ -243,6 +252,9 @@ class NodeStatus(msgspec.Struct):
     """Why this relay's workers cannot run a pipeline, by pipeline ID."""
     storage_error: str | None = None
     """Why this node's disk is failing now."""
+    disk_history: DiskHistory | None = None
+    waiting_reason: str | None = None
+    """Set by the operator's client for a new ledger that has not joined its site yet. It is not `is_up`."""
 
 
 class SiteStatus(msgspec.Struct):
@@ -299,6 +311,18 @@ class SiteStatus(msgspec.Struct):
     """The sites because of which `is_recovered` is false."""
     commit_waits: dict[str, str] = {}
     """For the newest images whose quorum cannot vote, by ID: the partner, the cause and the remedy."""
+    unavailable_count: int = 0
+    """Images that lack files because a relay does not answer. They are neither held nor in the backlog."""
+    postponed_count: int = 0
+    """Those of `unavailable_count` that are fetched again only after `relay_replacement_timeout_s`."""
+    at_risk_count: int = 0
+    """Those of `unavailable_count` that fewer than two reachable sites hold."""
+    space_shortage: str | None = None
+    """Names a relay and a file of the backlog that does not fit on it."""
+    oldest_needed_time: float | None = None
+    """The earliest readout time of the objects that this site is fetching."""
+    watchers: dict[str, bool] = {}
+    """Whether each camera's watcher is up, by HOST:DIRECTORY. Reported by the summit only."""
 
 
 class VerifyRequest(msgspec.Struct):

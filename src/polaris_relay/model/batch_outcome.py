@@ -6,6 +6,7 @@ import msgspec
 
 from polaris_relay.model.batch import Batch, DetectorStatus, Problem
 from polaris_relay.model.manifest import BatchManifest
+from polaris_relay.model.supplements import RETRIED_STATUSES, is_supplement_id
 
 LOSS_LABELS = {
     DetectorStatus.FAILED: "failed",
@@ -39,6 +40,10 @@ class BatchOutcome(msgspec.Struct, frozen=True):
     """Detectors that should have been subtracted. A calibration frame has none."""
     subtracted_count: int
     problems: tuple[ProblemCount, ...] = ()
+    retried_detectors: tuple[str, ...] = ()
+    """Those that `polaris reprocess` would subtract. Empty for a batch that release 0.4.0 indexed."""
+    completed_detectors: tuple[str, ...] = ()
+    """Of a supplementary image only: all other detectors. Empty likewise."""
 
     @property
     def is_failure(self) -> bool:
@@ -69,7 +74,14 @@ def summarize_outcome(manifest: BatchManifest, batch: Batch) -> BatchOutcome:
         for status, reason in {problem.status: problem.reason for problem in reversed(problems)}.items()
     )
     subtracted_count = sum(result.status in _SUBTRACTED_STATUSES for result in batch.results)
-    return BatchOutcome(len(problems_by_detector), subtracted_count, add_problem_counts(counts))
+    retried, completed = list[str](), list[str]()
+    for detector, problems in problems_by_detector.items():
+        if any(problem.status in RETRIED_STATUSES for problem in problems):
+            retried.append(detector)
+        elif is_supplement_id(manifest.object_id):
+            completed.append(detector)
+    totals = add_problem_counts(counts)
+    return BatchOutcome(len(problems_by_detector), subtracted_count, totals, tuple(retried), tuple(completed))
 
 
 def add_problem_counts(counts: Iterable[ProblemCount]) -> tuple[ProblemCount, ...]:

@@ -6,7 +6,7 @@ from typing import Annotated, Self
 
 import msgspec
 
-from polaris_relay.model.api import LinkStatus
+from polaris_relay.model.api import DiskHistory, LinkStatus
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey
@@ -159,6 +159,7 @@ class RelayTelemetry(Message, frozen=True):
     links: list[LinkStatus]
     counters: dict[str, int]
     pipeline_errors: dict[str, str] = msgspec.field(default_factory=dict)
+    disk_history: DiskHistory | None = None
 
 
 class FilesStored(Message, frozen=True):

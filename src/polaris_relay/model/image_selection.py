@@ -5,9 +5,10 @@ from typing import Literal
 import msgspec
 
 from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.repairs import list_remaining_losses
 from polaris_relay.model.stream import FrameType, ImageListing
 
-ProblemKind = Literal["any", "none", "failed", "no_reference", "missing", "truncated", "warning"]
+ProblemKind = Literal["any", "none", "failed", "no_reference", "missing", "truncated", "warning", "repaired"]
 
 
 class ImageSelection(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -42,9 +43,11 @@ def _list_problem_kinds(image: ImageListing) -> list[str]:
     """An image without a batch has no known outcome, so it has no kind."""
     if image.outcome is None:
         return []
-    kinds = [problem.status.value for problem in image.outcome.losses]
-    warnings = ["warning"] * (len(image.outcome.problems) > len(kinds))
-    return [*kinds, *warnings, "any" if kinds else "none"]
+    kinds = [loss.status.value for loss in list_remaining_losses(image.outcome, image.repaired_statuses)]
+    warnings = ["warning"] * (len(image.outcome.problems) > len(image.outcome.losses))
+    if kinds:
+        return [*kinds, *warnings, "any"]
+    return [*warnings, "repaired" if image.repaired_statuses else "none"]
 
 
 def parse_selection(values: dict[str, str]) -> ImageSelection:

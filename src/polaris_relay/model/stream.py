@@ -210,3 +210,5 @@ class ImageListing(msgspec.Struct, frozen=True):
     pipeline_id: str | None = None
     parent_image_id: str | None = None
     """Set for a supplementary image, which has the files of that image."""
+    repaired_statuses: tuple[DetectorStatus, ...] = ()
+    """The statuses in `outcome` whose detectors have got their alerts from later supplementary images."""

@@ -6,6 +6,9 @@ import logging
 import time
 from pathlib import Path
 
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
 from polaris_relay.custody.senders import filter_senders
 from polaris_relay.gateway.revocations import RevocationSet
 from polaris_relay.health.site_problems import find_batch_problems, find_site_problems
@@ -23,6 +26,7 @@ from polaris_relay.node.ledger_driver import LedgerDriver, LedgerStores, open_le
 from polaris_relay.node.ledger_listing import LedgerLister
 from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.node.reference_api import ReferenceApi
+from polaris_relay.node.watcher_api import WatcherApi
 from polaris_relay.transport.mesh import Mesh
 
 _ADMISSION_INTERVAL_S = 0.1
@@ -40,6 +44,7 @@ class Ledger:
         self._admission = Admission(config, node_name, self.mesh.generations, self.mesh.send)
         self.revocations = RevocationSet(config, node_name, self.mesh.send)
         self._node_name = node_name
+        self.watchers = WatcherApi(config, Path(config.nodes[node_name].data_directory))
         self._telemetry: dict[str, RelayTelemetry] = {}
         self.is_summit = self._site == config.get_site(SiteRole.SOURCE)
         self._early_peers = config.list_nodes(self._site, NodeRole.RELAY) if self.is_summit else []
@@ -63,17 +68,22 @@ class Ledger:
                 )
         self._handle_view(self.mesh.view)
 
-    async def collect_status(self) -> SiteStatus:
+    def require_admission(self) -> None:
         if not self._admission.is_admitted:
             awaited_ledgers = ", ".join(self._admission.list_awaited_ledgers())
             raise RetryableError(f"{self._node_name} is not admitted yet, and waits for {awaited_ledgers}")
-        status = await self.driver.call_core(lambda core, now: get_site_status(core))
+
+    async def collect_status(self) -> SiteStatus:
+        self.require_admission()
+        status = await self.driver.call_core(get_site_status)
+        status.watchers = await self.watchers.update_states()
         links: dict[str, list[LinkStatus]] = {}
         for node in status.nodes:
             if node.name == self._node_name:
                 node.storage_error = self.driver.storage_error
             elif node.is_up and (telemetry := self._telemetry.get(node.name)):
                 node.counters, node.pipeline_errors = telemetry.counters, telemetry.pipeline_errors
+                node.disk_history = telemetry.disk_history
                 for link in telemetry.links:
                     links.setdefault(link.name, []).append(link)
         status.links = [_merge_links(ends) for ends in links.values()]
@@ -117,6 +127,16 @@ def _merge_links(ends: list[LinkStatus]) -> LinkStatus:
     )
 
 
+def _refuse_requests_until_admission(app: web.Application, ledger: Ledger) -> None:
+    @web.middleware
+    async def check_admission(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if request.path != "/healthz":
+            ledger.require_admission()
+        return await handler(request)
+
+    app.middlewares.append(check_admission)
+
+
 async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     directory = Path(config.nodes[node_name].data_directory)
     stores = await open_ledger_stores(directory, round(config.cluster.register_store_mb * 1e6))
@@ -126,6 +146,10 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     lister = LedgerLister(ledger.driver, node_name, directory)
     app.add_routes(LedgerApi(ledger.driver, lister, ledger.collect_status).list_routes())
     app.add_routes(ReferenceApi(ledger.driver).list_routes())
+    if ledger.is_summit:  # The summit takes pixels while it waits for its admission.
+        app.add_routes(ledger.watchers.list_routes())
+    else:
+        _refuse_requests_until_admission(app, ledger)
     add_monitoring_routes(
         app,
         is_ready=lambda: ledger.is_ready,
@@ -137,15 +161,15 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
         stack.callback(lister.close)
         await ledger.mesh.start()
         stack.push_async_callback(ledger.mesh.close)
-        if not ledger.is_summit:  # The summit takes pixels while it waits.
+        async with serve_application(app, config, node_name, ledger.mesh.generations):
+            if not ledger.is_summit:
+                await ledger.wait_for_admission()
+            ledger.driver.start()
+            stack.push_async_callback(ledger.driver.close)
             await ledger.wait_for_admission()
-        ledger.driver.start()
-        stack.push_async_callback(ledger.driver.close)
-        await stack.enter_async_context(serve_application(app, config, node_name, ledger.mesh.generations))
-        await ledger.wait_for_admission()
-        if object_store := config.sites[config.nodes[node_name].site].object_store:
-            # Only a site with an object store pays for the import of botocore.
-            from polaris_relay.node.object_store_sync import ObjectStoreSync
+            if object_store := config.sites[config.nodes[node_name].site].object_store:
+                # Only a site with an object store pays for the import of botocore.
+                from polaris_relay.node.object_store_sync import ObjectStoreSync
 
-            await ObjectStoreSync(object_store, ledger.driver).run_forever()
-        await asyncio.Event().wait()
+                await ObjectStoreSync(object_store, ledger.driver).run_forever()
+            await asyncio.Event().wait()

@@ -11,6 +11,7 @@ import importlib
 from pathlib import Path
 
 from polaris_relay.model.config import ClusterConfig, SiteRole
+from polaris_relay.node.data_mount import check_data_directory
 from polaris_relay.pipeline.pool import WorkerPool
 from polaris_relay.runtime.host import count_pipeline_workers
 from polaris_relay.storage.file_store import FileStore
@@ -19,6 +20,7 @@ from polaris_relay.storage.file_store import FileStore
 async def run_relay(config: ClusterConfig, node_name: str) -> None:
     node = config.nodes[node_name]
     capacity_bytes = None if node.capacity_gb is None else int(node.capacity_gb * 1e9)
+    disk_history = check_data_directory(config, node_name)
     async with contextlib.AsyncExitStack() as stack:
         pool, hot_worker_count = None, 0
         if node.site in config.processing_sites:
@@ -36,4 +38,4 @@ async def run_relay(config: ClusterConfig, node_name: str) -> None:
         )
         relay_server = await import_task
         gc.freeze()  # Excludes these imports from collections too, as `start_periodic_collection` does.
-        await relay_server.serve_relay(config, node_name, store, pool)
+        await relay_server.serve_relay(config, node_name, store, pool, disk_history)

@@ -20,7 +20,7 @@ from polaris_relay.custody.relay.instructions import (
 )
 from polaris_relay.custody.senders import filter_senders
 from polaris_relay.gateway.revocations import RevocationSet
-from polaris_relay.model.api import NodeStatus
+from polaris_relay.model.api import DiskHistory, NodeStatus
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.custody_messages import (
@@ -64,7 +64,9 @@ class RelayDriver:
         store: FileStore,
         pool: WorkerPool | None,
         tasks: asyncio.TaskGroup,
+        disk_history: DiskHistory | None = None,
     ) -> None:
+        self._disk_history = disk_history
         self._node_name = node_name
         self._store = store
         self._pool = pool
@@ -184,7 +186,9 @@ class RelayDriver:
     async def _send_telemetry(self) -> None:
         while True:
             status = await self.collect_status()
-            telemetry = RelayTelemetry(self.mesh.get_link_statuses(), status.counters, status.pipeline_errors)
+            telemetry = RelayTelemetry(
+                self.mesh.get_link_statuses(), status.counters, status.pipeline_errors, self._disk_history
+            )
             self.send_to_ledgers(telemetry)
             await asyncio.sleep(TELEMETRY_INTERVAL_S)
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+from polaris_relay.model.api import DiskHistory
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.node.http_server import create_application, refuse_revoked_readers, serve_application
 from polaris_relay.node.monitoring import add_monitoring_routes
@@ -13,11 +14,15 @@ from polaris_relay.storage.file_store import FileStore
 
 
 async def serve_relay(
-    config: ClusterConfig, node_name: str, store: FileStore, pool: WorkerPool | None
+    config: ClusterConfig,
+    node_name: str,
+    store: FileStore,
+    pool: WorkerPool | None,
+    disk_history: DiskHistory,
 ) -> None:
     """Serve until cancelled."""
     async with asyncio.TaskGroup() as tasks, contextlib.AsyncExitStack() as stack:
-        driver = RelayDriver(config, node_name, store, pool, tasks)
+        driver = RelayDriver(config, node_name, store, pool, tasks, disk_history)
         await driver.mesh.start()
         stack.push_async_callback(driver.mesh.close)
         if driver.uploads is not None:

@@ -14,12 +14,14 @@ from polaris_relay.gateway.scheduler import Account, Steps
 from polaris_relay.gateway.state import StoreSnapshot
 from polaris_relay.model.api import BatchInputs, ObjectSummary
 from polaris_relay.model.batch_listing import create_listed_header, get_batch_inputs
+from polaris_relay.model.batch_outcome import BatchOutcome
 from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.credentials import create_client_context
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.image_selection import ImageSelection
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.publication_messages import BatchHeader
+from polaris_relay.model.repairs import find_repaired_statuses
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.stream import BatchState, FrameType, ImageListing
 from polaris_relay.model.times import format_time, parse_time
@@ -81,7 +83,7 @@ class ImageLister:
                 yield
                 if header.summary.exposure is None:
                     header = self._add_details(header)
-                if selection.matches(_describe_published(header, None)):
+                if selection.matches(self._add_repairs(snapshot, _describe_published(header, None))):
                     return until
             previous_until, until = until, math.nextafter(headers[-1].readout_time, math.inf)
             if until == previous_until:
@@ -112,17 +114,29 @@ class ImageLister:
             self._detailed_headers[header.sequence] = msgspec.structs.replace(header, summary=summary)
         return self._detailed_headers[header.sequence]
 
+    def _add_repairs(self, snapshot: StoreSnapshot, listing: ImageListing) -> ImageListing:
+        """Supplementary images are looked up by ID, because a page can end between them and their parent."""
+
+        def get_outcome(image_id: str) -> BatchOutcome | None:
+            unstored = (header for header in snapshot.unstored_headers if header.image_id == image_id)
+            with contextlib.closing(BatchReader(self._directory)) as batches:
+                header = next(unstored, None) or batches.find_listed_header(image_id)
+            return header.summary.outcome if header else None
+
+        statuses = find_repaired_statuses(listing.image_id, listing.outcome, get_outcome)
+        return msgspec.structs.replace(listing, repaired_statuses=statuses) if statuses else listing
+
     async def _list_page(
         self, account: Account, snapshot: StoreSnapshot, since: float, until: float, limit: int
     ) -> tuple[list[ImageListing], bool]:
         async with self._ledger_requests:  # It also bounds the memory of the pages in progress.
             summaries = await self._fetch_summaries(account, {"since": since, "until": until, "limit": limit})
             headers = await account.run_call(partial(self._list_headers, snapshot, since, until, limit))
-            listings = await account.run_steps(self._merge_listings(summaries or [], headers))
+            listings = await account.run_steps(self._merge_listings(snapshot, summaries or [], headers))
         return listings[:limit], summaries is not None
 
     def _merge_listings(
-        self, summaries: list[ObjectSummary], headers: list[BatchHeader]
+        self, snapshot: StoreSnapshot, summaries: list[ObjectSummary], headers: list[BatchHeader]
     ) -> Steps[list[ImageListing]]:
         summaries_by_id = {summary.object_key.object_id: summary for summary in summaries}
         headers_by_id = {header.image_id: header for header in headers}
@@ -141,7 +155,7 @@ class ImageLister:
             if summary is not None:
                 counts = {"partial": summary.partial, "missing_file_count": summary.missing_file_count}
                 listing = _add_exposure(msgspec.structs.replace(listing, **counts), summary.exposure)
-            listings.append(listing)
+            listings.append(self._add_repairs(snapshot, listing))
         return sorted(listings, key=lambda listing: listing.readout_time, reverse=True)
 
     async def _fetch_summaries(self, account: Account, query: dict[str, float]) -> list[ObjectSummary] | None:

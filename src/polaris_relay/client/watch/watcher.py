@@ -7,6 +7,7 @@ Invariants:
   the ID names other bytes, is planned again and gets the next ID.
 - The watcher never abandons a file. An image that lacks one stays partial, and delays no other image.
 - The watcher never modifies the directory.
+- `on_saved` returns before the journal records an image as saved, so a crash can only repeat the call.
 """
 
 import asyncio
@@ -24,11 +25,18 @@ from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.local_files import compute_file_key
 from polaris_relay.client.watch.file_names import link_files
+from polaris_relay.client.watch.heartbeat import send_heartbeats
 from polaris_relay.client.watch.journal import PendingFile, PendingImage, WatchJournal
 from polaris_relay.client.watch.planner import RETRY_DELAY_S, ImagePlanner, WatchOptions
 from polaris_relay.client.watch.scanner import compute_fingerprint
 from polaris_relay.model.api import Declaration, Milestone, ObjectStatus
-from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError
+from polaris_relay.model.errors import (
+    AuthenticationError,
+    ConflictError,
+    InvalidInputError,
+    NotFoundError,
+    RetryableError,
+)
 from polaris_relay.model.identifiers import FileKey
 
 logger = logging.getLogger(__name__)
@@ -36,7 +44,10 @@ logger = logging.getLogger(__name__)
 _SCAN_INTERVAL_S = 0.1
 _MAX_CONCURRENT_IMAGES = 4
 _MIN_RETRY_DELAY_S = 0.5
-_IMAGE_ERRORS = (InvalidInputError, NotFoundError, OSError)
+_IMAGE_ERRORS = (AuthenticationError, InvalidInputError, NotFoundError, OSError)
+"""An AuthenticationError ends when the camera's host gets its new bundle."""
+
+SavedCallback = Callable[[PendingImage, list[PendingFile]], None]
 
 
 def _get_upload_order(image: PendingImage) -> tuple[bool, float]:
@@ -76,8 +87,13 @@ class DirectoryWatcher:
         self._unsaved_images: asyncio.Queue[PendingImage] = asyncio.Queue()
         self._retry_delays_s: dict[str, float] = {}
 
-    async def submit_images(self, on_held: Callable[[ObjectStatus], None]) -> None:
-        """Run until cancelled. `on_held` is called once the summit has sealed a submission's files."""
+    async def submit_images(
+        self, on_held: Callable[[ObjectStatus], None], on_saved: SavedCallback = lambda image, files: None
+    ) -> None:
+        """Run until cancelled. `on_held` is called once the summit has sealed a submission's files.
+
+        `on_saved` is called in a thread once two sites have them, with those that have not changed since.
+        """
         loop = asyncio.get_running_loop()
 
         def list_reference_files(declaration: Declaration) -> dict[str, str]:
@@ -86,6 +102,8 @@ class DirectoryWatcher:
                 return asyncio.run_coroutine_threadsafe(request, loop).result()
             except NotFoundError:
                 return {}  # The submission reports an unknown reference ID.
+            except AuthenticationError as error:
+                raise RetryableError(str(error)) from error
 
         config, journal = self._client.config, self._journal
         planner = ImagePlanner(
@@ -107,7 +125,8 @@ class DirectoryWatcher:
 
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._client.open_connections())
-            tasks.create_task(self._confirm_saved_images())
+            tasks.create_task(send_heartbeats(config, self._directory))
+            tasks.create_task(self._confirm_saved_images(on_saved))
             while True:
                 pending, held_ids = list(self._pending.values()), set(self._held_ids)
                 images = await asyncio.to_thread(planner.plan_images, pending, held_ids, time.monotonic())
@@ -119,7 +138,7 @@ class DirectoryWatcher:
                     upload.add_done_callback(uploads.discard)
                 await asyncio.sleep(_SCAN_INTERVAL_S)
 
-    async def _confirm_saved_images(self) -> None:
+    async def _confirm_saved_images(self, on_saved: SavedCallback) -> None:
         """Wait for one image at a time, so that a long outage puts a constant load on the summit."""
         while True:
             image = await self._unsaved_images.get()
@@ -129,6 +148,8 @@ class DirectoryWatcher:
                 if status and not (Milestone.SAVED in status.milestones and _is_sealed(image, status)):
                     self._schedule_retry(image, self._unsaved_images.put_nowait)
                     continue
+                if status and (files := await asyncio.to_thread(self._list_unchanged_files, image)):
+                    await asyncio.to_thread(on_saved, image, files)
                 await asyncio.to_thread(self._journal.update_image, image, [], is_saved=True)
                 self._held_ids.discard(image.submission_id)
                 self._retry_delays_s.pop(image.submission_id, None)

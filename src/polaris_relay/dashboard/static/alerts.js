@@ -21,7 +21,7 @@ function renderAlert(view) {
   const details = [isNegative ? "▼ fainter" : "▲ brighter", `S/N ${snr.toFixed(1)}`, band && `${band} band`];
   return createElement(
     "article",
-    {},
+    { "data-key": alertId },
     createElement(
       "button",
       { class: "cutouts", "data-alert-id": alertId, "aria-label": `Enlarge the cutouts of ${alertId}` },

@@ -26,7 +26,8 @@ function describeImage({ state, summary, elapsed_s, is_available }, note) {
 function renderColumn({ health, descriptions }, image, getPercent) {
   const { object_key, copies, batch, partial } = image.summary;
   const label = describeImage(image, descriptions.image_notes[object_key[1]]);
-  const hasLosses = partial || batch?.outcome?.problems.some(({ status }) => status !== "ok");
+  const isLoss = ({ status }) => status !== "ok" && !image.repaired_statuses.includes(status);
+  const hasLosses = partial || batch?.outcome?.problems.some(isLoss);
   const bar = createElement(
     "span",
     { class: `bar ${getBarClass(image, health.sites)}`, style: `height: ${getPercent(image.elapsed_s)}%` },
@@ -34,7 +35,13 @@ function renderColumn({ health, descriptions }, image, getPercent) {
   );
   return createElement(
     "button",
-    { "data-image-id": object_key[1], "data-state": image.state, "aria-label": label, title: label },
+    {
+      "data-key": object_key[1],
+      "data-image-id": object_key[1],
+      "data-state": image.state,
+      "aria-label": label,
+      title: label,
+    },
     createElement("span", { class: "plot" }, bar),
     Object.keys(health.sites).map((site) =>
       createElement("span", { class: `copy ${copies[site]}`, "data-copy-site": site }),
@@ -76,6 +83,7 @@ function renderLegends({ sites }) {
       ...processingSites.reverse().map(([name, { role }]) => [role, `from ${name}`]),
       ["late", "late"],
       ["failed", "failed"],
+      ["repaired", "repaired"],
       ["overdue", "overdue or undelivered"],
       ["pending", "pending"],
       ["mark", "detector problems"],

@@ -92,23 +92,30 @@ function renderImage(details) {
   ];
 }
 
-export async function showImage(imageId) {
-  const isShown = openDialog(
-    `Image ${imageId}`,
-    createElement("p", { class: "empty" }, "Asking every site…"),
-  );
+/** Shows the reply for `id` from `path`, and requests it again until `isFinal` accepts one. */
+async function showReplies(title, path, id, render, isFinal = () => false) {
+  const isShown = openDialog(title, createElement("p", { class: "empty" }, "Searching…"));
   while (isShown()) {
-    const reply = await sendRequest("GET", `api/image?${new URLSearchParams({ id: imageId })}`);
-    if (isShown())
-      updateContent(content, reply.error ? createElement("p", {}, reply.error) : renderImage(reply));
+    const reply = await sendRequest("GET", `${path}?${new URLSearchParams({ id })}`);
+    if (isShown()) updateContent(content, reply.error ? createElement("p", {}, reply.error) : render(reply));
+    if (isFinal(reply)) return;
     await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
   }
 }
 
-export function showAlert(view) {
-  openDialog(`Alert ${view.alert.alertId}`, [
+function renderAlert(view) {
+  return [
     createElement("div", { class: "cutouts" }, renderCutouts(view)),
     createElement("button", { "data-image-id": view.image_id }, `Show image ${view.image_id}`),
     renderProperties({ readoutTime: view.readout_time, ...view.alert }),
-  ]);
+  ];
+}
+
+export const showImage = (imageId) => showReplies(`Image ${imageId}`, "api/image", imageId, renderImage);
+
+export const showAlert = (view) => openDialog(`Alert ${view.alert.alertId}`, renderAlert(view));
+
+export function findAlert(alertId) {
+  const isFinal = (reply) => reply.error || reply.has_cutouts;
+  return showReplies(`Alert ${alertId}`, "api/alert", alertId, renderAlert, isFinal);
 }

@@ -27,13 +27,24 @@ export function updateContent(container, content) {
   updateChildren(container, createElement("div", {}, content));
 }
 
+const getKey = (node) => node?.dataset?.key;
+
+/** A child with `data-key` keeps its element when others come and go, so the focus stays on its subject. */
 function updateChildren(current, expected) {
   const expectedChildren = [...expected.childNodes];
-  while (current.childNodes.length > expectedChildren.length) current.lastChild.remove();
+  const expectedKeys = new Set(expectedChildren.map(getKey));
+  const childrenByKey = new Map();
+  for (const child of [...current.children].filter(getKey)) {
+    if (expectedKeys.has(getKey(child))) childrenByKey.set(getKey(child), child);
+    else child.remove();
+  }
   expectedChildren.forEach((child, index) => {
-    if (index < current.childNodes.length) updateNode(current.childNodes[index], child);
-    else current.append(child);
+    const occupant = current.childNodes[index] ?? null;
+    const match = getKey(child) ? childrenByKey.get(getKey(child)) : !getKey(occupant) && occupant;
+    if (!match || match !== occupant) current.insertBefore(match || child, occupant);
+    if (match) updateNode(match, child);
   });
+  while (current.childNodes.length > expectedChildren.length) current.lastChild.remove();
 }
 
 function updateNode(current, expected) {

@@ -3,7 +3,7 @@
 import { renderAlerts } from "./alerts.js";
 import { sendRequest } from "./api.js";
 import { renderImageChart } from "./charts.js";
-import { showAlert, showImage } from "./details.js";
+import { findAlert, showAlert, showImage } from "./details.js";
 import { createElement, updateContent } from "./dom.js";
 import { formatTime } from "./format.js";
 import { renderEvents, renderHealth, renderProblems, renderScript } from "./status.js";
@@ -28,6 +28,7 @@ const RENDERERS = {
 
 let snapshot = null;
 let faultError = null;
+let focusedAlertId;
 
 function showError(message, isStale) {
   const banner = document.getElementById("error");
@@ -44,7 +45,7 @@ async function pollSnapshot() {
     showError(`This page is not updating. ${reply.error}${age}`, true);
     return;
   }
-  snapshot = reply;
+  snapshot = { ...reply, alerts: keepFocusedAlert(reply.alerts) };
   for (const [id, render] of Object.entries(RENDERERS)) {
     const container = document.getElementById(id);
     updateContent(container, render(snapshot, container.clientWidth));
@@ -55,6 +56,7 @@ async function pollSnapshot() {
 
 async function handleClick({ target }) {
   const { faultPath, imageId, alertId } = target.closest("button")?.dataset ?? {};
+  if (!target.closest("dialog, [data-alert-id]")) focusedAlertId = undefined;
   if (imageId) showImage(imageId);
   else if (alertId) showAlert(snapshot.alerts.find(({ alert }) => alert.alertId === alertId));
   else if (faultPath) {
@@ -66,12 +68,27 @@ async function handleClick({ target }) {
 function handleSearch(event) {
   event.preventDefault();
   // An alert ID is IMAGE_ID:DETECTOR:INDEX, and an image ID has no colon.
-  showImage(new FormData(event.target).get("id").trim().split(":")[0]);
+  const id = new FormData(event.target).get("id").trim();
+  if (id.includes(":")) findAlert(id);
+  else showImage(id);
+}
+
+/** The dialog returns the focus to the button that opened it, so that button counts as focused. */
+function handleFocus({ target }) {
+  if (!target.closest("dialog")) focusedAlertId = target.dataset.alertId;
+}
+
+/** Returns `alerts`, in which the focused alert takes the last position if newer ones have displaced it. */
+function keepFocusedAlert(alerts) {
+  const isFocused = ({ alert }) => alert.alertId === focusedAlertId;
+  const view = snapshot?.alerts.find(isFocused);
+  return view && !alerts.some(isFocused) ? [...alerts.slice(0, -1), view] : alerts;
 }
 
 // The cookie now holds the token, so it can leave the address bar and the history.
 history.replaceState(null, "", location.pathname);
 document.addEventListener("click", handleClick);
+document.addEventListener("focusin", handleFocus);
 // The next render replaces an image that has lost its source, which requests the file again.
 document.addEventListener(
   "error",

@@ -3,6 +3,8 @@
 import { createElement } from "./dom.js";
 import { formatDuration, formatTime } from "./format.js";
 
+const EVENT_LABELS = { resolved: "Resolved: ", unknown: "Unknown, no longer visible: " };
+
 /** Text between backticks is a command. */
 const renderCommands = (text) =>
   text.split("`").map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
@@ -23,7 +25,7 @@ export function renderProblems({ health: { problems } }) {
       "li",
       { class: severity, "data-kind": kind },
       createElement("p", {}, message),
-      problems[index + 1]?.kind !== kind && createElement("small", {}, renderCommands(action)),
+      problems[index + 1]?.action !== action && createElement("small", {}, renderCommands(action)),
     ),
   );
 }
@@ -35,7 +37,7 @@ export function renderEvents({ events }) {
       "li",
       { class: kind },
       createElement("time", {}, formatTime(time)),
-      createElement("span", {}, kind === "resolved" && createElement("b", {}, "Resolved: "), text),
+      createElement("span", {}, kind in EVENT_LABELS && createElement("b", {}, EVENT_LABELS[kind]), text),
     ),
   );
 }

@@ -8,8 +8,12 @@ const LATENCY_NOTES = {
   on_time: "readout to gateway, newest image",
   late: "the newest image was late",
   undelivered: "alerts are not being delivered",
-  overdue: "the newest due image has no batch",
+  overdue: "an image is past its deadline",
+  pending: "an image is waiting for its batch",
+  repaired: "the newest image failed and was repaired",
 };
+
+const hasAnswer = (sites) => Object.values(sites).some(({ status }) => status);
 
 function renderFigure(name, label, value, note, className = null) {
   return createElement(
@@ -22,6 +26,7 @@ function renderFigure(name, label, value, note, className = null) {
 }
 
 function renderPublishingSite({ health: { sites, publishing } }) {
+  if (!publishing.is_known) return renderFigure("publishing", "Publishing site", "unknown", publishing.reason);
   const className = sites[publishing.site]?.role ?? "critical";
   return renderFigure(
     "publishing",
@@ -32,44 +37,51 @@ function renderPublishingSite({ health: { sites, publishing } }) {
   );
 }
 
-function renderLatency({ health: { images } }) {
+function renderLatency({ health: { latency: image, timeliness } }) {
   const render = (...values) => renderFigure("latency", "Alert latency", ...values);
-  const image = images.findLast(({ state }) => state !== "pending");
+  if (timeliness.silent_source) return render("unknown", `${timeliness.silent_source} does not answer`);
   if (!image) return render("–", "no batch yet");
   if (image.state === "failed") return render("no alerts", "no detector was subtracted", "critical");
   const value = `${image.is_available ? "" : "> "}${formatDuration(image.elapsed_s)}`;
-  return render(value, LATENCY_NOTES[image.state], image.state === "on_time" ? null : "critical");
+  const isOnTime = ["on_time", "pending", "repaired"].includes(image.state);
+  return render(value, LATENCY_NOTES[image.state], isOnTime ? null : "critical");
 }
 
 function renderOnTimeShare({ health: { timeliness }, descriptions }) {
   const label = `Within ${formatDuration(timeliness.deadline_s)}, last 24 h`;
+  if (timeliness.silent_source) return renderFigure("on-time", label, "unknown", descriptions.on_time_counts);
   if (timeliness.on_time_share === null) return renderFigure("on-time", label, "–", "no image is due");
   const className = timeliness.on_time_share < ON_TIME_TARGET ? "critical" : "healthy";
   return renderFigure("on-time", label, descriptions.on_time_share, descriptions.on_time_counts, className);
 }
 
-function renderAlertCount({ health: { timeliness }, descriptions }) {
+function renderAlertCount({ health: { timeliness, sites }, descriptions }) {
+  if (!hasAnswer(sites)) return renderFigure("alerts", "Alerts, last 24 h", "unknown", "no site answers");
   const hasLosses = timeliness.detector_problems.some(({ status }) => status !== "ok");
   const detectors = formatCount(timeliness.detector_count, "detector");
   const note = hasLosses ? `of ${detectors} ${descriptions.detector_problems}` : `from ${detectors}`;
-  const value = formatInteger(timeliness.alert_count);
+  const value = `${timeliness.silent_source ? "≥ " : ""}${formatInteger(timeliness.alert_count)}`;
   return renderFigure("alerts", "Alerts, last 24 h", value, note, hasLosses ? "warning" : null);
 }
 
-function renderLargestBacklog({ health: { sites } }) {
+function renderLargestBacklog({ health: { sites, timeliness } }) {
   const render = (...values) => renderFigure("backlog", "Largest backlog", ...values);
   const unknownNames = Object.keys(sites).filter((name) => !sites[name].backlog);
   const [largest] = Object.entries(sites)
     .filter(([, { backlog }]) => backlog?.image_count)
     .sort(([, first], [, second]) => second.backlog.image_count - first.backlog.image_count);
   if (!largest && unknownNames.length) return render("unknown", `no data on ${unknownNames.join(", ")}`);
+  if (!largest && timeliness.silent_source) {
+    return render("unknown", `${timeliness.silent_source} does not answer`);
+  }
   if (!largest) return render("none", "no site lacks an image");
   const [name, { backlog }] = largest;
   const note = `${formatBytes(backlog.size_bytes)} at ${name}${backlog.is_estimate ? ", estimated" : ""}`;
   return render(formatCount(backlog.image_count, "image"), note, backlog.image_count > 1 ? "warning" : null);
 }
 
-function renderFirstFullDisk({ forecasts }) {
+function renderFirstFullDisk({ forecasts, health: { sites } }) {
+  if (!hasAnswer(sites)) return renderFigure("disk", "First disk full in", "unknown", "no site answers");
   const [first] = Object.values(forecasts)
     .flatMap(({ disk_full_s }) => Object.entries(disk_full_s))
     .sort((a, b) => a[1] - b[1]);

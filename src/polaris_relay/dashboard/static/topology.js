@@ -30,8 +30,11 @@ function renderRow(label, value, attributes = {}) {
 }
 
 /** Returns the class name and the text of the state of `node`. */
-function describeNode(node) {
+function describeNode(node, siteState) {
+  if (node.waiting_reason) return ["warning", "waiting"];
+  if (!node.is_up && ["unknown", "unreachable"].includes(siteState)) return ["pending", "unknown"];
   if (!node.is_up) return ["critical", "down"];
+  if (node.disk_history?.mount_error) return ["critical", "not mounted"];
   if (node.storage_error) return ["critical", "disk failing"];
   if (Object.keys(node.pipeline_errors).length) return ["critical", "cannot process"];
   if (!node.capacity_bytes) return ["healthy", "up"];
@@ -39,24 +42,29 @@ function describeNode(node) {
   return [isFull ? "warning" : "healthy", `${formatBytes(node.free_bytes)} free`];
 }
 
-function renderNode(siteName, node) {
-  const [className, text] = describeNode(node);
+function renderNode(siteName, siteState, node) {
+  const [className, text] = describeNode(node, siteState);
   const label = [createElement("i", { class: "swatch round" }), node.name.replace(`${siteName}-`, "")];
   return renderRow(label, text, { class: className, "data-node": node.name });
 }
 
-function formatBacklog(backlog) {
-  if (!backlog) return "unknown";
+function formatBacklog(backlog, status) {
+  if (!backlog || (!status && !backlog.image_count)) return "unknown";
   if (!backlog.image_count) return "none";
   const count = formatInteger(backlog.image_count);
   return `${backlog.is_estimate ? "≈ " : ""}${count} · ${formatBytes(backlog.size_bytes)}`;
 }
 
+function formatDrainTime({ drain_s, incoming_bytes_per_s }, { postponed_count, backlog_count }) {
+  if (postponed_count && !backlog_count) return "awaits a relay";
+  if (drain_s !== null) return formatDuration(drain_s);
+  return incoming_bytes_per_s ? `moving, ${formatRate(incoming_bytes_per_s)}` : "stalled";
+}
+
 function renderSite(snapshot, name, index) {
-  const { role, state, status, backlog, nodes } = snapshot.health.sites[name];
+  const { role, state, status, backlog, nodes, limitation } = snapshot.health.sites[name];
   const isPublishing = name === snapshot.health.publishing.site;
-  const { drain_s } = snapshot.forecasts[name];
-  const drainTime = drain_s === null ? "stalled" : formatDuration(drain_s);
+  const drainTime = status ? formatDrainTime(snapshot.forecasts[name], status) : "unknown";
   return createElement(
     "article",
     { class: `site ${role}`, style: `--column: ${2 * index + 1}`, "data-site": name, "data-state": state },
@@ -69,17 +77,19 @@ function renderSite(snapshot, name, index) {
     createElement(
       "div",
       { class: "badges" },
-      createElement("span", { class: "badge" }, isPublishing ? "publishing" : role),
+      limitation
+        ? createElement("span", { class: "badge critical" }, limitation)
+        : createElement("span", { class: "badge" }, isPublishing ? "publishing" : role),
       state !== "up" && createElement("span", { class: `badge ${state}` }, state),
     ),
     renderRow("Images held", status ? formatInteger(status.held_count) : "unknown"),
-    renderRow("Backlog", formatBacklog(backlog)),
+    renderRow("Backlog", formatBacklog(backlog, status)),
     renderRow("Drains in", backlog?.image_count ? drainTime : "–"),
     renderBacklogHistory(snapshot, name),
     createElement(
       "div",
       { class: "nodes" },
-      nodes.map((node) => renderNode(name, node)),
+      nodes.map((node) => renderNode(name, state, node)),
     ),
   );
 }

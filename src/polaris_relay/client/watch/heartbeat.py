@@ -1,0 +1,49 @@
+"""Tells the summit's ledgers that a watcher runs, or that it has been retired."""
+
+import asyncio
+import contextlib
+import os
+import socket
+from pathlib import Path
+
+from polaris_relay.client.connections import ConnectionPool, Request
+from polaris_relay.model.config import ClusterConfig, SiteRole
+from polaris_relay.model.credentials import choose_client_name
+from polaris_relay.model.errors import NotFoundError, PolarisError
+from polaris_relay.model.watchers import WATCHERS_PATH, WatcherIdentity
+
+
+def _open_pool(config: ClusterConfig) -> contextlib.closing[ConnectionPool]:
+    return contextlib.closing(ConnectionPool(config, choose_client_name(config, "ingest", "admin")))
+
+
+def _list_summit_ledgers(config: ClusterConfig) -> list[str]:
+    return config.list_ledgers(config.get_site(SiteRole.SOURCE))
+
+
+async def send_heartbeats(config: ClusterConfig, directory: Path) -> None:
+    """Run until cancelled. A heartbeat that fails is not logged, because `polaris status` reports it."""
+    identity = WatcherIdentity(socket.gethostname(), os.fsencode(directory).decode(errors="replace"))
+    interval_s = config.cluster.link_timeout_s
+    request = Request.with_json("PUT", WATCHERS_PATH, identity, interval_s)
+
+    async def send_to_ledger(ledger: str) -> None:
+        while True:
+            with contextlib.suppress(PolarisError):
+                await connections.send_request(ledger, request)
+            await asyncio.sleep(interval_s)
+
+    with _open_pool(config) as connections:
+        await asyncio.gather(*map(send_to_ledger, _list_summit_ledgers(config)))
+
+
+async def forget_watcher(config: ClusterConfig, name: str) -> None:
+    """Raises RetryableError unless every summit ledger answers, and NotFoundError if none knows `name`."""
+    request = Request("DELETE", WATCHERS_PATH, {"name": name})
+    with _open_pool(config) as connections:
+        requests = (connections.send_request(ledger, request) for ledger in _list_summit_ledgers(config))
+        results = await asyncio.gather(*requests, return_exceptions=True)
+    errors = [result for result in results if isinstance(result, BaseException)]
+    for error in errors:
+        if len(errors) == len(results) or not isinstance(error, NotFoundError):
+            raise error

@@ -1,0 +1,80 @@
+"""The figures of a ledger's status that say why images wait, or are at risk."""
+
+import itertools
+
+from polaris_relay.ledger.acquisition import Acquisition
+from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.inventories import SAVED_COPY_COUNT
+from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.scheduling import is_within_deadline
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+from polaris_relay.model.shares import group_by_count, join_sequences
+from polaris_relay.model.supplements import is_supplement_id
+from polaris_relay.storage.space import get_reserved_bytes, is_needed_for_alerts
+
+_MAX_EXAMINED_IMAGES = 64
+"""A waiting image that is not FRESH counts as overdue without a lookup if this many newer ones wait too."""
+
+
+def count_overdue_images(core: LedgerCore, now: float) -> int:
+    """A supplementary image has its parent's readout time, so its deadline runs from its manifest."""
+    timeline, images = core.context.timeline, core.images
+
+    def is_on_time(manifest: Manifest) -> bool:
+        age_s = timeline.estimate_manifest_age(manifest, now)
+        if is_supplement_id(manifest.object_id):
+            events = timeline.list_events(manifest.object_key, manifest.exposure, now)
+            age_s -= next((event.age_s for event in events if event.stage == "manifest"), 0.0)
+        return is_within_deadline(age_s, core.context.config.cluster)
+
+    # `without_known_batch` is as old as the last tick, and may include images that have a batch by now.
+    waiting = images.without_known_batch & images.without_local_batch
+    waiting -= SequenceSet.from_numbers(images.fresh_manifests)
+    newest = map(core.manifests.get_manifest, itertools.islice(reversed(waiting), _MAX_EXAMINED_IMAGES))
+    return len(waiting) - sum(map(is_on_time, filter(None, newest)))
+
+
+def find_unavailable_images(core: LedgerCore) -> SequenceSet:
+    """Return the images that lack files because a relay does not answer."""
+    if core.holdings.has_all_relays:
+        return EMPTY_SEQUENCES
+    unavailable = core.holdings.unavailable - core.holdings.awaiting_object_store
+    return (unavailable & core.manifests.images) - core.images.superseded
+
+
+def count_unsaved_images(core: LedgerCore, unavailable: SequenceSet) -> int:
+    """Return how many of `unavailable` are complete at too few reachable sites to count as saved."""
+    receipts = (peer.receipts for peer in core.inventories.list_reachable_inventories())
+    return len(join_sequences(group_by_count(unavailable, receipts)[:SAVED_COPY_COUNT]))
+
+
+def explain_space_shortage(core: LedgerCore, acquisition: Acquisition) -> str | None:
+    """Name a missing file that its relay would refuse, by the rule that the relay applies."""
+    context, reports, manifest = core.context, core.holdings.reports, acquisition.manifest
+    uses_reserve = is_needed_for_alerts(acquisition.urgency)
+    usable_sizes = {
+        relay: report.free_bytes - (0 if uses_reserve else get_reserved_bytes(report.capacity_bytes))
+        for relay, report in reports.items()
+    }
+    if not reports or manifest.total_bytes <= min(usable_sizes.values()):
+        return None
+    missing_files = set(core.acquirer.list_missing_files(manifest.sequence))
+    entries = (entry for entry in manifest.entries if entry.file in missing_files)
+    for relay, files in context.placement.assign_files(context.site, entries, reports).items():
+        if (file := max(files, key=lambda file: file.size)).size > usable_sizes[relay]:
+            return (
+                f"{relay} has space for {max(usable_sizes[relay], 0) / 1e6:,.0f} MB, "
+                f"and {file.name} of {manifest.object_key} needs {file.size / 1e6:,.0f} MB"
+            )
+    return None
+
+
+def find_space_shortage(core: LedgerCore) -> str | None:
+    """Every object becomes the first of its window in time, so the others need no check."""
+    acquisitions = (item for item in core.acquirer.acquisitions.values() if item.is_first_in_window)
+    return next(filter(None, (explain_space_shortage(core, item) for item in acquisitions)), None)
+
+
+def find_oldest_needed_time(core: LedgerCore) -> float | None:
+    acquisitions = core.acquirer.acquisitions.values()
+    return min((item.manifest.exposure.readout_time for item in acquisitions), default=None)

@@ -1,0 +1,101 @@
+"""A summit ledger's record of the cameras' watchers, and its HTTP routes.
+
+A watcher sends its heartbeats to every replica, so the replicas need not exchange them.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from pathlib import Path
+
+import msgspec
+from aiohttp import web
+
+from polaris_relay.model.config import ClusterConfig
+from polaris_relay.model.credentials import CredentialRole
+from polaris_relay.model.durable import convert_os_error, write_atomically
+from polaris_relay.model.errors import InvalidInputError, NotFoundError, RetryableError
+from polaris_relay.model.watchers import WATCHER_TIMEOUT_MULTIPLE, WATCHERS_PATH, WatcherIdentity
+from polaris_relay.node.http_server import read_json_body, require_role
+
+logger = logging.getLogger(__name__)
+
+_FILE_NAME = "watchers.json"
+_MAX_WATCHER_COUNT = 256
+
+
+class _WatcherRecord(msgspec.Struct):
+    identity: WatcherIdentity
+    is_up: bool = True
+    is_superseded: bool = False
+    """Its host has started to watch another directory since the last heartbeat, as for a new night."""
+
+
+class WatcherApi:
+    def __init__(self, config: ClusterConfig, data_directory: Path) -> None:
+        self._path = data_directory / _FILE_NAME
+        self._timeout_s = WATCHER_TIMEOUT_MULTIPLE * config.cluster.link_timeout_s
+        self._write_lock = asyncio.Lock()
+        self._records = {str(record.identity): record for record in self._read_records()}
+        self._stored_content = self._encode_records()
+        self._heartbeat_times = {
+            name: time.monotonic() if record.is_up else -math.inf for name, record in self._records.items()
+        }
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.put(WATCHERS_PATH, require_role(self._record_heartbeat, CredentialRole.INGEST)),
+            web.delete(WATCHERS_PATH, require_role(self._forget_watcher, CredentialRole.INGEST)),
+        ]
+
+    async def update_states(self) -> dict[str, bool]:
+        """Return whether each watcher is up, by name. A watcher that is down stays so after a restart."""
+        for name, record in list(self._records.items()):
+            record.is_up = time.monotonic() < self._heartbeat_times[name] + self._timeout_s
+            if record.is_superseded and not record.is_up:
+                del self._records[name], self._heartbeat_times[name]
+        with contextlib.suppress(RetryableError):  # The ledger reports its own storage errors.
+            await self._store_records()
+        return {name: record.is_up for name, record in self._records.items()}
+
+    async def _record_heartbeat(self, request: web.Request) -> web.Response:
+        identity = await read_json_body(request, WatcherIdentity)
+        if (name := str(identity)) not in self._records:
+            if len(self._records) >= _MAX_WATCHER_COUNT:
+                raise InvalidInputError(f"a ledger records at most {_MAX_WATCHER_COUNT} watchers")
+            for record in self._records.values():
+                record.is_superseded |= record.identity.host == identity.host
+        self._records[name], self._heartbeat_times[name] = _WatcherRecord(identity), time.monotonic()
+        await self.update_states()
+        return web.Response(status=204)
+
+    async def _forget_watcher(self, request: web.Request) -> web.Response:
+        name = request.query.get("name", "")
+        if self._records.pop(name, None) is None:
+            raise NotFoundError(f"unknown watcher {name[:300]!r}: expected one of {list(self._records)}")
+        del self._heartbeat_times[name]
+        await self._store_records()
+        return web.Response(status=204)
+
+    def _read_records(self) -> list[_WatcherRecord]:
+        try:
+            return msgspec.json.decode(self._path.read_bytes(), type=list[_WatcherRecord])
+        except FileNotFoundError:
+            return []
+        except (OSError, ValueError, msgspec.DecodeError) as error:
+            logger.warning("cannot read %s; running watchers register again: %s", self._path, error)
+            return []
+
+    def _encode_records(self) -> bytes:
+        return msgspec.json.encode(list(self._records.values()))
+
+    async def _store_records(self) -> None:
+        async with self._write_lock:
+            if (content := self._encode_records()) != self._stored_content:
+                try:
+                    await asyncio.to_thread(write_atomically, self._path, content)
+                except OSError as error:
+                    raise convert_os_error(error, self._path) from error
+                self._stored_content = content
