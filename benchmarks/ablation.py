@@ -35,7 +35,7 @@ VARIANTS: dict[str, list[tuple[str, str]]] = {
     "no-tail-padding": [("            channel.pad_tails(now)\n", "")],
     "no-duplicates": [("_DUPLICATION_DELAY_RTT_COUNT = 3.5", "_DUPLICATION_DELAY_RTT_COUNT = 1e9")],
     "no-starting-gain": [("if not has_overflowed and rtt_s > LONG_RTT_S:", "if False:")],
-    "no-receive-buffer": [("        enlarge_receive_buffer(connection)\n", "")],
+    "no-receive-buffer": [("        enlarge_receive_buffer(self._connection)\n", "")],
     "fixed-window-cap": [("max(_MAX_WINDOW_BYTES, int(", "max(_MAX_WINDOW_BYTES, 0 * int(")],
 }
 """Replacements in the source of `polaris_relay.transport`. Each text must occur exactly once."""
@@ -51,17 +51,15 @@ def write_variant(name: str, output_directory: Path) -> None:
         paths[0].write_text(paths[0].read_text().replace(old_text, new_text))
 
 
-def run_variant(name: str, cores: list[int], workload: list[str]) -> str:
-    with tempfile.TemporaryDirectory() as directory:
-        write_variant(name, Path(directory))
-        program = str(Path(__file__).with_name("transport.py"))
-        result = subprocess.run(
-            ["taskset", "--cpu-list", ",".join(map(str, cores)), sys.executable, program, *workload],
-            env=os.environ | {"PYTHONPATH": directory},
-            capture_output=True,
-            text=True,
-            check=False,
-        )
+def run_variant(name: str, directory: Path, cores: list[int], workload: list[str]) -> str:
+    program = str(Path(__file__).with_name("transport.py"))
+    result = subprocess.run(
+        ["taskset", "--cpu-list", ",".join(map(str, cores)), sys.executable, program, *workload],
+        env=os.environ | {"PYTHONPATH": str(directory / name)},
+        capture_output=True,
+        text=True,
+        check=False,
+    )
     if result.returncode:
         return f"{name} failed: {result.stderr[-100:]}"
     figures = re.findall(
@@ -81,8 +79,14 @@ def main() -> None:
         sys.exit(f"too few cores: core_count={len(cores)} variant_count={len(names)}")
     core_groups = [cores[index * core_count : (index + 1) * core_count] for index in range(len(names))]
     print(*workload, "\nvariant values | duplicate MB | channel failures | queue overflow %")
-    with ThreadPoolExecutor(len(names)) as executor:
-        print(*executor.map(run_variant, names, core_groups, [workload] * len(names)), sep="\n")
+    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(len(names)) as executor:
+        for name in names:
+            write_variant(name, Path(directory, name))
+        results = [
+            executor.submit(run_variant, name, Path(directory), cores, workload)
+            for name, cores in zip(names, core_groups, strict=True)
+        ]
+        print(*(result.result() for result in results), sep="\n")
 
 
 if __name__ == "__main__":
