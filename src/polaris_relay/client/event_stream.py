@@ -31,6 +31,7 @@ from polaris_relay.model.errors import CorruptDataError, PolarisError, ProtocolE
 from polaris_relay.model.http_errors import get_error_type
 from polaris_relay.model.stream import (
     CURSOR_HEADER,
+    OVERLOAD_DELAY_S,
     PACKET_STREAM_PATH,
     SILENCE_TIMEOUT_S,
     BatchDelivery,
@@ -226,11 +227,13 @@ class EventStream:
             self._next_url, self._balancing = self._balancing.result(), None
         elif self._balancing is None and time.monotonic() >= self._balancing_time:
             self._balancing_time = time.monotonic() + random.uniform(*_BALANCING_INTERVAL_RANGE_S)
-            if url := self._ranking.choose_balancing_url():
+            if url := self._ranking.choose_balancing_url(self._standby.url):
                 self._balancing = asyncio.create_task(self._probe_gateway(url))
 
     async def _probe_gateway(self, url: str) -> str:
         """Return `url` if the stream should move there, and otherwise ""."""
+        if url == self._standby.url and self._standby.is_current:  # A request would need another handshake.
+            return url if self._standby.delivery_delay_s < OVERLOAD_DELAY_S / 2 else ""
         with contextlib.suppress(PolarisError):
             if self._ranking.is_worth_moving(await self._gateways.fetch_status(url)):
                 return url

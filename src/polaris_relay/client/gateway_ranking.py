@@ -89,17 +89,17 @@ class GatewayRanking:
             self._get_tier(best_url),
         )
 
-    def choose_balancing_url(self) -> str | None:
+    def choose_balancing_url(self, standby_url: str = "") -> str | None:
         """Return a gateway of the home site to return to, or a less loaded one at the active site."""
         local_loads = {url: load for url, load in self._loads.items() if url not in self._status.standby_urls}
         own_load = self._status.load or 0
         mean_load = statistics.fmean([own_load, *local_loads.values()])
         is_overloaded = own_load > _TOLERATED_LOAD_RATIO * mean_load + _NEGLIGIBLE_LOAD
         if is_overloaded and random.random() > mean_load / own_load:
-            return self._choose_by_load(local_loads, mean_load)
+            return self._choose_by_load(local_loads, mean_load, standby_url)
         home_loads = {url: load for url, load in self._loads.items() if url in self._home_urls}
         if self.active_url not in self._home_urls and home_loads:
-            return self._choose_by_load(home_loads, statistics.fmean(home_loads.values()))
+            return self._choose_by_load(home_loads, statistics.fmean(home_loads.values()), standby_url)
         url = self.preferred_url
         is_unsuitable = (
             url == self.active_url or self.is_reported_down(url) or self._loads.get(url, 0) > _NEGLIGIBLE_LOAD
@@ -112,10 +112,10 @@ class GatewayRanking:
         is_fast = status.is_current and (status.delivery_delay_s or 0) < OVERLOAD_DELAY_S / 2
         return is_fast and (is_less_loaded or self.active_url not in self._home_urls)
 
-    def _choose_by_load(self, loads: dict[str, int], mean_load: float) -> str:
+    def _choose_by_load(self, loads: dict[str, int], mean_load: float, standby_url: str) -> str:
         urls = [url for url, load in loads.items() if load <= max(mean_load, _NEGLIGIBLE_LOAD)]
         is_idle = loads.get(self.preferred_url, math.inf) <= _NEGLIGIBLE_LOAD
-        return self.preferred_url if is_idle else random.choice(urls)
+        return self.preferred_url if is_idle else standby_url if standby_url in urls else random.choice(urls)
 
     def _add_urls(self, urls: Sequence[str]) -> None:
         """The order is random, so that a failed gateway's subscribers spread out."""

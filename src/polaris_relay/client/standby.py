@@ -23,8 +23,8 @@ from polaris_relay.model.stream import STANDBY_INTERVAL_S, Announcement
 _SILENCE_TIMEOUT_S = 2.5 * STANDBY_INTERVAL_S
 _CONNECTION_DELAY_RANGE_S = (0.3, 3.0)
 """Spreads out the handshakes of subscribers that have moved or connected at the same moment."""
-_RETRY_DELAY_RANGE_S = (20.0, 50.0)
-"""For a failed gateway of which nothing better is known. It also keeps a polled gateway's connection open."""
+_RETRY_DELAY_RANGE_S = (20.0, 60.0)
+"""For a failed gateway of which nothing better is known. It is also the interval for a polled gateway."""
 _SEARCH_INTERVAL_RANGE_S = (0.25, 4.0)
 """Grows between the attempts while no gateway is current."""
 _MAX_EARLY_RETRIES = 2
@@ -56,6 +56,7 @@ class Standby:
         """`on_change` gets the announced image IDs, and is also called when `is_current` becomes True."""
         self.url = ""
         self.is_current = False
+        self.delivery_delay_s = 0.0
         self._gateways = gateways
         self._ranking = gateways.ranking
         self._create_request = create_request
@@ -143,7 +144,8 @@ class Standby:
                     on_failure.pop_all()
                 return socket, announcement
             self._unsupported_times[url] = time.monotonic()
-        return None, Announcement((await self._gateways.fetch_status(url)).is_current, [])
+        status = await self._gateways.fetch_status(url)
+        return None, Announcement(status.is_current, [], status.delivery_delay_s or 0.0)
 
     def _adopt_connection(self, url: str, socket: Socket | None, announcement: Announcement) -> None:
         if url == self._ranking.active_url or (self._socket is not None and not announcement.is_current):
@@ -177,6 +179,7 @@ class Standby:
             is_first or announcement.is_current != self.is_current,
             announcement.is_current,
         )
+        self.delivery_delay_s = announcement.delivery_delay_s
         if has_changed:
             (self._ranking.record_success if self.is_current else self._ranking.record_failure)(self.url)
         if has_changed or announcement.image_ids:

@@ -51,8 +51,8 @@ class _Standby(msgspec.Struct, eq=False):
 
 
 @lru_cache(maxsize=16)
-def _encode_announcement(is_current: bool, image_ids: tuple[str, ...]) -> bytes:
-    return encode_text_frame(msgspec.json.encode(Announcement(is_current, list(image_ids))))
+def _encode_announcement(is_current: bool, image_ids: tuple[str, ...], delay_s: float) -> bytes:
+    return encode_text_frame(msgspec.json.encode(Announcement(is_current, list(image_ids), delay_s)))
 
 
 class Announcer:
@@ -63,6 +63,7 @@ class Announcer:
         self._counts_by_token: Counter[str] = Counter()
         self._batches: list[_FreshBatch] = []
         self._is_current = False
+        self._delay_s = 0.0
         self._round_time = 0.0
         """When the latest round of announcements began."""
         self._is_round_due = asyncio.Event()
@@ -74,7 +75,8 @@ class Announcer:
         # The margin covers the rounding of the event loop's clock.
         asyncio.get_running_loop().call_later(ANNOUNCEMENT_DELAY_S + 0.002, self._is_round_due.set)
 
-    def set_is_current(self, is_current: bool) -> None:
+    def set_status(self, is_current: bool, delivery_delay_s: float) -> None:
+        self._delay_s = delivery_delay_s
         if is_current != self._is_current or time.monotonic() - self._round_time > STANDBY_INTERVAL_S:
             self._is_current = is_current
             self._is_round_due.set()
@@ -130,4 +132,4 @@ class Announcer:
             and batch.readout_time >= cursor.start_time_ms / 1000
         )
         standby.announced_time = now
-        standby.transport.write(_encode_announcement(self._is_current, image_ids))
+        standby.transport.write(_encode_announcement(self._is_current, image_ids, self._delay_s))

@@ -125,7 +125,7 @@ class WorkerState:
     def _tick_listeners(self) -> None:
         now = time.monotonic()
         self.is_current = self.state.is_current and self._missed_update_count < _MAX_MISSED_UPDATES
-        self.announcer.set_is_current(self.is_current)
+        self.announcer.set_status(self.is_current, round(max(self._delivery_delays_s), 2))
         for listener in self.listeners:
             listener.handle_tick(now)
 

@@ -145,6 +145,8 @@ class Announcement(msgspec.Struct, frozen=True):
     is_current: bool
     image_ids: list[str]
     """Fresh batches that this gateway has held for some time, and that a working gateway has delivered."""
+    delivery_delay_s: float = 0.0
+    """As in the reply of STATUS_PATH."""
 
 
 class StreamFailure(msgspec.Struct, frozen=True):
