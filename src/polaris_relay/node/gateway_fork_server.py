@@ -28,7 +28,7 @@ logger = logging.getLogger(__name__)
 
 
 class ForkServer:
-    """Starts the process on first use, and again if it has exited or hangs."""
+    """Starts the process again if it has exited or hangs."""
 
     def __init__(self, config: ClusterConfig, node_name: str) -> None:
         self._config = config
@@ -46,7 +46,7 @@ class ForkServer:
         async with self._lock:
             try:
                 if self._process is None:
-                    await self._start_process()
+                    await self.start_process()
                 socket.send_fds(self._socket, [previous_pid.to_bytes(_PID_BYTES)], descriptors)
                 async with asyncio.timeout(_START_TIMEOUT_S):
                     reply = await asyncio.get_running_loop().sock_recv(self._socket, _PID_BYTES)
@@ -65,7 +65,7 @@ class ForkServer:
                 process.kill()
             await process.wait()
 
-    async def _start_process(self) -> None:
+    async def start_process(self) -> None:
         # Only the main process reports to systemd. A worker uses no BLAS threads.
         environment = os.environ | {"NOTIFY_SOCKET": "", "OPENBLAS_NUM_THREADS": "1"}
         command = sys.executable, "-P", "-m", "polaris_relay.node.gateway_worker"

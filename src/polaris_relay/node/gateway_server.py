@@ -1,0 +1,112 @@
+"""The main process of a gateway: it replicates batches over the mesh, and its workers serve subscribers."""
+
+import asyncio
+import contextlib
+import socket
+import time
+from pathlib import Path
+
+import msgspec
+
+from polaris_relay.custody.senders import filter_senders
+from polaris_relay.gateway.backend import GatewayBackend
+from polaris_relay.gateway.peer_gateways import STATUS_INTERVAL_S
+from polaris_relay.gateway.sky_selections.files import MemoryDirectory
+from polaris_relay.gateway.state import GatewayState
+from polaris_relay.model.config import ClusterConfig, NodeConfig
+from polaris_relay.model.errors import RetryableError
+from polaris_relay.node.gateway_fork_server import ForkServer
+from polaris_relay.node.gateway_supervisor import WorkerSupervisor
+from polaris_relay.runtime.host import get_core_count
+from polaris_relay.transport.mesh import Mesh
+
+_CATCH_UP_LINK_TIMEOUTS = 2.5
+"""A gateway that hears from no other site for this many link timeouts at start serves what it holds."""
+_REVOCATION_INTERVAL_S = 5.0
+_FIRST_REVOCATION_INTERVAL_S = 0.2
+_LISTEN_BACKLOG = 4096
+_QUERY_PROCESS_INTERVAL_S = 15.0
+"""Also the delay of its first start unless a query arrives, so that its imports delay no first batch."""
+
+
+async def serve_gateway(config: ClusterConfig, node_name: str, fork_server: ForkServer) -> None:
+    """Run until cancelled."""
+    backend: GatewayBackend = GatewayBackend(config, node_name, lambda *arguments: mesh.send(*arguments))
+    on_message = filter_senders(config, node_name, backend.handle_message)
+    mesh = Mesh(config, node_name, on_message=on_message, on_view=backend.handle_view)
+    node = config.nodes[node_name]
+    async with contextlib.AsyncExitStack() as stack:
+        _create_listener(node, reuse_port=False).close()  # Fails if another gateway has the port.
+        stack.callback(MemoryDirectory(Path(node.data_directory)).delete_files)
+        supervisors = [
+            WorkerSupervisor(
+                config, fork_server, backend, stack.enter_context(_create_listener(node, reuse_port=True))
+            )
+            for _ in range(node.worker_count or get_core_count())
+        ]
+        await backend.replica.open()
+        stack.push_async_callback(backend.replica.close)
+        stack.callback(backend.queries.close)
+        await mesh.start()
+        stack.push_async_callback(mesh.close)
+        async with asyncio.TaskGroup() as tasks:
+            for supervisor in supervisors:
+                tasks.create_task(supervisor.supervise_worker())
+            tasks.create_task(_synchronize_revocations(backend))
+            tasks.create_task(_supervise_query_process(backend))
+            await _replicate_batches(
+                backend, mesh, supervisors, _CATCH_UP_LINK_TIMEOUTS * config.cluster.link_timeout_s
+            )
+
+
+def _create_listener(node: NodeConfig, *, reuse_port: bool) -> socket.socket:
+    """With `reuse_port`, the kernel spreads connections evenly over the workers' listeners."""
+    family = socket.AF_INET6 if ":" in node.listen_host else socket.AF_INET
+    address = node.listen_host, node.http_port
+    return socket.create_server(address, family=family, backlog=_LISTEN_BACKLOG, reuse_port=reuse_port)
+
+
+async def _synchronize_revocations(backend: GatewayBackend) -> None:
+    while True:
+        backend.revocations.query_peers()
+        await asyncio.sleep(
+            _REVOCATION_INTERVAL_S if backend.revocations.has_remote_reply else _FIRST_REVOCATION_INTERVAL_S
+        )
+
+
+async def _supervise_query_process(backend: GatewayBackend) -> None:
+    while True:
+        await asyncio.sleep(_QUERY_PROCESS_INTERVAL_S)
+        with contextlib.suppress(RetryableError):
+            await backend.verify_unreadable_batches()
+
+
+async def _replicate_batches(
+    backend: GatewayBackend, mesh: Mesh, supervisors: list[WorkerSupervisor], catch_up_timeout_s: float
+) -> None:
+    catch_up_deadline = time.monotonic() + catch_up_timeout_s
+    revocations, published = backend.revocations, GatewayState()
+    status_time = 0.0
+    while True:
+        state, fresh_batches = await backend.replica.process_events()
+        has_caught_up = (
+            state.is_current and revocations.has_remote_reply
+        ) or time.monotonic() > catch_up_deadline
+        is_ready = published.is_ready or (
+            has_caught_up and all(supervisor.has_started for supervisor in supervisors)
+        )
+        if time.monotonic() >= status_time:
+            status_time = time.monotonic() + STATUS_INTERVAL_S
+            backend.exchange_status(len(supervisors), is_ready and state.is_current)
+        state = msgspec.structs.replace(
+            state,
+            revoked_token_ids=revocations.token_ids,
+            is_ready=is_ready,
+            advertisement=backend.advertisement,
+        )
+        if state != published:
+            published = state
+            for supervisor in supervisors:
+                supervisor.publish_state(state, fresh_batches)
+        for outgoing in await backend.replica.commit_batches():
+            mesh.send(outgoing.destination, outgoing.message, outgoing.priority)
