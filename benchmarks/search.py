@@ -30,6 +30,7 @@ from msgspec.structs import replace
 
 from polaris_relay.client import read_watchlist
 from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.model.alert_search import MAX_LIMIT
 from polaris_relay.model.alert_values import concatenate_detections
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.sequence import SequenceNumber
@@ -126,8 +127,10 @@ async def run_benchmark(directory: Path, arguments: argparse.Namespace) -> None:
         {"ra": WATCHLIST[:, 0], "dec": WATCHLIST[:, 1], "radius_deg": [WATCHLIST_RADIUS_DEGREES] * 100}
     )
     table.write(watchlist_path := directory / "targets.csv")
-    alert_id, limit = f"image-{history_count // 2}:D007:3", min(1_000_000, arguments.images * 10_000)
-    searches = {name: {"filter": "cone({}, {}, {})".format(*cone)} for name, cone in CONES.items()} | {
+    alert_id, limit = f"image-{history_count // 2}:D007:3", min(MAX_LIMIT, arguments.images * 10_000)
+    searches = {
+        name: {"filter": "cone({}, {}, {})".format(*cone), "limit": MAX_LIMIT} for name, cone in CONES.items()
+    } | {
         "watch list": {"watchlist": watchlist_path},
         "filter on all alerts": {"filter": RARE_FILTER},
         "alert ID": {"alert_id": alert_id},
