@@ -134,6 +134,8 @@ async def test_listings_of_a_large_catalog_run_where_no_alert_waits_for_them(tmp
 
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
+        # `ps` shows a zombie once the main thread has exited, while other threads still hold the sockets.
         await wait_until(lambda: not set(pids) & list_processes().keys())
+        await wait_until(lambda: all(len(list(Path(f"/proc/{pid}").glob("task/*"))) <= 1 for pid in pids))
         assert await list_image_ids(headers[0]) == newest_ids[:1000]
         assert not any(map(cluster.get_restart_count, cluster.list_nodes()))

@@ -190,3 +190,8 @@ async def test_cluster_completes_the_partial_images_of_release_0_4_0(expected, t
             assert await list_detectors(f"{image_id}+supp1") == ["D1"]
         for image_id, digest in expected["batch_digests"].items():
             assert (await subscriber.fetch_batch(image_id)).batch_digest == digest
+        image = next(item for item in await subscriber.list_images() if item.image_id == "supplemented+supp1")
+        inputs = image.parent_image_id, image.reference_id, image.pipeline_id
+        assert inputs == ("supplemented", "reference", "builtin-1")
+        found = await poll_until(lambda: subscriber.search_alerts(filter="alertId LIKE 'whole:%'"))
+        assert found["detector"].tolist() == await list_detectors("whole") == ["D0", "D1"]

@@ -3,6 +3,7 @@ import sqlite3
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.ledger.summaries import list_object_rows
 from polaris_relay.model.errors import ConfigError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
@@ -84,3 +85,11 @@ def test_other_schema_version_is_refused(tmp_path):
     open_database(tmp_path / "database", "CREATE TABLE a (b)", 2).close()
     with pytest.raises(ConfigError, match="version=2 expected=1"):
         open_database(tmp_path / "database", "CREATE TABLE a (b)", 1)
+
+
+def test_limit_of_a_listing_counts_objects_and_not_their_manifests(tmp_path):
+    catalog = create_catalog(tmp_path, ObjectKind.IMAGE, [Exposure(time) for time in (10, 20, 30)])
+    for counter in range(5):
+        catalog.put_manifest(replace(MANIFEST, sequence=SequenceNumber(2, counter), exposure=Exposure(40)))
+    rows = list_object_rows(catalog, ObjectKind.IMAGE, None, None, 3)
+    assert [row.exposure.readout_time for row in rows] == [40, 30, 20]
