@@ -8,6 +8,8 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
+import time
 from collections.abc import AsyncGenerator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -39,6 +41,10 @@ CONCURRENT_FILES = 4
 MAX_READER_THREADS = 16
 MAX_QUEUED_RESTORES = 16_384
 LOOKUP_TIMEOUT_S = 1.5
+PAUSE_S = 1.0
+"""A request costs 4 ms of the interpreter, so none starts this soon after data of a fresh image."""
+MAX_PAUSE_S = 3.0
+"""Pauses take at most this much of each period of twice the length, so uploads continue at any cadence."""
 _MAX_CACHED_REPLIES = 256
 _RESTORE_SPACE_MULTIPLE = 2.0
 
@@ -76,6 +82,7 @@ class ObjectStoreService:
         self._restores: dict[FileKey, _Restore] = {}
         self._restore_queue: asyncio.PriorityQueue[tuple[Urgency, int, FileKey]] = asyncio.PriorityQueue()
         self._arrival_indexes = itertools.count()
+        self._pause_start_time = self._resume_time = -math.inf
         self._tasks = TaskSet(is_essential=True)
         for _ in range(CONCURRENT_FILES):
             self._tasks.start_task(self._run_restores())
@@ -99,6 +106,15 @@ class ObjectStoreService:
                         if target != self._node_name and (restore := self._restores.get(file)):
                             message = FileRequest({target: [file]}, urgency, age_s)
                             restore.requests[target] = Envelope(envelope.source, message, envelope.sent_time)
+
+    def handle_fresh_data(self, now: float) -> None:
+        if now >= self._pause_start_time + 2 * MAX_PAUSE_S:
+            self._pause_start_time = now
+        self._resume_time = min(now + PAUSE_S, self._pause_start_time + MAX_PAUSE_S)
+
+    async def _wait_for_resumption(self) -> None:
+        while (delay_s := self._resume_time - time.monotonic()) > 0:
+            await asyncio.sleep(delay_s)
 
     def request_restore(self, file: FileKey, urgency: Urgency) -> None:
         """Copy `file` from the bucket to this relay, unless it is here. The caller repeats the request."""
@@ -177,6 +193,7 @@ class ObjectStoreService:
         self._send(ledger, reply)
 
     async def _call_bucket(self, function: Callable[..., object], *arguments: object) -> None:
+        await self._wait_for_resumption()
         await asyncio.get_running_loop().run_in_executor(self._request_threads, function, *arguments)
 
     async def _upload_file(self, file: FileKey) -> None:
@@ -214,6 +231,8 @@ class ObjectStoreService:
     async def _restore_file(self, file: FileKey, urgency: Urgency) -> None:
         if await self._store.get_path(file):
             return
+        if not is_needed_for_alerts(urgency):
+            await self._wait_for_resumption()
         reserved_bytes = _RESTORE_SPACE_MULTIPLE * get_reserved_bytes(self._store.capacity_bytes)
         if not is_needed_for_alerts(urgency) and file.size > self._store.free_bytes - reserved_bytes:
             raise RetryableError(f"no space for {file}: free_bytes={self._store.free_bytes}")

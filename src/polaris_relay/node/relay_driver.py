@@ -121,6 +121,7 @@ class RelayDriver:
         self, file: FileKey, forwarding: Forwarding, urgency: Urgency, readout: float
     ) -> None:
         self._core.handle_file_ingested(file, forwarding, urgency, readout, time.monotonic())
+        self._pause_object_store(urgency)
         self._has_output.set()
 
     @exit_on_error
@@ -158,7 +159,12 @@ class RelayDriver:
     @exit_on_error
     def _handle_chunk_stored(self, peer: str, chunk: Chunk, custody: FileCustody, sent_time: float) -> None:
         self._core.handle_chunk_stored(peer, chunk, custody, sent_time, time.monotonic())
+        self._pause_object_store(chunk.urgency)
         self._has_output.set()
+
+    def _pause_object_store(self, urgency: Urgency) -> None:
+        if self.object_store is not None and urgency is Urgency.FRESH:
+            self.object_store.handle_fresh_data(time.monotonic())
 
     @exit_on_error
     def _handle_message(self, envelope: Envelope) -> None:
