@@ -117,6 +117,7 @@ async def measure_images(directory, minio, arguments):
 
 
 async def measure_rebuild(directory, minio, arguments):
+    """The bucket has only the manifests. A rebuild reads no file."""
     bucket = Bucket(ObjectStoreConfig("survey", "archive", minio.endpoint_url))
 
     def write_manifest(index):
@@ -140,7 +141,7 @@ async def measure_rebuild(directory, minio, arguments):
 
             async def is_rebuilt(count=count):
                 await asyncio.sleep(0.1)
-                return (await operator.get_site_status("archive")).held_count == count
+                return (await operator.get_site_status("archive")).image_count == count
 
             start_time = time.monotonic()
             await cluster.start_nodes("archive")

@@ -40,6 +40,9 @@ CONCURRENT_FILES = 4
 """For each of uploads, read-backs and restores. An upload holds one part in memory."""
 MAX_READER_THREADS = 16
 MAX_QUEUED_RESTORES = 16_384
+MAX_QUEUED_RETRIES = 256
+RETRY_DELAY_S = 0.2
+_MAX_FAILED_FILES = 65_536
 LOOKUP_TIMEOUT_S = 1.5
 PAUSE_S = 1.0
 """A request costs 4 ms of the interpreter, so none starts this soon after data of a fresh image."""
@@ -80,7 +83,11 @@ class ObjectStoreService:
         self._running_requests: set[int] = set()
         self._replies: FIFOCache[int, BucketReply] = FIFOCache(_MAX_CACHED_REPLIES)
         self._restores: dict[FileKey, _Restore] = {}
-        self._restore_queue: asyncio.PriorityQueue[tuple[Urgency, int, FileKey]] = asyncio.PriorityQueue()
+        self._restore_queue: asyncio.PriorityQueue[tuple[bool, Urgency, int, FileKey]] = (
+            asyncio.PriorityQueue()
+        )
+        self._failed_files: FIFOCache[FileKey, None] = FIFOCache(_MAX_FAILED_FILES)
+        """Files whose last restore failed. A search repeats those without end, so they go last and slowly."""
         self._arrival_indexes = itertools.count()
         self._pause_start_time = self._resume_time = -math.inf
         self._tasks = TaskSet(is_essential=True)
@@ -118,14 +125,17 @@ class ObjectStoreService:
 
     def request_restore(self, file: FileKey, urgency: Urgency) -> None:
         """Copy `file` from the bucket to this relay, unless it is here. The caller repeats the request."""
+        has_failed = file in self._failed_files
         if (restore := self._restores.get(file)) is None:
-            if len(self._restores) >= MAX_QUEUED_RESTORES and not is_needed_for_alerts(urgency):
+            if len(self._restores) >= (
+                MAX_QUEUED_RETRIES if has_failed else MAX_QUEUED_RESTORES
+            ) and not is_needed_for_alerts(urgency):
                 return
             restore = self._restores[file] = _Restore(urgency)
         elif urgency >= restore.urgency:
             return
         restore.urgency = urgency
-        self._restore_queue.put_nowait((urgency, next(self._arrival_indexes), file))
+        self._restore_queue.put_nowait((has_failed, urgency, next(self._arrival_indexes), file))
 
     async def has_file(self, file: FileKey) -> bool:
         """Return False also if the bucket does not answer within LOOKUP_TIMEOUT_S."""
@@ -223,7 +233,10 @@ class ObjectStoreService:
                 await self._restore_file(file, restore.urgency)
             except (PolarisError, OSError) as error:
                 logger.debug("cannot restore %s from the object store: %s", file, error)
+                await asyncio.sleep(RETRY_DELAY_S if file in self._failed_files else 0.0)
+                self._failed_files[file] = None
             else:
+                self._failed_files.pop(file, None)
                 for request in restore.requests.values():
                     self._serve_request(request)
             del self._restores[file]
