@@ -49,6 +49,12 @@ avoid it, but would leave everything unprotected after the archive is destroyed.
 - **A flickering receipt.** Relays change from one rule to the other at different times, and the object was unevaluated until the end of the step.
 - **Small objects.** A relay that gets only a second copy of a one-file object would have kept its eviction record for ever.
 
+## Found after it landed
+
+- `ingest --wait saved` still counted the last inventory of a destroyed site. The milestone now needs two current receipts.
+- Releasing a second copy could first need a move to a full relay, and eviction waited 30 s for that. A release for space now deletes what it can and moves nothing.
+- A backup task's copy on a file's second owner looked like a placed second copy, and stayed for ever.
+
 ## Upgrade
 
 One watermark for everything would take an archive that is 60% full to 85% on its first day. Images from before the upgrade stop at 50%.

@@ -139,7 +139,7 @@ async def test_cutouts_and_reprocessing_use_the_bucket_and_a_silent_bucket_delay
     await wait_for_offload(survey, "base", 5)
 
 
-async def test_small_disks_release_their_oldest_images_and_scrubbing_repairs_the_bucket(start_sites, minio):
+async def test_small_disks_release_old_images_and_a_damaged_or_emptied_bucket_is_refilled(start_sites, minio):
     image_count = 8
     survey = await start_sites(["archive"], "", f"capacity_gb = {3 * PROFILES['tiny'].frame_bytes / 1e9}")
     for index in range(image_count):
@@ -151,3 +151,14 @@ async def test_small_disks_release_their_oldest_images_and_scrubbing_repairs_the
     await wait_for_site(
         survey, "archive", lambda _: read_objects(minio, "archive", "image-0") == read_files(survey)
     )
+
+    def list_image_and_batch_keys():
+        return minio.list_keys("survey", "archive/images/") + minio.list_keys("survey", "archive/batches/")
+
+    expected_count = image_count * (len(survey.paths) + 1)
+    await wait_for_site(survey, "archive", lambda _: len(list_image_and_batch_keys()) == expected_count)
+    await survey.cluster.kill_nodes("archive-ledger")
+    for key in minio.list_keys("survey"):
+        minio.client.delete_object(Bucket="survey", Key=key)
+    await survey.cluster.start_nodes("archive-ledger")
+    await wait_for_site(survey, "archive", lambda _: len(list_image_and_batch_keys()) == expected_count)

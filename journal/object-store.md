@@ -1,0 +1,61 @@
+# A bucket as a site's copy
+
+## Problem
+
+Ten years are 20 PB. When `main` and the archive filled, nothing could be evicted any more, and the summit refused images.
+
+## Who claims what is in the bucket
+
+These options were compared on paper.
+
+| Option | Verdict |
+| --- | --- |
+| A tier below each relay's file store, with unchanged claims | The smallest interface, but a dead relay would withdraw ten years of receipts for files that any sibling can read. |
+| Each relay lists the bucket and claims all of it | The same listing on every relay, and batches would still need the ledger. |
+| **The ledger knows the bucket, and relays only move pixels** | A manifest object, written last, is the claim. The ledger has to write the batches anyway. |
+
+The first plan listed everything at each start, because a ledger stores no receipt. That is 7,300 requests for ten years, parsed in the
+process that commits batches. The ledger now stores what it listed, checks the damage markers and the list of groups before it counts
+anything, and lists one group of 1,000 every 2 s for ever. It goes on at once while a group differs, which makes a rebuild the same code.
+
+## Upload early, release late
+
+Uploading only when an image is old would leave the newest 30 days out of a rebuild, and they would need a second copy on disk. So the upload
+follows the batch, and only the release waits. The release reads every file back. That doubles the traffic, but a checksum in the object's
+metadata cannot show damage inside the service, and the same function then serves `verify` and the scrubber.
+
+The first version let the upload wait for the batch until the deadline. The benchmark showed `upload_s=61` for an isolated summit, which
+misses the minute for a second copy where a site has one host. The wait is now 15 s.
+
+## Reading through the bucket
+
+Serving another site's request with ranged reads needs no disk, and was the first design. A chunk's read occupies a slot of the link's window,
+though, so a slow bucket would hold up fresh chunks to the same peer. Files are restored to disk first instead. Reprocessing, cutouts and
+repair then need nothing new, because a restored file is an ordinary one, and the offloader releases it again.
+
+An unreachable bucket withdraws receipts, but the site does not fetch those images again, although the rule for dead relays would. It would
+fill its disks during the very outage in which it cannot empty them.
+
+## Keys
+
+`images/ID/DIGEST/NAME` can never collide, but nobody can browse it. Two cameras can send other bytes under one name, so the plain key goes to
+the first writer (`If-None-Match`) and the other gets a key with its digest. An object without our metadata counts as altered, and is replaced.
+
+## Library
+
+botocore has the whole credential chain and needs no event loop of its own. A file of 320 kB costs 8.7 ms of CPU to upload (two requests) and
+3.6 ms to read, on a loaded machine, all under the interpreter lock. A relay therefore starts no request within a second of fresh data. The gain
+of that pause was not measured by itself. `Content-MD5` replaces the library's newer default checksums, which not every service accepts.
+
+## What went wrong
+
+- A benchmark wrote manifests without their files. The scrubber rightly marked them damaged, and the search for 112 lost images then kept both relays
+  at 100% of a core with requests for absent keys. A failed restore now goes last, at 20 files a second.
+- A download asked each relay's disk for every file before the bucket. It now stays with a bucket that has answered.
+- Only the active ledger rewrote a damaged batch, but any replica can be the one that finds it.
+- Every relay without a fresh science file asks the bucket whether it can make the cutout. With a frozen bucket those look-ups could have filled the
+  limit for real requests, so they have a timeout and a limit of their own.
+
+## Audit
+
+`--object-store --seed 1 --image-count 120 --fault-count 50` passed every check, with 8 altered and 7 lost objects and 4 outages of the bucket.
