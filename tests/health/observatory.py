@@ -59,6 +59,7 @@ class Observatory(Displays):
     async def wait_for_backlogs(self, **expected_counts):
         async def check():
             sites = (await self.read_json("status"))["site_health"]
+            assert all(sites[name]["backlog"] for name in expected_counts)
             assert {
                 name: sites[name]["backlog"]["image_count"] for name in expected_counts
             } == expected_counts

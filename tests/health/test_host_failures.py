@@ -181,6 +181,7 @@ async def test_dashboard_on_each_side_of_an_ocean_cut_says_what_it_cannot_see(ob
                     await expect(page.locator("#problems")).to_contain_text(f"Site {site} is down or cut off")
                 for figure, text in expected_figures.items():
                     await expect(page.locator(f"[data-figure={figure}] strong")).to_contain_text(text)
+                await expect(page.locator("[data-site=main]")).not_to_contain_text("none")
                 kinds = page.locator("#problems li").evaluate_all(
                     "items => items.map(item => item.dataset.kind)"
                 )

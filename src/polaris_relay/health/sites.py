@@ -100,7 +100,7 @@ def evaluate_sites(
             role=config.sites[name].role,
             state=state,
             nodes=nodes,
-            backlog=_estimate_backlog(name, statuses, mean_image_bytes),
+            backlog=_estimate_backlog(config, name, statuses, mean_image_bytes),
             status=status,
             error=None if status else observation.node_errors.get(config.list_ledgers(name)[0]),
             limitation=_find_limitation(config.sites[name].role, list_members(nodes, status))
@@ -155,7 +155,9 @@ def _find_limitation(role: SiteRole, members: list[NodeStatus]) -> str | None:
     return None if role is SiteRole.ARCHIVE or has_ledger_majority(members) else "cannot vote"
 
 
-def _estimate_backlog(site: str, statuses: dict[str, SiteStatus], mean_image_bytes: float) -> Backlog | None:
+def _estimate_backlog(
+    config: ClusterConfig, site: str, statuses: dict[str, SiteStatus], mean_image_bytes: float
+) -> Backlog | None:
     own_status = statuses.get(site)
     sources = [own_status] if own_status else list(statuses.values())
     held_counts = [
@@ -167,4 +169,6 @@ def _estimate_backlog(site: str, statuses: dict[str, SiteStatus], mean_image_byt
         return None
     image_count = max(0, max(status.image_count for status in statuses.values()) - max(held_counts))
     image_count += own_status.unavailable_count if own_status else 0
+    if not image_count and config.get_site(SiteRole.SOURCE) not in statuses:
+        return None  # The summit may have images that no site that answers has heard of.
     return Backlog(image_count, round(image_count * mean_image_bytes), is_estimate=own_status is None)

@@ -13,8 +13,6 @@ const LATENCY_NOTES = {
   repaired: "the newest image failed and was repaired",
 };
 
-const hasAnswer = (sites) => Object.values(sites).some(({ status }) => status);
-
 function renderFigure(name, label, value, note, className = null) {
   return createElement(
     "div",
@@ -56,7 +54,9 @@ function renderOnTimeShare({ health: { timeliness }, descriptions }) {
 }
 
 function renderAlertCount({ health: { timeliness, sites }, descriptions }) {
-  if (!hasAnswer(sites)) return renderFigure("alerts", "Alerts, last 24 h", "unknown", "no site answers");
+  if (!Object.values(sites).some(({ status }) => status)) {
+    return renderFigure("alerts", "Alerts, last 24 h", "unknown", "no site answers");
+  }
   const hasLosses = timeliness.detector_problems.some(({ status }) => status !== "ok");
   const detectors = formatCount(timeliness.detector_count, "detector");
   const note = hasLosses ? `of ${detectors} ${descriptions.detector_problems}` : `from ${detectors}`;
@@ -64,24 +64,23 @@ function renderAlertCount({ health: { timeliness, sites }, descriptions }) {
   return renderFigure("alerts", "Alerts, last 24 h", value, note, hasLosses ? "warning" : null);
 }
 
-function renderLargestBacklog({ health: { sites, timeliness } }) {
+function renderLargestBacklog({ health: { sites } }) {
   const render = (...values) => renderFigure("backlog", "Largest backlog", ...values);
   const unknownNames = Object.keys(sites).filter((name) => !sites[name].backlog);
   const [largest] = Object.entries(sites)
     .filter(([, { backlog }]) => backlog?.image_count)
     .sort(([, first], [, second]) => second.backlog.image_count - first.backlog.image_count);
   if (!largest && unknownNames.length) return render("unknown", `no data on ${unknownNames.join(", ")}`);
-  if (!largest && timeliness.silent_source) {
-    return render("unknown", `${timeliness.silent_source} does not answer`);
-  }
   if (!largest) return render("none", "no site lacks an image");
   const [name, { backlog }] = largest;
   const note = `${formatBytes(backlog.size_bytes)} at ${name}${backlog.is_estimate ? ", estimated" : ""}`;
   return render(formatCount(backlog.image_count, "image"), note, backlog.image_count > 1 ? "warning" : null);
 }
 
-function renderFirstFullDisk({ forecasts, health: { sites } }) {
-  if (!hasAnswer(sites)) return renderFigure("disk", "First disk full in", "unknown", "no site answers");
+function renderFirstFullDisk({ forecasts, health: { timeliness } }) {
+  if (timeliness.silent_source) {
+    return renderFigure("disk", "First disk full in", "unknown", `${timeliness.silent_source} does not answer`);
+  }
   const [first] = Object.values(forecasts)
     .flatMap(({ disk_full_s }) => Object.entries(disk_full_s))
     .sort((a, b) => a[1] - b[1]);

@@ -48,8 +48,8 @@ function renderNode(siteName, siteState, node) {
   return renderRow(label, text, { class: className, "data-node": node.name });
 }
 
-function formatBacklog(backlog, status) {
-  if (!backlog || (!status && !backlog.image_count)) return "unknown";
+function formatBacklog(backlog) {
+  if (!backlog) return "unknown";
   if (!backlog.image_count) return "none";
   const count = formatInteger(backlog.image_count);
   return `${backlog.is_estimate ? "≈ " : ""}${count} · ${formatBytes(backlog.size_bytes)}`;
@@ -83,7 +83,7 @@ function renderSite(snapshot, name, index) {
       state !== "up" && createElement("span", { class: `badge ${state}` }, state),
     ),
     renderRow("Images held", status ? formatInteger(status.held_count) : "unknown"),
-    renderRow("Backlog", formatBacklog(backlog, status)),
+    renderRow("Backlog", formatBacklog(backlog)),
     renderRow("Drains in", backlog?.image_count ? drainTime : "–"),
     renderBacklogHistory(snapshot, name),
     createElement(
