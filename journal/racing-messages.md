@@ -32,6 +32,9 @@ chunk until its batch. That needed a measured rate, the image's size and a duty 
 The throttle is 2 Mb/s for the whole link. A lower one would delay the streams' return, because the kernel keeps the departure time that it
 computed for the last packet.
 
+Our first version took a link for slow only once its capacity was measured. Batches 2 s apart kept interrupting the probe, so all three copies went onto a
+10 Mb/s link and took 1.0 s. A queue overflow below 40 Mb/s now counts too, which gave 0.62 s.
+
 ## Parity against copies
 
 | Idle 1 Gb/s link | Median, s | Messages that waited for a retransmission |
@@ -50,4 +53,5 @@ peers, whose relays drop unknown header fields. On the slow link, 25% parity no 
 | Option | Why not |
 | --- | --- |
 | Also race the detour through `archive` | It would put every batch on a second 10 Mb/s link, and `base` publishes only after the same stall that opens the detour. |
+| Pace a batch at a slow link's rate | Tried: 0.49 to 0.51 s against 0.47 to 0.65 on a measured link, but a median of 0.66 against 0.62 on an unmeasured one, and a stale rate would slow a recovered link. |
 | Reset the collapsed link's streams | It would discard the chunks in flight, and a false alarm would cost a second of a healthy link. |

@@ -144,3 +144,11 @@ def test_slow_link_opens_the_streams_for_chunks_before_the_rest_of_the_pool(
     node.now = 4.0
     node.receive_feedback(channel)
     assert channel.count_required_streams(is_control=False) == 8
+
+
+@pytest.mark.parametrize(("peak_rate", "expected"), [(1e6, True), (1e8, False)])
+def test_overflow_at_a_low_rate_marks_an_unmeasured_link_as_slow(channel, peak_rate, expected):
+    channel.estimator.peak_rate = peak_rate
+    assert not channel.is_measured_slow
+    channel.rate_controller._load.has_overflowed = True
+    assert channel.is_measured_slow is expected

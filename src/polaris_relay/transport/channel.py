@@ -111,7 +111,9 @@ class Channel:
 
     @property
     def is_measured_slow(self) -> bool:
-        return (self.estimator.capacity or math.inf) * self.spec.partner_count < SLOW_LINK_BYTES_PER_S
+        """An overflow bounds the rate too, because messages can keep interrupting the probe's measurement."""
+        bound = self.estimator.peak_rate if self.rate_controller.has_overflowed else math.inf
+        return (self.estimator.capacity or bound) * self.spec.partner_count < SLOW_LINK_BYTES_PER_S
 
     @property
     def has_idle_stream(self) -> bool:
