@@ -171,11 +171,13 @@ def test_status_names_the_partner_the_cause_and_the_remedy():
         reason = get_waiting_reason(cluster, ledger, submission)
         assert "its partner is base; it waits for a majority of the ledgers of base" in reason
         assert "start base-ledger-1, base-ledger-2" in reason and "`polaris hosts replace" in reason
-        assert get_site_status(cluster.ledgers[ledger].machine).commit_waits.keys() == {"image-1"}
+        assert get_site_status(
+            cluster.ledgers[ledger].machine, cluster.scheduler.now
+        ).commit_waits.keys() == {"image-1"}
     cluster.lose_disk("base-ledger-1")
     wait_for_batches(cluster)
     cluster.scheduler.advance_clock(1.0)
-    assert get_site_status(cluster.ledgers[SUMMIT].machine).commit_waits == {}
+    assert get_site_status(cluster.ledgers[SUMMIT].machine, cluster.scheduler.now).commit_waits == {}
 
 
 def test_image_without_a_token_waits_for_all_three_sites():

@@ -49,8 +49,7 @@ def test_only_a_missing_reference_excuses_a_new_image(cluster, lost_nodes, is_su
         cluster.processes[name].start_process()
     cluster.scheduler.advance_clock(10.0)
     assert not is_reference_missing_at_base(cluster)
-    if not is_summit_restarted or len(lost_nodes) == 1:
-        check_deadline(cluster, [cluster.submit_object()], ["base"])
+    check_deadline(cluster, [cluster.submit_object()], ["base"])
     for name in ("summit-relay-0", "base-relay-0"):
         cluster.relays[name].replace_disk(None)
     assert is_reference_missing_at_base(cluster)

@@ -69,7 +69,7 @@ def wait_for_second_copies(cluster, files, site, timeout_s=60.0):
 
 
 def get_status(cluster, site):
-    return get_site_status(cluster.ledgers[f"{site}-ledger"].machine)
+    return get_site_status(cluster.ledgers[f"{site}-ledger"].machine, cluster.scheduler.now)
 
 
 def set_capacity(cluster, sites, free_fraction):
