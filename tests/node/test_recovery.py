@@ -5,6 +5,7 @@ import contextlib
 import math
 import shutil
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import pytest
@@ -12,8 +13,7 @@ import pytest
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
-from polaris_relay.client.watch import planner, scanner
-from polaris_relay.client.watch.watcher import DirectoryWatcher
+from polaris_relay.client.watch import planner, scanner, watcher
 from polaris_relay.model.api import CopyState
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.config import NodeRole
@@ -284,8 +284,10 @@ async def test_writer_that_resumes_after_the_truncation_timeout_completes_its_im
     for path in observatory.paths:
         (directory / path.name).write_bytes(path.read_bytes()[: 20_000 if path == stalled else None])
     held_statuses, tasks = asyncio.Queue(), TaskSet()
-    watcher = DirectoryWatcher(observatory.ingest, directory.parent, planner.WatchOptions(settle_s=0.1))
-    tasks.start_task(watcher.submit_images(held_statuses.put_nowait))
+    camera = watcher.DirectoryWatcher(
+        observatory.ingest, directory.parent, planner.WatchOptions(settle_s=0.1)
+    )
+    tasks.start_task(camera.submit_images(held_statuses.put_nowait))
     try:
         async with asyncio.timeout(60):
             held_ids = {(await held_statuses.get()).summary.object_key.object_id for _ in range(2)}
@@ -298,5 +300,37 @@ async def test_writer_that_resumes_after_the_truncation_timeout_completes_its_im
         (result,) = (await observatory.wait_for_batch("base", "image+truncated")).decode_batch().results
         assert result.status is DetectorStatus.FAILED
         assert not observatory.list_copies("summit", "image+truncated+2")
+    finally:
+        await tasks.close()
+
+
+async def test_watcher_declares_a_partial_image_again_only_if_the_summit_lacks_its_files(
+    start_observatory, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(planner, "QUIET_PERIOD_S", 0.2)
+    monkeypatch.setattr(planner, "DEADLINE_FRACTION", 0.0)
+    monkeypatch.setattr(watcher, "RETRY_DELAY_S", 0.1)
+    observatory = await start_observatory(seal_timeout_s=2.0)
+    await observatory.set_links(["summit-base"], "down")
+    (directory := tmp_path / "camera" / "image").mkdir(parents=True)
+    paths = [shutil.copy(path, directory) for path in observatory.paths[1:]]
+    client, calls = observatory.ingest, mock.Mock()
+    for name in ("declare_object", "get_object_status"):
+        calls.attach_mock(mock.AsyncMock(side_effect=getattr(client, name)), name)
+        monkeypatch.setattr(client, name, getattr(calls, name))
+
+    async def is_only_polling():
+        return [call[0] for call in calls.mock_calls[-10:]] == ["get_object_status"] * 10
+
+    async def has_every_file():
+        return len(observatory.list_copies("summit", "image")) == len(paths)
+
+    options, tasks = planner.WatchOptions(settle_s=0.1, file_count=len(observatory.paths)), TaskSet()
+    tasks.start_task(watcher.DirectoryWatcher(client, directory.parent, options).submit_images(mock.Mock()))
+    try:
+        await wait_until(is_only_polling)
+        async with observatory.stop_nodes("summit-relay-0") as (relay_directory,):
+            shutil.rmtree(relay_directory)
+        await wait_until(has_every_file)
     finally:
         await tasks.close()

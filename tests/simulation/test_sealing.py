@@ -134,7 +134,7 @@ def test_most_files_are_published_in_time_and_the_image_is_saved_only_with_the_r
     (late_entry,) = get_status(cluster, submission).manifests[1].entries
     assert (late_entry.detector, late_entry.reference.name) == ("D1.fits", "D1.fits")
     assert not get_status(cluster, submission).summary.partial
-    assert status.get_site_status(cluster.ledgers[SUMMIT].machine).partial_count == 0
+    assert status.get_site_status(cluster.ledgers[SUMMIT].machine, cluster.scheduler.now).partial_count == 0
 
 
 def test_half_of_the_files_wait_for_the_seal_timeout_and_are_listed_meanwhile():
@@ -309,3 +309,24 @@ def test_replica_that_was_down_pins_the_activated_pipeline(monkeypatch):
     cluster.scheduler.advance_clock(5.0)
     submission = upload_once(cluster, ledger=REPLICAS[2])
     assert wait_for_manifest(cluster, submission, REPLICAS[2]).pipeline_id == "next"
+
+
+def test_listing_counts_no_copy_of_an_unreachable_site_as_saved():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    submission = upload_once(cluster)
+    wait_until_saved(cluster, submission)
+    cluster.cut_links(*cluster.config.links)
+    cluster.scheduler.advance_clock(10.0)
+    (summary,) = status.list_objects(cluster.ledgers[SUMMIT].machine, ObjectKind.IMAGE, None, None, 10)
+    assert not summary.saved and summary == get_status(cluster, submission).summary
+
+
+def test_partial_images_that_their_client_declares_again_do_not_block_a_new_image(monkeypatch):
+    monkeypatch.setattr("polaris_relay.ledger.ingest.core.MAX_OPEN_OBJECTS", 3)
+    cluster = create_cluster()
+    partial_submissions = [upload_once(cluster, stalled=["D3.fits"]) for _ in range(3)]
+    for submission in partial_submissions:
+        wait_for_manifest(cluster, submission)
+    wait_until_saved(cluster, upload_once(cluster))
+    for submission in partial_submissions:
+        wait_until_saved(cluster, upload_once(cluster, submission))

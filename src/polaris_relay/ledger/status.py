@@ -103,6 +103,11 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
         rival_files=sorted(
             {entry.file.name for m in contents.rivals for entry in m.entries if entry.detector}
         ),
+        unheld_files=sorted(
+            file.name
+            for sequence in contents.sequences
+            for file in core.acquirer.list_missing_files(sequence)
+        ),
     )
 
 
@@ -115,9 +120,7 @@ def list_objects(
 
 
 def take_snapshot(core: LedgerCore) -> CustodySnapshot:
-    return CustodySnapshot(
-        _get_site_copies(core), core.inventories.find_saved(), core.contents.single_manifests
-    )
+    return CustodySnapshot(_get_site_copies(core), core.contents.single_manifests)
 
 
 def summarize_rows(

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from polaris_relay.ledger.inventories import SAVED_COPY_COUNT
 from polaris_relay.model.api import BatchSummary, CopyState, ObjectSummary
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -37,7 +38,6 @@ def get_copy_states(
 class CustodySnapshot:
     copies: dict[str, SiteCopies | None]
     """By site. None for one that is unreachable."""
-    saved: SequenceSet
     single_manifests: SequenceSet
     """The manifests that are their object's only one, and list every declared file."""
 
@@ -50,7 +50,8 @@ class CustodySnapshot:
     ) -> ObjectSummary:
         key = row.object_key
         batch = get_batch(key.object_id) if key.kind is ObjectKind.IMAGE else None
-        copies, is_saved = get_copy_states(self.copies, [row.sequence]), row.sequence in self.saved
+        copies = get_copy_states(self.copies, [row.sequence])
+        is_saved = list(copies.values()).count(CopyState.HELD) >= SAVED_COPY_COUNT
         return ObjectSummary(key, row.exposure, row.total_bytes, copies, is_saved, batch)
 
 

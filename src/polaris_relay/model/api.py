@@ -212,6 +212,8 @@ class ObjectStatus(msgspec.Struct):
     """The supplementary images, which hold alerts that the batch of this image lacks."""
     rival_files: list[str] = []
     """Science files of another exposure with this ID. They are archived, and get no alerts under this ID."""
+    unheld_files: list[str] | None = None
+    """Files of `manifests` that this site is known to lack. None from a ledger of release 0.4."""
 
     def __post_init__(self) -> None:
         self.manifests = list(map(convert_record, self.manifests))

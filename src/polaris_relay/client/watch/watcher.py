@@ -38,6 +38,7 @@ from polaris_relay.model.errors import (
     RetryableError,
 )
 from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.sequence import SequenceNumber
 
 logger = logging.getLogger(__name__)
 
@@ -59,6 +60,10 @@ def _get_upload_order(image: PendingImage) -> tuple[bool, float]:
 
 def _list_sealed_files(status: ObjectStatus | None) -> set[FileKey]:
     return {entry.file for manifest in status.manifests for entry in manifest.entries} if status else set()
+
+
+def _list_sequences(status: ObjectStatus) -> list[SequenceNumber]:
+    return [manifest.sequence for manifest in status.manifests]
 
 
 def _is_sealed(image: PendingImage, status: ObjectStatus) -> bool:
@@ -86,6 +91,8 @@ class DirectoryWatcher:
         self._held_ids: set[str] = set()
         self._unsaved_images: asyncio.Queue[PendingImage] = asyncio.Queue()
         self._retry_delays_s: dict[str, float] = {}
+        self._checked_sequences: dict[str, list[SequenceNumber]] = {}
+        """By submission ID, the manifests of an unsaved image when its files were last compared with them."""
 
     async def submit_images(
         self, on_held: Callable[[ObjectStatus], None], on_saved: SavedCallback = lambda image, files: None
@@ -144,8 +151,12 @@ class DirectoryWatcher:
             image = await self._unsaved_images.get()
             with self._retry_on_error(image, self._unsaved_images.put_nowait):
                 is_held = image.submission_id in self._held_ids
+                if is_held and await self._is_waiting_for_other_files(image):
+                    self._schedule_retry(image, self._unsaved_images.put_nowait)
+                    continue
                 status = await self._submit_image(image, Milestone.SAVED) if is_held else None
                 if status and not (Milestone.SAVED in status.milestones and _is_sealed(image, status)):
+                    self._checked_sequences[image.submission_id] = _list_sequences(status)
                     self._schedule_retry(image, self._unsaved_images.put_nowait)
                     continue
                 if status and (files := await asyncio.to_thread(self._list_unchanged_files, image)):
@@ -153,7 +164,19 @@ class DirectoryWatcher:
                 await asyncio.to_thread(self._journal.update_image, image, [], is_saved=True)
                 self._held_ids.discard(image.submission_id)
                 self._retry_delays_s.pop(image.submission_id, None)
+                self._checked_sequences.pop(image.submission_id, None)
                 del self._pending[image.submission_id]
+
+    async def _is_waiting_for_other_files(self, image: PendingImage) -> bool:
+        """Whether the summit holds the files of a partial image. A declaration would only reopen it there."""
+        if (checked_sequences := self._checked_sequences.get(image.submission_id)) is None:
+            return False
+        try:
+            status = await self._client.get_object_status(image.declaration.object_key, timeout_s=math.inf)
+        except NotFoundError:
+            return False
+        is_intact = _list_sequences(status) == checked_sequences and status.unheld_files == []
+        return is_intact and bool(status.missing_files) and _is_sealed(image, status)
 
     def _schedule_retry(self, image: PendingImage, enqueue: Callable[[PendingImage], None]) -> float:
         """Call `enqueue` after a delay that doubles with each retry of `image`, and return the delay."""

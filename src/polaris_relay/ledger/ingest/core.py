@@ -250,7 +250,11 @@ class IngestCore:
             self._assign_new_files(submission, declaration)
         elif key in objects and submission.submission_id in objects[key].submissions:
             return
-        if key not in objects and len(objects) >= MAX_OPEN_OBJECTS:
+        if (
+            key not in objects
+            and len(objects) >= MAX_OPEN_OBJECTS
+            and not self._open_objects.close_idle_object()
+        ):
             raise RetryableError(f"too many objects are waiting for files: limit={MAX_OPEN_OBJECTS}")
         leading = self.find_submission(key)
         submission.declaring_ledger = (leading and leading.declaring_ledger) or self._context.node_name

@@ -86,6 +86,16 @@ class OpenObject:
         has_additions = any(item.assignments.keys() > names for item in self.list_extending_submissions())
         return not self.contents.is_sealed or bool(self.contents.absent_names) or has_additions
 
+    def is_fully_recorded(self) -> bool:
+        """Whether the manifests already list every name, file and abandonment of the submissions."""
+        contents = self.contents
+        return contents.is_sealed and all(
+            item.files.keys() <= contents.entries.keys()
+            and item.assignments.keys() <= contents.entries.keys() | contents.absent_names
+            and item.abandoned_names.isdisjoint(contents.missing_names)
+            for item in self.list_extending_submissions()
+        )
+
     def record_progress(self, now: float) -> None:
         self.progress_time, self.check_time, self.has_unsaved_changes = now, now, True
 
@@ -136,6 +146,16 @@ class OpenObjects:
             self._context.catalog.delete_state(_get_state_key(submission))
             if file := find_conflict(open_object.contents.entries, submission.files.values()):
                 self.conflicts[open_object.key, submission.declaration_digest] = file
+
+    def close_idle_object(self) -> bool:
+        """Close the least recently active object whose manifests hold all of its progress, if there is one.
+
+        A later declaration opens it again, so partial images cannot use up MAX_OPEN_OBJECTS.
+        """
+        idle_objects = (item for item in self.objects.values() if item.is_fully_recorded())
+        if oldest := min(idle_objects, key=lambda item: item.progress_time, default=None):
+            self.close_object(oldest)
+        return oldest is not None
 
     def refresh_contents(self, key: ObjectKey) -> bool:
         """Read the manifests of `key` again if it is open. Returns whether they have changed."""
