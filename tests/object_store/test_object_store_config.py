@@ -38,3 +38,19 @@ def test_two_sites_cannot_count_the_same_keys(tmp_path):
         load_with_stores(tmp_path, archive=archive, main=ObjectStoreConfig("survey"))
     config = load_with_stores(tmp_path, archive=archive, main=ObjectStoreConfig("survey", "archive-2"))
     assert config.sites["archive"].object_store == archive
+
+
+@pytest.mark.parametrize(
+    ("endpoint_url", "other_url"),
+    [
+        ("https://minio.example:9000", "https://minio.example:9000/"),
+        ("https://minio.example", "http://MinIO.example"),
+        ("https://minio.example", "https://minio.example:443"),
+        (None, "https://s3.eu-west-1.amazonaws.com"),
+    ],
+)
+def test_two_forms_of_one_endpoint_are_the_same_bucket(tmp_path, endpoint_url, other_url):
+    archive, main = (ObjectStoreConfig("survey", endpoint_url=url) for url in (endpoint_url, other_url))
+    with pytest.raises(ConfigError, match="two sites' copies"):
+        load_with_stores(tmp_path, archive=archive, main=main)
+    load_with_stores(tmp_path, archive=archive, main=replace(main, endpoint_url="https://minio.example:9001"))

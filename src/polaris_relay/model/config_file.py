@@ -206,13 +206,21 @@ def _validate_object_stores(config: ClusterConfig) -> None:
         for other_site, other in stores.items():
             if (
                 other_site != site
-                and other.endpoint_url == store.endpoint_url
+                and _identify_endpoint(other.endpoint_url) == _identify_endpoint(store.endpoint_url)
                 and store.url.startswith(other.url)
             ):
                 raise ConfigError(
                     f"{key}: {store.url} is within that of site {other_site!r}, and would count as two "
                     "sites' copies; use another bucket"
                 )
+
+
+def _identify_endpoint(url: str | None) -> str | None:
+    """Return the server's address without a standard port, or None for Amazon S3, whose names are global."""
+    address = (
+        (url or "").lower().removesuffix("/").partition("://")[2].removesuffix(":443").removesuffix(":80")
+    )
+    return None if not address or address.endswith(".amazonaws.com") else address
 
 
 def _is_valid_endpoint(url: str) -> bool:
