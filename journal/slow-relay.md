@@ -49,3 +49,22 @@ ended). Shares that take 10 to 40 s, as 6 GB frames might, were tested only in t
 Reading the code for this showed a wrong result: three timeouts marked a detector as failed, even if the worker had hardly
 run. A timeout now counts only if the worker is asleep or has had half of the limit in CPU time. Otherwise the run is
 repeated with twice the timeout. Limiting CPU time alone was rejected, because a plug-in that hangs in `sleep` uses none.
+
+## A relay that falls silent
+
+A paused `base` host cost its share the 2 s of `link_timeout_s`, the pull, and up to 0.5 s until the next request for results started
+the tasks. A restarted one got its files back before its workers ran. Images took 5.7 and 9.7 s. Three changes were measured only
+together with the new failover rule, so their separate gains are estimates from the timers that they remove.
+
+| Change | Removes |
+| --- | --- |
+| A sender gives no new fresh file to a stalled peer. Files in flight stay, because a cut link stalls all peers within moments. | 1.65 s for the files that had not started |
+| Backup tasks start when the owner stalls or restarts, and without a grace period. | 1.4 s for the files in flight or unprocessed |
+| After backup tasks, results are requested at the rate that their number allows. | Up to 0.45 s |
+
+The 16 faults of a `base` host in two runs each with and without an ocean outage then cost -0.26 to 1.03 s. What remains of a pause is
+the 0.63 s until the stall, 0.25 s for the tasks, and 0.2 to 0.5 s for the subscribers of the paused gateway. Starting backups on missing
+results alone would race the stall too, but it cannot tell a silent relay from one with a crowded detector.
+
+*Wrong guess:* that a stall proves a failure for the rest of the image. A relay that is busy with 6 GB can miss two heartbeats, and its
+whole share would have been sent twice. A relay that answers again is now trusted unless it has restarted, and one request is at most 256 MB.
