@@ -122,7 +122,7 @@ async def test_queued_tasks_run_in_order_and_cancelled_ones_do_not_run(tmp_path,
     calls = read_calls(log_path)
     assert [name[:4] for *_, name in calls] == ["D003", "D001", "D000"]
     worker_niceness = np.frombuffer(results[0].detections, DETECTION_FIELDS)["psfFlux"][0] - 100
-    assert worker_niceness == min(os.nice(0) + 10, 19)
+    assert worker_niceness == os.nice(0)
     assert not any(map(is_running, calls[0][:2]))
 
 

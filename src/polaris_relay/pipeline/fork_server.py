@@ -5,6 +5,7 @@ Invariants:
   ended, this process kills every worker and exits.
 - A worker is reaped only after it has been sent SIGKILL, so its process ID cannot have been reused.
 - This process has one thread, so forking is safe.
+- Workers keep the relay's CPU priority. Alerts wait for them, and not for its backlog transfers and repairs.
 """
 
 import contextlib
@@ -20,8 +21,6 @@ from typing import NoReturn
 
 from polaris_relay.pipeline.jobs import FORK_REQUEST, FORK_SERVER_READY
 
-WORKER_NICENESS = 10
-"""Added to the relay's, so that forwarding and heartbeats go first when every core is busy."""
 _PR_SET_PDEATHSIG = 1
 
 
@@ -42,7 +41,6 @@ def _run_worker(serve_jobs: ServeJobs, descriptor: int) -> NoReturn:
         if sys.platform == "linux":
             ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         os.dup2(os.open(os.devnull, os.O_RDONLY), sys.stdin.fileno())
-        os.nice(WORKER_NICENESS)
         serve_jobs(socket.socket(fileno=descriptor))
     finally:
         os._exit(0)
