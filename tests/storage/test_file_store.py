@@ -12,6 +12,7 @@ from polaris_relay.model.custody_messages import Refusal, Urgency
 from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.identifiers import BLOCK_BYTES
 from polaris_relay.storage.files import digests, maintenance
+from polaris_relay.storage.files.complete_files import CompleteFiles
 from polaris_relay.storage.files.layout import StoreLayout
 from tests.polling import wait_until
 from tests.storage.samples import (
@@ -230,3 +231,12 @@ async def test_file_is_readable_during_its_verification(open_store, monkeypatch)
     finally:
         may_continue.set()
     assert await verification
+
+
+async def test_repeated_lookups_of_a_small_absent_object_read_no_path(open_store, monkeypatch):
+    store, files = await open_store(), [SampleFile(f"{index}.fits", 10).key for index in range(3)]
+    find_path = Mock(return_value=None)
+    monkeypatch.setattr(CompleteFiles, "find_path", find_path)
+    for _ in range(2):
+        assert not any(custody.blocks for custody in await store.get_custody(files))
+    find_path.assert_not_called()

@@ -39,9 +39,8 @@ _SCHEMA = """
 CREATE TABLE objects (key TEXT PRIMARY KEY, record BLOB NOT NULL);
 CREATE TABLE summary (id INTEGER PRIMARY KEY, record BLOB NOT NULL)
 """
-_MAX_CACHED_ROWS = 64
-_MAX_CACHED_ENTRIES = 200_000
-"""About 60 MB, and ten objects of the largest size."""
+_CACHE_LIMITS = ((512, 0), (64, 12_000), (0, 200_000))
+"""The cache exceeds no pair of a row count and an entry count. 200,000 entries take about 60 MB."""
 
 
 class IndexEntry(msgspec.Struct, frozen=True, array_like=True):
@@ -272,7 +271,9 @@ class FileIndex:
 
     def _trim_cache(self) -> None:
         entry_count = sum(len(row.entries) for row in self._cached_rows.values())
-        while len(self._cached_rows) > _MAX_CACHED_ROWS or entry_count > _MAX_CACHED_ENTRIES:
+        while any(
+            len(self._cached_rows) > rows and entry_count >= entries for rows, entries in _CACHE_LIMITS
+        ):
             entry_count -= len(self._cached_rows.popitem(last=False)[1].entries)
 
     def _query_records(self, record_type: type[T], source: str, *parameters: object) -> list[tuple[int, T]]:

@@ -23,8 +23,9 @@ from polaris_relay.storage.files.partial_store import PartialStore
 from polaris_relay.storage.files.transit_cache import TransitCache
 
 _MIN_FILES_PER_LISTING = 32
-"""Fewer files are looked up one by one, because their directory may have thousands of entries."""
-_MAX_CACHED_LISTINGS = 256
+_MAX_ENTRIES_PER_LISTED_FILE = 32
+"""Fewer files are looked up one by one if their directory has more entries than this for each of them."""
+_MAX_CACHED_LISTINGS = 1024
 _LISTING_TIMEOUT_S = 30.0
 """A file that another program adds to an object's directory is found within this time."""
 
@@ -83,7 +84,8 @@ class PresenceChecker:
                     presence.held.add(file)
         cache_key = (key, self._index.rebuild_count)
         names = self._unindexed_names.get(cache_key)
-        if names is None and len(unindexed_files) >= _MIN_FILES_PER_LISTING:
+        is_directory_small = len(entries) < _MAX_ENTRIES_PER_LISTED_FILE * len(unindexed_files)
+        if names is None and (is_directory_small or len(unindexed_files) >= _MIN_FILES_PER_LISTING):
             names = self._unindexed_names[cache_key] = self._layout.list_file_names(key) - entries.keys()
         if names is not None and unindexed_files:
             names = names | {entry.name for entry in entries.values() if entry.is_alternate}
