@@ -76,3 +76,16 @@ def test_update_size_does_not_depend_on_the_epoch_count():
     pair.deliver_update("base", encoded)
     assert len(encoded) < 300
     assert pair.exchanges["main"].get_inventory("base") == changed
+
+
+def test_burst_of_changes_is_sent_at_once_and_a_stream_of_them_at_a_limited_rate():
+    outbox, updates = Outbox(), []
+    exchange = InventoryExchange(CONFIG, "base-ledger", bytes(16), outbox)
+    for count in range(1, 201):
+        inventory = Inventory(SequenceSet.from_numbers([SequenceNumber(1, count)]))
+        exchange.publish_inventory(inventory, ["main-ledger"], count * 0.01)
+        updates += [outgoing.message for outgoing in outbox.take_messages()]
+    assert [update.version for update in updates[:4]] == [1, 2, 3, 4]
+    assert len(updates) <= 14
+    exchange.publish_inventory(inventory, ["main-ledger"], 2.25)
+    assert outbox.take_messages()[-1].message.inventory == inventory

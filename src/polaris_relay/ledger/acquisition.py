@@ -39,6 +39,8 @@ from polaris_relay.model.shares import group_by_count, join_sequences
 
 WINDOW_OBJECTS = 128
 WINDOW_FILES = 6000
+PIPELINED_OBJECTS = 8
+"""Only this many objects of a window are requested from a neighbor that is still obtaining them."""
 MAX_CONCURRENT_REFILLS = 32
 MIN_SITES_TO_WAIT = 3
 """A site waits for an absent relay only while this many other sites report the object."""
@@ -68,7 +70,7 @@ class Acquisition:
     """Files stored since the last share query started."""
     queued_file_count: int = 0
     """Files of this object and of those before it in its window."""
-    is_first_in_window: bool = False
+    window_index: int = 0
     failure_count: int = 0
     source: str | None = None
     holders: list[str] = field(default_factory=list)
@@ -311,12 +313,13 @@ class Acquirer:
             acquisition.urgency, acquisition.holders = urgency, holders
             self.acquisitions[sequence] = acquisition
             file_count += len(acquisition.manifest.entries)
-            acquisition.queued_file_count, acquisition.is_first_in_window = file_count, not object_count
+            acquisition.queued_file_count, acquisition.window_index = file_count, object_count
 
     def _start_cycle(self, acquisition: Acquisition) -> None:
         acquisition.query_time = None
         acquisition.arrived.clear()
-        self._share_queries.start_query(acquisition.manifest, partial(self._finish_cycle, acquisition))
+        callback = partial(self._finish_cycle, acquisition)
+        self._share_queries.start_query(acquisition.manifest, callback, urgency=acquisition.urgency)
 
     def _finish_cycle(self, acquisition: Acquisition, result: ShareQueryResult, now: float) -> None:
         manifest = acquisition.manifest
@@ -353,11 +356,19 @@ class Acquirer:
             acquisition.manifest.object_key, acquisition.manifest.exposure, now
         )
 
+    def _is_queued_upstream(self, acquisition: Acquisition) -> bool:
+        """Whether the neighbor has yet to obtain the object and many before it. Its receipt ends the wait."""
+        return (
+            acquisition.urgency is not Urgency.FRESH
+            and acquisition.window_index >= PIPELINED_OBJECTS
+            and len(self._sources.find_supply_path(acquisition.manifest.sequence)) > 1
+        )
+
     def _request_missing(self, acquisition: Acquisition, now: float) -> None:
         context, holdings, sequence = self._context, self._holdings, acquisition.manifest.sequence
         acquisition.source = self._sources.choose_source(sequence, acquisition.failure_count)
         has_space = acquisition.urgency <= Urgency.REFERENCE or holdings.has_free_space(BULK_SPACE_MULTIPLE)
-        if not has_space:
+        if not has_space or self._is_queued_upstream(acquisition):
             return
         urgency, age_s = acquisition.urgency, self._estimate_age(acquisition, now)
         missing = acquisition.missing.values()
@@ -376,7 +387,7 @@ class Acquirer:
             # The first choice may only have been reconnecting, and alerts cannot wait for its next turn.
             sources.append(self._sources.choose_source(sequence, 0))
         # Only the first object of a window shows that its source is stalled. The others are queued behind it.
-        is_stalled = acquisition.is_first_in_window and acquisition.failure_count >= MAX_FAILURE_COUNT - 1
+        is_stalled = not acquisition.window_index and acquisition.failure_count >= MAX_FAILURE_COUNT - 1
         is_broadcast = is_stalled or urgency is Urgency.FRESH
         for site in filter(None, dict.fromkeys(sources)):
             requests = self._sources.address_requests(site, sequence, missing, is_broadcast=is_broadcast)

@@ -24,6 +24,9 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, Sequen
 from polaris_relay.model.shares import group_by_count, join_sequences
 
 HEARTBEAT_INTERVAL_S = 0.5
+UPDATE_INTERVAL_S = 0.25
+UPDATE_BURST_COUNT = 4
+"""Changes are sent at once, unless there are more than this many ahead of one for each UPDATE_INTERVAL_S."""
 SILENCE_FACTOR = 1.5
 """A ledger is unreachable after this many link timeouts, which leaves time to route around a failure."""
 SAVED_COPY_COUNT = 2
@@ -62,7 +65,8 @@ class InventoryExchange:
         self._incarnation = incarnation
         self._outbox = outbox
         self._inventory = Inventory()
-        self._version = 0
+        self._version = self._sent_version = 0
+        self._next_update_time = -math.inf
         self._epoch_versions: dict[int, int] = {}
         """The version in which each epoch last changed."""
         self._peers = {
@@ -159,8 +163,12 @@ class InventoryExchange:
         self.reachable_sites = [site for site, ledger in self._sources.items() if ledger in live]
         self.sibling_inventories = {name: p.inventory for name, p in live.items() if p.site == self._site}
         self._recipients = recipients
-        if has_changed := inventory != self._inventory:
+        if inventory != self._inventory:
             self._record_version(inventory)
+        if has_changed := self._version != self._sent_version and now >= self._next_update_time:
+            burst_start_time = now - UPDATE_BURST_COUNT * UPDATE_INTERVAL_S
+            self._next_update_time = max(self._next_update_time, burst_start_time) + UPDATE_INTERVAL_S
+            self._sent_version = self._version
         for ledger in recipients:
             peer = self._peers[ledger]
             if has_changed or now >= peer.next_heartbeat_time:

@@ -89,7 +89,8 @@ class Rebalancer:
             is_due = job.query_time is not None and job.query_time <= now
             if is_due and (manifest := self._manifests.get_manifest(sequence)):
                 job.query_time = None
-                self._share_queries.start_query(manifest, partial(self._handle_shares, job, False))
+                callback = partial(self._handle_shares, job, False)
+                self._share_queries.start_query(manifest, callback, urgency=job.urgency)
 
     def _list_work(self, under_replicated: SequenceSet) -> Iterator[tuple[SequenceNumber, bool, Urgency]]:
         """Yield each object to work on, whether it is to have a second copy, and its urgency."""

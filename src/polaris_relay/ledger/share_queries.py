@@ -2,17 +2,22 @@
 
 A share query makes each relay store the manifest, check its files and claim them. The claims reach every
 ledger in the relays' reports. The replies only tell the caller which files to request, move or release.
+
+Invariant: the work that a ledger queues at its relays does not grow with the backlog. Each urgency has at
+most MAX_RUNNING_QUERIES unanswered queries. Callers limit the fresh and the verifying queries themselves.
 """
 
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
-from polaris_relay.model.custody_messages import ShareQuery, ShareReply
+from polaris_relay.model.custody_messages import ShareQuery, ShareReply, Urgency
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
 
 QUERY_INTERVAL_S = 1.0
+MAX_RUNNING_QUERIES = 4
 
 
 @dataclass(frozen=True)
@@ -40,6 +45,7 @@ ShareQueryCallback = Callable[[ShareQueryResult, float], None]
 class _Query:
     manifest: Manifest
     verify: bool
+    urgency: Urgency
     callback: ShareQueryCallback
     replies: dict[str, ShareReply] = field(default_factory=dict)
     next_send_times: dict[tuple[str, bytes], float] = field(default_factory=dict)
@@ -51,10 +57,22 @@ class ShareQueryTracker:
         self._context = context
         self._holdings = holdings
         self._queries: dict[int, _Query] = {}
+        self._queued: dict[Urgency, deque[_Query]] = {urgency: deque() for urgency in Urgency}
 
-    def start_query(self, manifest: Manifest, callback: ShareQueryCallback, *, verify: bool = False) -> None:
+    def start_query(
+        self,
+        manifest: Manifest,
+        callback: ShareQueryCallback,
+        *,
+        verify: bool = False,
+        urgency: Urgency = Urgency.BACKLOG,
+    ) -> None:
         """`callback` runs once, when the current process of every answering relay has replied."""
-        self._queries[self._context.rng.getrandbits(63)] = _Query(manifest, verify, callback)
+        query = _Query(manifest, verify, urgency, callback)
+        if verify or urgency is Urgency.FRESH:
+            self._admit_query(query)
+        else:
+            self._queued[urgency].append(query)
 
     def handle_reply(self, relay: str, reply: ShareReply, now: float) -> None:
         self._holdings.handle_report(relay, reply.report, now)
@@ -69,6 +87,10 @@ class ShareQueryTracker:
                 del self._queries[query_id]
                 replies = {relay: query.replies[relay] for relay in reports}
                 query.callback(ShareQueryResult(query.manifest, query_id, replies), now)
+        running_counts = Counter(query.urgency for query in self._queries.values() if not query.verify)
+        for urgency, queued in self._queued.items():
+            for _ in range(min(len(queued), MAX_RUNNING_QUERIES - running_counts[urgency])):
+                self._admit_query(queued.popleft())
         for query_id, query in self._queries.items():
             for relay, report in reports.items():
                 process = (relay, report.incarnation)
@@ -78,6 +100,9 @@ class ShareQueryTracker:
                     acknowledged, absent = (report.incarnation, report.version), self._holdings.absent_relays
                     message = ShareQuery(query_id, query.manifest, acknowledged, query.verify, absent)
                     self._context.outbox.send(relay, message)
+
+    def _admit_query(self, query: _Query) -> None:
+        self._queries[self._context.rng.getrandbits(63)] = query
 
     def _has_reply(self, query: _Query, relay: str) -> bool:
         reply, report = query.replies.get(relay), self._holdings.reports.get(relay)

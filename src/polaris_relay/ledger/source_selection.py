@@ -37,14 +37,20 @@ class SourceSelector:
         get_inventory = self._inventories.get_inventory
         return [site for site in self._paths if sequence in get_inventory(site).receipts]
 
-    def choose_source(self, sequence: SequenceNumber, failure_count: int) -> str | None:
-        """Return a neighbor. `failure_count` is the number of requests since a file last arrived."""
-        holders = self.list_holders(sequence)
+    def find_supply_path(self, sequence: SequenceNumber) -> list[str]:
+        """Return the sites up to the nearest holder whose complete copy can come here, or none."""
         reachable_sites = self._inventories.reachable_sites
-        for holder in holders:
+        for holder in self.list_holders(sequence):
             path = self._paths[holder]
             if holder in reachable_sites and all(self._will_forward(site, sequence) for site in path[:-1]):
-                return path[0]
+                return path
+        return []
+
+    def choose_source(self, sequence: SequenceNumber, failure_count: int) -> str | None:
+        """Return a neighbor. `failure_count` is the number of requests since a file last arrived."""
+        if path := self.find_supply_path(sequence):
+            return path[0]
+        holders = self.list_holders(sequence)
         # No complete copy is on its way. Partial copies at several neighbors may still add up to one.
         upstream = self._paths.get(self._config.get_site(SiteRole.SOURCE), [])[:1]
         direct_holders = [site for site in self._neighbors if site in holders]

@@ -20,14 +20,14 @@ from msgspec.structs import replace
 from polaris_relay.model.api import Stage
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
-from polaris_relay.model.custody_messages import ProcessRequest, ProcessResults, Urgency
+from polaris_relay.model.custody_messages import ProcessRequest, ProcessResults
 from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.manifest import BatchManifest, scale_retry_interval
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
 from polaris_relay.model.partner import Partner
 from polaris_relay.model.publication_messages import ResultProgress
 from polaris_relay.model.records import encode_record
-from polaris_relay.model.scheduling import SchedulingKey, is_within_deadline
+from polaris_relay.model.scheduling import is_within_deadline
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.publication.assembly import EarlyResults, ImageResults, assemble_batch
 from polaris_relay.publication.failover import FailoverPolicy, FailoverReason
@@ -282,12 +282,12 @@ class Publisher:
     def _count_queued_tasks(self, image: _PendingImage, now: float) -> int:
         """Count the missing results of `image` and of the images that the relays process before it."""
 
-        def get_order(pending: _PendingImage) -> SchedulingKey:
-            return SchedulingKey(Urgency.FRESH, pending.readout_monotonic).apply_deadline(
-                self._config.cluster, now
-            )
+        def get_order(pending: _PendingImage) -> tuple[bool, float]:
+            readout = pending.readout_monotonic
+            return not is_within_deadline(now - readout, self._config.cluster), readout
 
-        preceding = (other for other in self._images.values() if get_order(other) <= get_order(image))
+        order = get_order(image)
+        preceding = (other for other in self._images.values() if get_order(other) <= order)
         return sum(len(other.results.missing_tasks) for other in preceding)
 
     def _create_value(self, image: _PendingImage) -> CommittedBatch:

@@ -1,0 +1,71 @@
+"""The work that a backlog causes at one time does not grow with its size."""
+
+from collections import Counter
+
+from polaris_relay.ledger.acquisition import PIPELINED_OBJECTS
+from polaris_relay.ledger.share_queries import MAX_RUNNING_QUERIES
+from polaris_relay.model.custody_messages import FileRequest, ShareQuery, ShareReply
+from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.network import MessageFilter
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
+from tests.simulation.test_repair import SMALL_FILES, cut_links
+from tests.simulation.test_replicated_custody import record_messages
+
+BACKLOG_COUNT = 30
+
+
+def create_backlog():
+    """Return a cluster whose summit is cut off, and alone holds BACKLOG_COUNT late images."""
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, 1, gateways_per_site=0, tick_interval_s=0.1))
+    cut_links(cluster, ["summit-base"])
+    for _ in range(BACKLOG_COUNT):
+        cluster.camera.submit_until_finished(cluster.camera.create_submission(file_sizes=SMALL_FILES))
+    summit = cluster.ledgers[SUMMIT].machine
+    cluster.wait_until(
+        lambda: len(summit.holdings.receipts & summit.manifests.images) == BACKLOG_COUNT, "ingest"
+    )
+    cluster.scheduler.advance_clock(cluster.config.cluster.deadline_s)
+    return cluster
+
+
+def list_queried_ids(messages):
+    return {
+        message.manifest.object_id
+        for source, _, message in messages
+        if source == "base-ledger" and isinstance(message, ShareQuery) and not message.verify
+    }
+
+
+def test_relay_that_is_slow_to_reply_gets_few_backlog_queries_and_each_fresh_one():
+    cluster = create_backlog()
+    messages = record_messages(cluster)
+    cluster.network.filters.append(MessageFilter(source="base-relay-0", types=(ShareReply,)))
+    cut_links(cluster, [])
+    cluster.scheduler.advance_clock(5.0)
+    assert len(list_queried_ids(messages)) == MAX_RUNNING_QUERIES
+
+    fresh_id = cluster.submit_object().key.object_id
+    cluster.wait_until(lambda: fresh_id in list_queried_ids(messages), "the fresh query", timeout_s=3.0)
+    cluster.network.filters.clear()
+    cluster.wait_for_convergence()
+
+
+def test_neighbor_that_lacks_the_backlog_is_asked_only_for_its_first_objects():
+    cluster = create_backlog()
+    relay = cluster.relays["summit-relay-0"]
+    relay.crash_process()  # Drops the pushes.
+    relay.start_process()
+    messages = record_messages(cluster)
+    cluster.network.filters.append(MessageFilter(source="base-ledger", types=(FileRequest,)))
+    cut_links(cluster, [])
+    cluster.scheduler.advance_clock(10.0)
+    request_counts = Counter(
+        file.object_key
+        for source, _, message in messages
+        if source == "main-ledger" and isinstance(message, FileRequest)
+        for files in message.files_by_target.values()
+        for file in files
+    )
+    assert len(request_counts) == PIPELINED_OBJECTS
+    cluster.network.filters.clear()
+    cluster.wait_for_convergence()
