@@ -352,3 +352,19 @@ async def test_poll_interval_grows_with_the_files_of_all_waiting_images(client, 
     await client.submit_object(*arguments)
     file_counts = [call.args[1] for call in scale_interval.call_args_list]
     assert (file_counts[0], file_counts[-1]) == (2 * len(paths), len(paths))
+
+
+async def test_polls_get_longer_while_an_image_waits(client, summit, paths, monkeypatch):
+    poll_timeouts_s, get_object_status = [], ConnectionPool.get_object_status
+
+    async def record_poll(pool, ledger, key, milestone, timeout_s):
+        poll_timeouts_s.append(timeout_s)
+        return await get_object_status(pool, ledger, key, milestone, timeout_s)
+
+    monkeypatch.setattr(ConnectionPool, "get_object_status", record_poll)
+    monkeypatch.setattr("polaris_relay.client.ingest._POLL_TIMEOUT_GROWTH", 50.0)
+    submission = asyncio.create_task(client.ingest_image(paths, "image-1", wait=api.Milestone.SAVED))
+    await wait_until(lambda: 5.0 in poll_timeouts_s)
+    submission.cancel()
+    await asyncio.gather(submission, return_exceptions=True)
+    assert (poll_timeouts_s[0], max(poll_timeouts_s)) == (1.0, 5.0)

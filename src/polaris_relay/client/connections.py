@@ -165,9 +165,14 @@ class ConnectionPool:
         return task.result()
 
     async def probe_node(self, node_name: str, delay_s: float, substitute: str | None) -> None:
-        """Make one health check of `wait_while_healthy` after `delay_s`."""
+        """Make one health check of `wait_while_healthy` after `delay_s`.
+
+        A check that another caller has started meanwhile counts, so their number does not raise the rate.
+        """
+        earlier_check = self._health_checks.get(node_name)
         await asyncio.sleep(delay_s)
-        health_check = self._start_health_check(node_name)
+        if (health_check := self._health_checks.get(node_name)) is None or health_check is earlier_check:
+            health_check = self._start_health_check(node_name)
         if substitute is not None:
             await asyncio.wait([health_check], timeout=_SUBSTITUTION_DELAY_S)
         if substitute is not None and not health_check.done():

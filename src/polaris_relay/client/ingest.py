@@ -56,12 +56,16 @@ _POLL_TIMEOUT_S = 1.0
 """Time between declarations while waiting, and so the delay in noticing that the summit lost a file."""
 _MAX_POLL_TIMEOUT_S = 20.0
 """The time grows with the files of all waiting submissions, so that polling has a bounded cost."""
-_POLL_HEDGE_DELAY_S = 0.75
-"""A healthy summit holds an image well within this time after its last file, so one replica is polled."""
+_POLL_TIMEOUT_GROWTH = 0.5
+_MAX_GROWN_POLL_TIMEOUT_S = 5.0
+"""It also grows to this share of the time already waited, because an outage makes every client wait."""
+_POLL_HEDGE_SHARE = 0.75
+"""A second replica is asked after this share of a poll. A healthy summit holds an image well before."""
 _SLOW_WAIT_S = 30.0
 """After waiting this long for a milestone, the client logs the summit's reason once."""
 _MAX_CLOCK_ERROR_S = 0.25
 _MAX_REMEMBERED_DECLARATIONS = 256
+_MAX_WAITING_OBJECTS = 4096
 _MIN_RETRY_DELAY_S = 0.02
 _MAX_RETRY_DELAY_S = 0.25
 
@@ -119,6 +123,7 @@ class AsyncIngestClient(AsyncClient):
         self.journal = IngestJournal(get_journal_path(config, journal_directory))
         self.config = config
         self._unfinished_file_count = 0
+        self._wait_start_times: FIFOCache[ObjectKey, float] = FIFOCache(_MAX_WAITING_OBJECTS)
         self._settings = config.cluster
         self._scheduler = UploadScheduler()
         self._guard = UploadGuard(self._connections, lambda key: self._poll_milestone(key, Milestone.SAVED))
@@ -418,18 +423,21 @@ class AsyncIngestClient(AsyncClient):
         )
 
     async def _poll_milestone(self, object_key: ObjectKey, milestone: Milestone) -> ObjectStatus:
-        wait_s = min(scale_retry_interval(_POLL_TIMEOUT_S, self._unfinished_file_count), _MAX_POLL_TIMEOUT_S)
+        waited_s = time.monotonic() - self._wait_start_times.setdefault(object_key, time.monotonic())
+        interval_s = min(max(_POLL_TIMEOUT_GROWTH * waited_s, _POLL_TIMEOUT_S), _MAX_GROWN_POLL_TIMEOUT_S)
+        wait_s = min(scale_retry_interval(interval_s, self._unfinished_file_count), _MAX_POLL_TIMEOUT_S)
         try:
             status = await self._ledgers.call_ledger(
                 self._summit,
                 lambda ledger: self._connections.get_object_status(ledger, object_key, milestone, wait_s),
-                hedge_delay_s=_POLL_HEDGE_DELAY_S,
+                hedge_delay_s=_POLL_HEDGE_SHARE * interval_s,
             )
         except NotFoundError as error:
             # The ledger has restarted and lost the declaration.
             raise RetryableError(str(error)) from error
         if milestone not in status.milestones:
             raise _MilestonePendingError(f"not {milestone} yet: {status.waiting_reason}")
+        self._wait_start_times.pop(object_key, None)
         return status
 
 

@@ -30,6 +30,10 @@ logger = logging.getLogger(__name__)
 
 TICK_INTERVAL_S = 0.05
 MAX_EVENTS_PER_STEP = 512
+_CONDITION_TIME_SHARE = 0.05
+"""The largest share of the thread's time for the conditions of waiting clients, whatever their number."""
+_MAX_UNLIMITED_CONDITIONS = 8
+"""Up to this many conditions are evaluated in every step, so that no reply waits for the next tick."""
 RESERVE_BYTES = 64 * 1024**2
 """Room for the manifests and batches of about 150 images after something else fills the disk."""
 
@@ -77,6 +81,7 @@ class LedgerDriver:
         self._events: queue.SimpleQueue[Event] = queue.SimpleQueue()
         self._replies: list[Callable[[RetryableError | None], None]] = []
         self._conditions: dict[Future[None], Callable[[LedgerCore], bool]] = {}
+        self._next_condition_time = 0.0
         self._is_stopping = False
         self._commit_error: RetryableError | None = None
         self._thread = threading.Thread(target=self._run_steps, name="ledger")
@@ -166,14 +171,22 @@ class LedgerDriver:
         # No message waits for this sync: a committed batch is already durable at two voters.
         self._batches.commit()
 
-    def _release_outputs(self) -> None:
-        while self._replies:
-            self._replies.pop()(self._commit_error)
+    def _evaluate_conditions(self) -> None:
+        start_time = time.monotonic()
+        if len(self._conditions) > _MAX_UNLIMITED_CONDITIONS and start_time < self._next_condition_time:
+            return
+        start_cpu_s = time.thread_time()
         for future, condition in list(self._conditions.items()):
             if future.cancelled() or condition(self._core):
                 del self._conditions[future]
                 if future.set_running_or_notify_cancel():
                     future.set_result(None)
+        self._next_condition_time = start_time + (time.thread_time() - start_cpu_s) / _CONDITION_TIME_SHARE
+
+    def _release_outputs(self) -> None:
+        while self._replies:
+            self._replies.pop()(self._commit_error)
+        self._evaluate_conditions()
         while self._core.commit_latencies:
             record_commit_latency(self._core.commit_latencies.pop())
         batch_error = None if self._batches.is_writable else "cannot store batches"
