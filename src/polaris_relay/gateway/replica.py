@@ -34,6 +34,7 @@ class BatchReplica:
         self._events: list[Envelope | NetworkView] = []
         self._has_events = asyncio.Event()
         self._next_tick_time = 0.0
+        self._needs_commit = False
         self._deadlines: dict[SequenceNumber, float] = {}
         """Of the fresh batches, on the monotonic clock."""
 
@@ -64,7 +65,8 @@ class BatchReplica:
 
     async def commit_batches(self) -> list[Outgoing]:
         """Make the new batches durable, and return the messages to send."""
-        await self.query_store(FileBatchStore.commit)
+        if self._needs_commit:
+            await self.query_store(FileBatchStore.commit)
         return self._outbox.take_messages()
 
     async def query_store(self, query: Callable[[FileBatchStore], T]) -> T:
@@ -108,6 +110,7 @@ class BatchReplica:
             replicator.handle_tick(now)
             self._next_tick_time = now + _TICK_INTERVAL_S
         fresh_batches = self._take_fresh_batches(now)
+        self._needs_commit = self._store.has_uncommitted_changes
         held, fresh = self._store.sequences, tuple(sorted(self._deadlines))
         state = GatewayState(held, replicator.known_sequences, fresh, is_current=replicator.is_current)
         return state, fresh_batches

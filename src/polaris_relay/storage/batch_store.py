@@ -145,6 +145,10 @@ class FileBatchStore(BatchStore):
         headers += self._select_headers(clause, start, stop, limit)
         return sorted(dict.fromkeys(headers), key=lambda header: -header.readout_time)[:limit]
 
+    @property
+    def has_uncommitted_changes(self) -> bool:
+        return bool(self._unwritten) or self._is_dirty or not self.is_writable
+
     def commit(self) -> None:
         """Store the new batches durably, as far as the disk allows."""
         try:
