@@ -65,11 +65,12 @@ class RevocationSet:
 
     def handle_message(self, envelope: Envelope) -> None:
         match envelope.message:
-            case RevocationQuery(digest):
+            case RevocationQuery(digest, status):
                 self._write_file()
                 differs = digest != self._compute_digest()
                 update = RevocationUpdate(list(self._token_ids) if differs else [], is_complete=differs)
-                self._send(envelope.source, update, Priority.BULK if differs else Priority.CONTROL)
+                if differs or status is None:  # Every gateway sends its own status, so one needs no reply.
+                    self._send(envelope.source, update, Priority.BULK if differs else Priority.CONTROL)
             case RevocationUpdate(revocations, is_complete):
                 self.has_remote_reply |= envelope.source in self._remote_peers
                 self._merge_revocations(revocations)

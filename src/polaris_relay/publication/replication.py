@@ -161,13 +161,13 @@ class BatchReplicator:
 
     def handle_tick(self, now: float) -> None:
         has_changed = self._select_sources(now) or self._advertised is not self._batches.sequences
-        if now >= self._heartbeat_time:
+        if is_heartbeat_due := now >= self._heartbeat_time:
             self._heartbeat_time = now + self._config.cluster.link_timeout_s / HEARTBEATS_PER_TIMEOUT
-            has_changed = True
         if now >= self._overdue_time:
             self._update_overdue(now)
-        if has_changed:
-            for peer in self._list_recipients(now):
+        for peer in self._list_recipients(now) if has_changed or is_heartbeat_due else ():
+            # Of another site's ledgers, only the active one serves a gateway.
+            if is_heartbeat_due or not self._is_gateway or self.monitor.is_live(peer, now):
                 self._send_advertisement(peer, now)
         self._fetch_missing(now)
 
