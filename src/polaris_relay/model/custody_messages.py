@@ -299,11 +299,19 @@ class InventoryUpdate(Message, frozen=True):
     changed_epochs: tuple[int, ...] = ()
     """With a `base_version`, the sets of `inventory` replace only these epochs."""
 
+    @property
+    def is_heartbeat(self) -> bool:
+        return self.inventory is None
+
 
 class InventoryAcknowledgement(Message, frozen=True):
     """Ledger to ledger, in place of `InventoryUpdate.acknowledged` from a replica that sends no updates."""
 
     acknowledged: tuple[bytes, int] | None
+
+    @property
+    def is_heartbeat(self) -> bool:
+        return True
 
 
 class ManifestRequest(Message, frozen=True):

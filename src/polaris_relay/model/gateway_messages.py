@@ -43,6 +43,10 @@ class RevocationQuery(Message, frozen=True):
     status: GatewayStatus | None = None
     """Between gateways, the query is also the heartbeat. Release 0.4.0 ignores this field, and replies."""
 
+    @property
+    def is_heartbeat(self) -> bool:
+        return self.status is not None
+
 
 class RevocationUpdate(Message, frozen=True):
     revocations: list[str]

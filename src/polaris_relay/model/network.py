@@ -21,6 +21,11 @@ class Priority(enum.IntEnum):
 class Message(msgspec.Struct, frozen=True, tag=True):
     """Base class of the messages between nodes. The class name is the wire tag."""
 
+    @property
+    def is_heartbeat(self) -> bool:
+        """Whether the message is periodic and has no news, so that it needs no redundant copies."""
+        return False
+
 
 class Envelope(msgspec.Struct, frozen=True):
     """A received message."""

@@ -238,6 +238,10 @@ class BatchAdvertisement(Message, frozen=True):
     """The sender is a gateway that asks the receiver to push each new batch."""
     clock_sample: ClockSample | None = None
 
+    @property
+    def is_heartbeat(self) -> bool:
+        return not self.sequences
+
 
 class BatchRequest(Message, frozen=True):
     sequences: Annotated[list[SequenceNumber], msgspec.Meta(max_length=MAX_BATCHES_PER_REQUEST)]

@@ -90,6 +90,8 @@ class Fragment(_Header, frozen=True, tag=3):
     source_generation: _Generation = 0
     copy_index: Annotated[int, msgspec.Meta(ge=0, lt=256)] = 0
     """Above zero for a spare copy, which leaves the source through another relay and skips slow links."""
+    is_heartbeat: bool = False
+    """A small message that takes one path, because its sender repeats it well within any timeout."""
 
 
 class ChunkHeader(_Header, frozen=True, tag=4):

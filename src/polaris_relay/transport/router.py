@@ -5,7 +5,8 @@ fragment travels as unacknowledged copies on control streams. Any other fragment
 acknowledged on each hop, and routed again if its channel fails.
 
 An urgent message races: it leaves its site through several relays and takes every link of a hop, so it waits
-for no failure to be detected. Between routes, a stalled one is used only if there is no other.
+for no failure to be detected. Between routes, a stalled one is used only if there is no other. A heartbeat
+takes one path, because forwarding its copies would be most of an idle relay's work.
 
 Invariants:
 - Only a relay can pass on a fragment whose source is another node.
@@ -118,6 +119,7 @@ class MessageRouter:
             is_erasure_coded=False,
             sent_time=now,
             source_generation=self._config.nodes[self._node_name].generation,
+            is_heartbeat=message.is_heartbeat,
         )
         for copy_index in range(_RACED_COPY_COUNT if is_raced and len(payloads) > 1 else 1):
             for index, payload in enumerate(payloads):
@@ -163,6 +165,7 @@ class MessageRouter:
         # The source spreads a message over several relays, and each part then stays on its own path.
         hops = hops if fragment.source == self._node_name else hops[:1]
         if _is_sent_as_copies(fragment, payload):
+            hops = [hops[fragment.message_id % len(hops)]] if fragment.is_heartbeat else hops
             hops = [peer for peer in hops[:2] if not self._write_copies(peer, fragment, payload)]
         else:
             hops = [hops[(fragment.index + fragment.copy_index + sum(fragment.digest)) % len(hops)]]
@@ -172,9 +175,10 @@ class MessageRouter:
 
     def _write_copies(self, peer: str, fragment: Fragment, payload: Buffer) -> bool:
         """Write one copy on each link, and two on the best unless it is slow. False if that is congested."""
-        results = []
-        for index, channel in enumerate(self._list_channels(peer)):
-            copy_count = 1 if index or (channel.is_measured_slow and channel.spec.partner_count > 1) else 2
+        results, channels = [], self._list_channels(peer)
+        for index, channel in enumerate(channels[:1] if fragment.is_heartbeat else channels):
+            is_slow = channel.is_measured_slow and channel.spec.partner_count > 1
+            copy_count = 1 if index or is_slow or fragment.is_heartbeat else 2
             results.append(channel.write_control(Frame(fragment, payload), copy_count))
             channel.sent_bytes[fragment.priority.name] += len(payload) if results[-1] else 0
         return results[0]
