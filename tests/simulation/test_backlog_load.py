@@ -4,7 +4,7 @@ from collections import Counter
 
 from polaris_relay.ledger.acquisition import PIPELINED_OBJECTS
 from polaris_relay.ledger.share_queries import MAX_RUNNING_QUERIES
-from polaris_relay.model.custody_messages import FileRequest, ShareQuery, ShareReply
+from polaris_relay.model.custody_messages import FileRequest, ShareQuery, ShareReply, Urgency
 from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.network import MessageFilter
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
@@ -42,7 +42,7 @@ def test_relay_that_is_slow_to_reply_gets_few_backlog_queries_and_each_fresh_one
     cluster.network.filters.append(MessageFilter(source="base-relay-0", types=(ShareReply,)))
     cut_links(cluster, [])
     cluster.scheduler.advance_clock(5.0)
-    assert len(list_queried_ids(messages)) == MAX_RUNNING_QUERIES
+    assert len(list_queried_ids(messages)) == MAX_RUNNING_QUERIES[Urgency.UNPROCESSED]
 
     fresh_id = cluster.submit_object().key.object_id
     cluster.wait_until(lambda: fresh_id in list_queried_ids(messages), "the fresh query", timeout_s=3.0)

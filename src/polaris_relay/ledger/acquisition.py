@@ -44,6 +44,8 @@ PIPELINED_OBJECTS = 8
 MAX_CONCURRENT_REFILLS = 32
 MIN_SITES_TO_WAIT = 3
 """A site waits for an absent relay only while this many other sites report the object."""
+WINDOW_UPDATE_S_PER_OBJECT = 0.003
+"""Long windows follow the inventories this much later, so that they cost a fixed share of a core."""
 PUSH_GRACE_S = 1.0
 """A fresh image's files are pushed. Requests for them start this long after its manifest arrives."""
 DISRUPTION_WINDOW_S = 3.0
@@ -110,6 +112,8 @@ class Acquirer:
         self._topology: object = None
         self._disruption_time = context.start_time
         self._window_inputs: object = None
+        self._urgent_inputs: object = None
+        self._next_window_time = context.start_time
         self._stored_keys: dict[ObjectKey, None] = {}
         """Objects of which a file has arrived since `_confirm_stored_objects` last ran."""
         self._next_confirmation_time = context.start_time
@@ -201,6 +205,10 @@ class Acquirer:
 
     def _update_window(self, now: float) -> None:
         images, holdings = self._images, self._holdings
+        urgent_inputs = list(images.fresh_manifests), self._topology
+        if now < self._next_window_time and urgent_inputs == self._urgent_inputs:
+            return
+        self._urgent_inputs = urgent_inputs
         inventories = [self._inventories.get_inventory(site) for site in self._context.config.sites]
         refills = self._select_refills()
         inputs = (
@@ -220,6 +228,7 @@ class Acquirer:
         previous, self.acquisitions = self.acquisitions, {}
         for urgency, sequences in self._list_windows(self._find_needed(refills)):
             self._fill_window(urgency, sequences, previous, now)
+        self._next_window_time = now + WINDOW_UPDATE_S_PER_OBJECT * len(self.acquisitions)
 
     def _select_refills(self) -> SequenceSet:
         """Return the oldest evicted objects that fit, so that a refill never causes the next eviction."""

@@ -43,6 +43,7 @@ from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.custody_messages import (
     FilesLost,
+    FilesStored,
     ImageResolved,
     ManifestDelivery,
     ManifestRequest,
@@ -185,6 +186,8 @@ class LedgerCore:
                 self.ingest.handle_message(envelope, now)
                 if isinstance(message, UploadReport):
                     self._migration.handle_report(source, message, now)
+            case FilesStored(files):
+                self.publisher.handle_files_stored({file.object_key for file in files})
             case ManifestRequest() as request:
                 self._manifest_sync.handle_request(source, request, now)
             case ManifestDelivery() as delivery:

@@ -71,7 +71,7 @@ def explain_space_shortage(core: LedgerCore, acquisition: Acquisition) -> str | 
 
 def find_space_shortage(core: LedgerCore) -> str | None:
     """Every object becomes the first of its window in time, so the others need no check."""
-    acquisitions = (item for item in core.acquirer.acquisitions.values() if item.is_first_in_window)
+    acquisitions = (item for item in core.acquirer.acquisitions.values() if item.window_index == 0)
     return next(filter(None, (explain_space_shortage(core, item) for item in acquisitions)), None)
 
 

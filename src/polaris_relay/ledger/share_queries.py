@@ -3,8 +3,8 @@
 A share query makes each relay store the manifest, check its files and claim them. The claims reach every
 ledger in the relays' reports. The replies only tell the caller which files to request, move or release.
 
-Invariant: the work that a ledger queues at its relays does not grow with the backlog. Each urgency has at
-most MAX_RUNNING_QUERIES unanswered queries. Callers limit the fresh and the verifying queries themselves.
+Invariant: the work that a ledger queues at its relays does not grow with the backlog. The queries of
+transfers wait for a slot of their urgency. Callers limit the number of the other queries themselves.
 """
 
 from collections import Counter, deque
@@ -17,7 +17,8 @@ from polaris_relay.model.custody_messages import ShareQuery, ShareReply, Urgency
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
 
 QUERY_INTERVAL_S = 1.0
-MAX_RUNNING_QUERIES = 4
+MAX_RUNNING_QUERIES = {Urgency.UNPROCESSED: 4, Urgency.REFERENCE: 2, Urgency.BACKLOG: 1, Urgency.REFILL: 1}
+"""After the loss of its catalog a relay reads every file, and the last two must leave threads for alerts."""
 
 
 @dataclass(frozen=True)
@@ -45,7 +46,7 @@ ShareQueryCallback = Callable[[ShareQueryResult, float], None]
 class _Query:
     manifest: Manifest
     verify: bool
-    urgency: Urgency
+    urgency: Urgency | None
     callback: ShareQueryCallback
     replies: dict[str, ShareReply] = field(default_factory=dict)
     next_send_times: dict[tuple[str, bytes], float] = field(default_factory=dict)
@@ -57,7 +58,7 @@ class ShareQueryTracker:
         self._context = context
         self._holdings = holdings
         self._queries: dict[int, _Query] = {}
-        self._queued: dict[Urgency, deque[_Query]] = {urgency: deque() for urgency in Urgency}
+        self._queued: dict[Urgency, deque[_Query]] = {urgency: deque() for urgency in MAX_RUNNING_QUERIES}
 
     def start_query(
         self,
@@ -65,11 +66,11 @@ class ShareQueryTracker:
         callback: ShareQueryCallback,
         *,
         verify: bool = False,
-        urgency: Urgency = Urgency.BACKLOG,
+        urgency: Urgency | None = None,
     ) -> None:
         """`callback` runs once, when the current process of every answering relay has replied."""
         query = _Query(manifest, verify, urgency, callback)
-        if verify or urgency is Urgency.FRESH:
+        if urgency is None or urgency is Urgency.FRESH:
             self._admit_query(query)
         else:
             self._queued[urgency].append(query)
@@ -87,9 +88,9 @@ class ShareQueryTracker:
                 del self._queries[query_id]
                 replies = {relay: query.replies[relay] for relay in reports}
                 query.callback(ShareQueryResult(query.manifest, query_id, replies), now)
-        running_counts = Counter(query.urgency for query in self._queries.values() if not query.verify)
+        running_counts = Counter(query.urgency for query in self._queries.values())
         for urgency, queued in self._queued.items():
-            for _ in range(min(len(queued), MAX_RUNNING_QUERIES - running_counts[urgency])):
+            for _ in range(min(len(queued), MAX_RUNNING_QUERIES[urgency] - running_counts[urgency])):
                 self._admit_query(queued.popleft())
         for query_id, query in self._queries.items():
             for relay, report in reports.items():

@@ -30,6 +30,11 @@ logger = logging.getLogger(__name__)
 
 TICK_INTERVAL_S = 0.05
 MAX_EVENTS_PER_STEP = 512
+_BUSY_TIME_SHARE = 0.05
+_BUSY_BURST_S = 4.0
+"""The thread is busy while it has used over this share of a core, beyond what it saved in this time."""
+_BUSY_STEP_INTERVAL_S = 0.025
+"""A busy thread lets events accumulate for this long, because a backlog raises the cost of a step."""
 _CONDITION_TIME_SHARE = 0.05
 """The largest share of the thread's time for the conditions of waiting clients, whatever their number."""
 _MAX_UNLIMITED_CONDITIONS = 8
@@ -137,11 +142,12 @@ class LedgerDriver:
             waiter.cancel()
 
     def _run_steps(self) -> None:
-        next_tick_time = 0.0
+        next_tick_time = repayment_time = 0.0
         with monitor_progress("ledger state machine") as report_progress:
             while not self._is_stopping:
                 events = self._take_events(next_tick_time - time.monotonic())
-                if time.monotonic() >= next_tick_time:
+                start_time, start_cpu_s = time.monotonic(), time.thread_time()
+                if start_time >= next_tick_time:
                     next_tick_time = time.monotonic() + TICK_INTERVAL_S
                     self._reserve.maintain()
                     events.append(LedgerCore.handle_tick)
@@ -150,6 +156,11 @@ class LedgerDriver:
                 self._commit_step()
                 self._release_outputs()
                 report_progress()
+                repayment_time = max(repayment_time, start_time - _BUSY_BURST_S)
+                repayment_time += (time.thread_time() - start_cpu_s) / _BUSY_TIME_SHARE
+                repayment_time = min(repayment_time, start_time + 1.0)
+                if repayment_time > start_time and len(events) < MAX_EVENTS_PER_STEP:
+                    time.sleep(max(0.0, start_time + _BUSY_STEP_INTERVAL_S - time.monotonic()))
 
     def _take_events(self, timeout_s: float) -> list[Event]:
         events: list[Event] = []

@@ -113,7 +113,7 @@ class Proposer:
             return
         if self._attempt and register.promised > self._attempt.ballot:
             self._abandon_ballot(now)
-        if self._attempt is None and self._is_ballot_due(register, now):
+        if self._attempt is None and self._is_ballot_due(register, priority, now):
             self._attempt = _Attempt(self._create_ballot(register), self._create_poll())
         if (attempt := self._attempt) is None:
             return
@@ -170,11 +170,11 @@ class Proposer:
         ledgers = map(self._replicas.get_active_ledger, self._sites)
         return max(map(self._replicas.peers.get_reply_timeout_s, ledgers))
 
-    def _is_ballot_due(self, register: Register, now: float) -> bool:
-        """Without a value, only the active ledger prepares, and only once."""
+    def _is_ballot_due(self, register: Register, priority: Priority, now: float) -> bool:
+        """Without a value, only the active ledger prepares, only once, and not for a late image."""
         replicas = self._replicas
         if not (register.value or self.candidate or self.create_batch):
-            return replicas.is_active and not self._ballot_count
+            return replicas.is_active and not self._ballot_count and priority is not Priority.BULK
         self._value_time = now if self._value_time is None else self._value_time
         wait_time, start_time = self._preemption_time, self._retry_time
         if rank := replicas.list_live_ledgers(replicas.site).index(replicas.node_name):

@@ -12,7 +12,7 @@ import logging
 import math
 import random
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -22,6 +22,7 @@ from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
 from polaris_relay.model.custody_messages import ProcessRequest, ProcessResults
 from polaris_relay.model.generations import GenerationTable
+from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import BatchManifest, scale_retry_interval
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
 from polaris_relay.model.partner import Partner
@@ -42,7 +43,9 @@ logger = logging.getLogger(__name__)
 
 _EXPEDITED_REQUEST_INTERVAL_S = 0.05
 _FRESH_REQUEST_INTERVAL_S = 0.5
-_LATE_REQUEST_INTERVAL_S = 2.0
+_LATE_REQUEST_INTERVAL_S = 6.0
+"""The arrival of a file brings the next request forward, so this covers lost messages and failed runs."""
+_ARRIVAL_REQUEST_INTERVAL_S = 1.0
 
 
 class PublicationEvent(NamedTuple):
@@ -61,6 +64,8 @@ class _PendingImage:
     """Whether this is the standby site, and it is still waiting for the primary."""
     failover_reason: FailoverReason | None = None
     request_time: float = -math.inf
+    arrival_request_time: float = -math.inf
+    """The earliest time to which the arrival of a file may bring `request_time` forward."""
     is_expedited: bool = False
     is_offered: bool = False
     stages: set[Stage] = dataclasses.field(default_factory=set)
@@ -214,6 +219,14 @@ class Publisher:
             image.is_expedited, image.request_time = True, now
             self._policy.record_backups(image_id, now)
 
+    def handle_files_stored(self, keys: Collection[ObjectKey]) -> None:
+        """Request the results that may need files of `keys`, because a pulled file starts no task itself."""
+        for image in self._images.values():
+            manifest = image.manifest
+            object_ids = manifest.object_id, manifest.parent_image_id, manifest.reference_id
+            if any(key.object_id in object_ids for key in keys):
+                image.request_time = min(image.request_time, image.arrival_request_time)
+
     def restore_batch(self, batch: CommittedBatch, now: float, commit_time: float | None = None) -> None:
         """Store a committed `batch` that was recomputed, or that the site's object store has kept."""
         if summary := self._batches.get_summary(batch.manifest.object_id):
@@ -274,7 +287,9 @@ class Publisher:
         is_fresh = is_within_deadline(age_s, self._config.cluster)
         interval_s = _FRESH_REQUEST_INTERVAL_S if is_fresh else _LATE_REQUEST_INTERVAL_S
         interval_s = _EXPEDITED_REQUEST_INTERVAL_S if is_fresh and image.is_expedited else interval_s
-        image.request_time = now + scale_retry_interval(interval_s, self._count_queued_tasks(image, now))
+        task_count = self._count_queued_tasks(image, now)
+        image.request_time = now + scale_retry_interval(interval_s, task_count)
+        image.arrival_request_time = now + scale_retry_interval(_ARRIVAL_REQUEST_INTERVAL_S, task_count)
         request = ProcessRequest(list(image.results.missing_tasks), age_s)
         for relay in self._live_relays:
             self._outbox.send(relay, request)
