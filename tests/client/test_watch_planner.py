@@ -447,3 +447,19 @@ def test_absent_directory_is_scanned_when_it_returns(watch):
     assert watch.plan_after(2) == {}
     moved_directory.rename(watch.directory)
     assert watch.plan_after(0) == {"a": ["a.fits"]}
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="leases")
+def test_closed_file_needs_no_search_of_every_process(watch, monkeypatch):
+    monkeypatch.setattr(scanner, "list_paths_open_for_writing", lambda: pytest.fail("searched /proc"))
+    watch.start(file_count=1)
+    watch.write("first.fits")
+    assert watch.plan_changes()
+
+
+def test_late_scan_does_not_move_the_readout_time(watch):
+    watch.start(file_count=1)
+    path = watch.write("first.fits")
+    assert watch.plan_after(30) == {}
+    assert watch.plan_after(2)
+    assert watch.declarations[0].exposure.readout_time == pytest.approx(path.stat().st_ctime, abs=1.0)

@@ -7,11 +7,14 @@ cover network file systems or the time when the watcher was not running.
 
 import contextlib
 import enum
+import fcntl
 import logging
 import os
 import random
 import re
+import signal
 import stat
+import sys
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -20,6 +23,7 @@ import msgspec
 from blake3 import blake3
 
 from polaris_relay.client.fits_files import is_truncated
+from polaris_relay.model.durable import open_descriptor
 
 logger = logging.getLogger(__name__)
 
@@ -80,6 +84,16 @@ def list_paths_open_for_writing() -> set[str]:
     return paths
 
 
+def _may_be_open_for_writing(path: Path) -> bool:
+    """Linux grants the owner a read lease only without a writer. That takes no search of every process."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError), open_descriptor(path, os.O_RDONLY | os.O_NONBLOCK) as descriptor:
+            fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)  # SIGIO would end this process.
+            fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            return False
+    return True
+
+
 def compute_fingerprint(path: str, metadata: os.stat_result) -> bytes:
     return blake3(os.fsencode(f"{path}/{metadata.st_size}/{metadata.st_mtime_ns}")).digest(16)
 
@@ -93,17 +107,18 @@ class DirectoryScanner:
         self._files: dict[bytes, WatchedFile] = {}
         self._saved_directories: dict[str, _Directory] = {}
         self._errors: dict[str, str | None] = {}
-        self._has_scanned = False
+        self._last_scan_time: float | None = None
+        """The Unix time at which the last complete scan started."""
 
     def list_unsaved_files(self, now: float) -> list[WatchedFile]:
         """Return each file that `is_saved` does not know. One in an unreadable directory is left out."""
         known_directories, known_errors = self._saved_directories, self._errors
-        self._saved_directories, self._errors = {}, {}
+        self._saved_directories, self._errors, start_time = {}, {}, time.time()
         files = list(self._walk_directory(str(self._directory), frozenset(), known_directories, now))
         for path in self._errors.keys() - known_errors.keys():
             logger.warning("cannot scan %s: %s; retrying", path, self._errors[path])
         if str(self._directory) not in self._errors:
-            self._files, self._has_scanned = {file.fingerprint: file for file in files}, True
+            self._files, self._last_scan_time = {file.fingerprint: file for file in files}, start_time
         self._update_states(files, now)
         return files
 
@@ -146,10 +161,17 @@ class DirectoryScanner:
                 elif stat.S_ISREG(metadata.st_mode):
                     fingerprint = compute_fingerprint(entry.path, metadata)
                     if not self._is_saved(fingerprint):
-                        readout_time = time.time() if self._has_scanned else metadata.st_mtime
-                        file = WatchedFile(Path(entry.path), fingerprint, min(readout_time, time.time()), now)
+                        file = WatchedFile(
+                            Path(entry.path), fingerprint, self._estimate_readout(metadata), now
+                        )
                         files.append(self._files.get(fingerprint, file))
         return files, subdirectories
+
+    def _estimate_readout(self, metadata: os.stat_result) -> float:
+        """The file appeared after the last scan, whatever the clock of a file server says."""
+        if self._last_scan_time is None:
+            return min(metadata.st_mtime, time.time())
+        return min(max(metadata.st_ctime, self._last_scan_time), time.time())
 
     def _is_internal_link(self, entry: os.DirEntry[str]) -> bool:
         """Whether `entry` is a symbolic link to something that the scan finds under its own name."""
@@ -167,7 +189,11 @@ class DirectoryScanner:
             for file in files
             if not file.is_final and now - file.change_monotonic >= timeouts_s[file.state]
         ]
-        open_paths = list_paths_open_for_writing() if candidates else set()
+        open_paths = (
+            list_paths_open_for_writing()
+            if any(_may_be_open_for_writing(file.path) for file in candidates)
+            else set()
+        )
         for file in candidates:
             if os.path.realpath(file.path) not in open_paths:
                 file.state = _check_closed_file(file.path, now - file.change_monotonic)
