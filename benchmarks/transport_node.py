@@ -18,7 +18,7 @@ import uvloop
 
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.config_file import load_config
-from polaris_relay.model.custody_messages import Chunk, ChunkData, InventoryUpdate, Urgency
+from polaris_relay.model.custody_messages import Chunk, ChunkData, Inventory, InventoryUpdate, Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, BLOCK_DIGEST_BYTES, FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.network import Envelope, Priority
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
@@ -57,7 +57,7 @@ class BenchmarkNode:
     def send_message(self, destination: str, priority: int, size: int) -> None:
         self._sent_count += 1
         offset = get_content_offset(self._sent_count)
-        message = InventoryUpdate(CONTENT[offset : offset + size], self._sent_count, None, None)
+        message = InventoryUpdate(CONTENT[offset : offset + size], self._sent_count, Inventory(), None)
         self.mesh.send(destination, message, Priority(priority))
 
     def get_statistics(self) -> dict[str, Any]:

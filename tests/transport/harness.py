@@ -7,7 +7,7 @@ from collections import deque
 from msgspec.structs import replace
 
 from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.custody_messages import Chunk, ChunkData, InventoryUpdate, Urgency
+from polaris_relay.model.custody_messages import Chunk, ChunkData, Inventory, InventoryUpdate, Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.network import Envelope, Message, NetworkView, Priority
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
@@ -25,7 +25,7 @@ PRIMARY, BACKUP = "base-main-primary", "base-main-backup"
 
 
 def create_message(size: int = 8, seed: int = 0) -> Message:
-    return InventoryUpdate(random.Random(seed).randbytes(size), seed, None, None)
+    return InventoryUpdate(random.Random(seed).randbytes(size), seed, Inventory(), None)
 
 
 def create_chunk(index: int, urgency: Urgency = Urgency.FRESH, block_count: int = 1) -> Chunk:

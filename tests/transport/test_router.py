@@ -1,6 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.model.custody_messages import InventoryAcknowledgement
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.network import Message, Priority
 from polaris_relay.transport.frames import Fragment, Frame
@@ -110,3 +111,14 @@ def test_full_bulk_queue_refuses_bulk_and_admits_alerts() -> None:
     fragments = [replace(FRAGMENT, priority=Priority.BULK, index=index) for index in range(200)]
     assert 90 <= sum(queue.add_fragment("peer", [None], fragment, payload) for fragment in fragments) <= 100
     assert queue.add_fragment("peer", [None], replace(FRAGMENT, priority=Priority.ALERT), payload)
+
+
+def test_heartbeat_leaves_through_one_relay_and_takes_one_link() -> None:
+    ledger, relays = VirtualNode("base-ledger"), ("base-relay-0", "base-relay-1")
+    for name in relays:
+        ledger.receive_report(name, PRIMARY)
+    ledger.router.send_message("main-ledger", InventoryAcknowledgement(None), Priority.CONTROL, 0.0)
+    (frame,) = (frame for name in relays for frame in ledger.take_frames(ledger.get_channel(name)))
+    relay = VirtualNode("base-relay-0")
+    deliver_frames(relay, [frame])
+    assert [len(relay.take_frames(channel)) for channel in relay.table.by_peer["main-relay-0"]] == [1, 0]
