@@ -8,10 +8,7 @@ Every replica of a site computes its inventory from the same relay reports, so a
 site. Siblings exchange theirs, and only the active replica sends its inventory to other sites.
 """
 
-import functools
-import itertools
 import math
-import operator
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -21,7 +18,7 @@ from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.custody_messages import Inventory, InventoryAcknowledgement, InventoryUpdate
 from polaris_relay.model.network import Outbox
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
-from polaris_relay.model.shares import group_by_count, join_sequences
+from polaris_relay.model.shares import group_by_count
 
 HEARTBEAT_INTERVAL_S = 0.5
 UPDATE_INTERVAL_S = 0.25
@@ -121,12 +118,6 @@ class InventoryExchange:
 
     def _count_receipts(self, sequence: SequenceNumber, other_sites: Iterable[str]) -> int:
         return sum(sequence in self.get_inventory(site).receipts for site in (self._site, *other_sites))
-
-    def find_saved(self) -> SequenceSet:
-        """Return every sequence number for which `is_saved` is true."""
-        receipts = [self.get_inventory(site).receipts for site in (self._site, *self._sources)]
-        groups = itertools.combinations(receipts, SAVED_COPY_COUNT)
-        return join_sequences([functools.reduce(operator.and_, group) for group in groups])
 
     def handle_update(self, ledger: str, update: InventoryUpdate, now: float) -> None:
         peer = self._peers[ledger]
