@@ -110,7 +110,7 @@ async def test_gateway_without_a_route_from_the_subscriber_is_not_retried_at_onc
     pool = ScriptedPool(None, URLS)
     report_loads(pool.ranking, MAIN_URLS[0], IDLE)
     connection = standby.Standby(pool, lambda: None, lambda image_ids: None)
-    for _ in range(10):
+    for _ in range(30):
         connection.review_choice(is_needed=False)
         await asyncio.gather(*filter(None, [connection._attempt]))
-    assert Counter(pool.polled_urls) == dict.fromkeys(URLS[1:], 2)
+    assert Counter(pool.polled_urls) == dict.fromkeys(URLS[1:], 1)

@@ -108,8 +108,10 @@ async def test_worker_announces_nothing_until_it_has_encoded_its_own_batches(mon
         instance.add_batch(Mock(served=served, batch=Mock(image_id="fresh")), 60)
         await wait_until(lambda: scheduler.has_urgent_work.call_count > 3)
         assert b"fresh" not in output
-        scheduler.has_urgent_work.return_value = False
+        scheduler.has_urgent_work.return_value, start_time = False, time.monotonic()
+        instance.record_delivery(0.3)
         await wait_until(lambda: b"fresh" in output)
+        assert time.monotonic() - start_time >= 0.3
     rounds.cancel()
 
 

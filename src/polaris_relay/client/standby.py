@@ -124,7 +124,8 @@ class Standby:
                     await self._is_needed.wait()
         minimum_s, maximum_s = _SEARCH_INTERVAL_RANGE_S
         self._search_interval_s = min(max(2 * self._search_interval_s, minimum_s), maximum_s)
-        if urls := self._list_candidates():
+        # Unless the standby is needed now, a busy gateway is no reason for handshakes with further ones.
+        if urls := self._list_candidates()[: None if self._is_needed.is_set() else 1]:
             self._attempt_count += 1
             with contextlib.suppress(PolarisError):
                 url, (socket, announcement) = await self._gateways.race_connections(

@@ -3,6 +3,8 @@
 Invariants:
 - A batch is announced ANNOUNCEMENT_DELAY_S after its arrival at the earliest. A subscriber whose own gateway
   works has the batch by then, and ignores the announcement.
+- A worker that needed some time to serve its own streams waits as long again, up to a limit. Gateways
+  that are about equally loaded therefore exchange no subscribers.
 - Nothing is announced while a fresh batch is being encoded, also for the subscribers that have just come. A
   worker therefore attracts subscribers only as fast as it serves them, and an overloaded one attracts none.
 """
@@ -29,6 +31,7 @@ from polaris_relay.model.tokens import TokenClaims
 
 ANNOUNCEMENT_DELAY_S = 0.3
 """Exceeds the fan-out of a healthy gateway (journal/standby-announcements.md)."""
+_MAX_EXTRA_DELAY_S = 1.0
 _CONNECTIONS_PER_STEP = 16
 _STEP_INTERVAL_S = 0.001
 _POLL_INTERVAL_S = 0.02
@@ -64,6 +67,7 @@ class Announcer:
         self._batches: list[_FreshBatch] = []
         self._is_current = False
         self._delay_s = 0.0
+        self._hold_time = 0.0
         self._round_time = 0.0
         """When the latest round of announcements began."""
         self._is_round_due = asyncio.Event()
@@ -74,6 +78,10 @@ class Announcer:
         self._batches.append(_FreshBatch(served.sequence, batch.batch.image_id, *times))
         # The margin covers the rounding of the event loop's clock.
         asyncio.get_running_loop().call_later(ANNOUNCEMENT_DELAY_S + 0.002, self._is_round_due.set)
+
+    def record_delivery(self, delay_s: float) -> None:
+        """Call when a stream of this worker starts to send a fresh batch that has waited for `delay_s`."""
+        self._hold_time = max(self._hold_time, time.monotonic() + min(delay_s, _MAX_EXTRA_DELAY_S))
 
     def set_status(self, is_current: bool, delivery_delay_s: float) -> None:
         self._delay_s = delivery_delay_s
@@ -109,7 +117,7 @@ class Announcer:
             for index, standby in enumerate(list(self._standbys)):
                 if index % _CONNECTIONS_PER_STEP == 0:
                     await asyncio.sleep(_STEP_INTERVAL_S)
-                    while self._scheduler.has_urgent_work():
+                    while self._scheduler.has_urgent_work() or time.monotonic() < self._hold_time:
                         await asyncio.sleep(_POLL_INTERVAL_S)
                 if standby in self._standbys:
                     self._send_announcement(standby)

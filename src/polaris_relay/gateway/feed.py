@@ -142,6 +142,7 @@ class WorkerState:
 
     def record_delivery_delay(self, delay_s: float) -> None:
         self._delivery_delays_s[-1] = max(self._delivery_delays_s[-1], delay_s)
+        self.announcer.record_delivery(delay_s)
 
     def create_status(self) -> Heartbeat:
         cursor, delay_s = self.positions.get_latest_position().text, round(max(self._delivery_delays_s), 2)
