@@ -30,6 +30,10 @@ class GatewayRanking:
         """Of the other gateways that the active one knows to be current."""
         self._failure_times: dict[str, float] = {}
 
+    @property
+    def active_load(self) -> int:
+        return self._status.load or 0
+
     def set_active_url(self, url: str) -> None:
         self.active_url = url
         self.record_success(url)
@@ -92,7 +96,7 @@ class GatewayRanking:
     def choose_balancing_url(self, standby_url: str = "") -> str | None:
         """Return a gateway of the home site to return to, or a less loaded one at the active site."""
         local_loads = {url: load for url, load in self._loads.items() if url not in self._status.standby_urls}
-        own_load = self._status.load or 0
+        own_load = self.active_load
         mean_load = statistics.fmean([own_load, *local_loads.values()])
         is_overloaded = own_load > _TOLERATED_LOAD_RATIO * mean_load + _NEGLIGIBLE_LOAD
         if is_overloaded and random.random() > mean_load / own_load:
@@ -108,7 +112,7 @@ class GatewayRanking:
 
     def is_worth_moving(self, status: Heartbeat) -> bool:
         """Judge the gateway from `choose_balancing_url` by its own `status`."""
-        is_less_loaded = (status.load or 0) <= max(self._status.load or 0, _NEGLIGIBLE_LOAD)
+        is_less_loaded = (status.load or 0) <= max(self.active_load, _NEGLIGIBLE_LOAD)
         is_fast = status.is_current and (status.delivery_delay_s or 0) < OVERLOAD_DELAY_S / 2
         return is_fast and (is_less_loaded or self.active_url not in self._home_urls)
 

@@ -23,6 +23,13 @@ from polaris_relay.model.stream import STANDBY_INTERVAL_S, Announcement
 _SILENCE_TIMEOUT_S = 2.5 * STANDBY_INTERVAL_S
 _CONNECTION_DELAY_RANGE_S = (0.3, 3.0)
 """Spreads out the handshakes of subscribers that have moved or connected at the same moment."""
+_DELAY_S_PER_LOAD = 0.01
+_MAX_ADDED_DELAY_S = 15.0
+"""The range grows with the load, so that a worker gets about a hundred of these handshakes a second."""
+_REPLACEMENT_DELAY_FACTOR = 3
+"""Applies while a current standby exists."""
+_ADVERTISEMENT_LAG_S = 4.0
+"""For this long after a gateway has failed, heartbeats can report its failed siblings as current."""
 _RETRY_DELAY_RANGE_S = (20.0, 60.0)
 """For a failed gateway of which nothing better is known. It is also the interval for a polled gateway."""
 _SEARCH_INTERVAL_RANGE_S = (0.25, 4.0)
@@ -69,7 +76,7 @@ class Standby:
         self._retry_delay_s = random.uniform(*_RETRY_DELAY_RANGE_S)
         self._attempt_count = 0
         """Since the last adopted connection."""
-        self._poll_time = -math.inf
+        self._poll_time = self._takeover_time = -math.inf
         self._unsupported_times: dict[str, float] = {}
 
     def review_choice(self, is_needed: bool) -> None:
@@ -88,7 +95,7 @@ class Standby:
         """Give up the connection to `url`. None stands for a polled gateway."""
         tasks = [task for task in (self._attempt, self._reader) if task is not None and task.cancel()]
         socket, self._socket, self._attempt, self._reader = self._socket, None, None, None
-        self.url, self.is_current = "", False
+        self.url, self.is_current, self._takeover_time = "", False, time.monotonic()
         if tasks:
             await asyncio.wait(tasks)
         return socket
@@ -115,12 +122,18 @@ class Standby:
             )
         ]
 
+    def _choose_delay_s(self) -> float:
+        minimum_s, maximum_s = _CONNECTION_DELAY_RANGE_S
+        maximum_s += min(_DELAY_S_PER_LOAD * self._ranking.active_load, _MAX_ADDED_DELAY_S)
+        delay_s = random.uniform(minimum_s, maximum_s) * (_REPLACEMENT_DELAY_FACTOR if self.is_current else 1)
+        return delay_s + max(0.0, self._takeover_time + _ADVERTISEMENT_LAG_S - time.monotonic())
+
     async def _connect_later(self) -> None:
         if self._is_needed.is_set():
             await asyncio.sleep(self._search_interval_s * random.uniform(0.5, 1))
         else:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(random.uniform(*_CONNECTION_DELAY_RANGE_S)):
+                async with asyncio.timeout(self._choose_delay_s()):
                     await self._is_needed.wait()
         minimum_s, maximum_s = _SEARCH_INTERVAL_RANGE_S
         self._search_interval_s = min(max(2 * self._search_interval_s, minimum_s), maximum_s)
