@@ -1,1 +1,77 @@
 # Announcements from a standby gateway
+
+The subscriber had a timer for each way in which a gateway fails: 2 s of silence, 5 to 30 s before a wider search, two delayed
+batches before leaving a slow gateway, and a hold-down afterwards. With one gateway dead at each site and an ocean cut, the last
+subscriber had a batch after 38.5 s.
+
+## Designs
+
+| Design | Outcome |
+| --- | --- |
+| Shorter timers: heartbeats every 0.25 s, 0.6 s of silence, searches after 0.3 to 1 s | Built as commit 7753449, and measured below. |
+| Both gateways send every batch | Not built. It doubles the bytes and the encoding at all times. |
+| A long poll for announcements | Not built. It costs a request for each batch and subscriber, and it occupies the connection when the stream has to move. |
+| An HTTP stream of announcements | Not built. The move needs a third connection or a handshake, at the worst moment. |
+| A WebSocket that announces, and that one message turns into the stream | Chosen: commit 6439a70. The filter is compiled and the watch list uploaded before the failure. |
+
+The move closes the old stream instead of racing it. The old gateway then skips its work, so a site's load is moved and not doubled.
+Commit 6439a70 removed the search, the overload relocation, the hold-down and their seven timers from `client/gateways.py`. The
+standby has timers of its own, but they only space out handshakes and are not on a batch's path while a standby exists.
+
+## Comparison
+
+`benchmarks/gateway_failover.py --subscribers 1250 --workers 3 --load-processes 4` on an idle 8-core virtual machine, loopback with
+TLS, one gateway at each of two sites, and two warnings for each of 189 detectors. The versions ran alternately, three times each.
+Times are seconds from the commit to the last subscriber. CPU time and bytes are for one healthy image and its 2 s interval.
+
+| | 0.4.0 | Warnings encoded once (a144197) | Also shorter timers (7753449) | Also announcements (8f7cb6c) |
+| --- | --- | --- | --- | --- |
+| Healthy, median of a run | 0.79 to 0.99 | 0.32 to 0.33 | 0.28 to 0.35 | 0.28 to 0.34 |
+| Paused | 3.10, 3.34, 3.30 | 2.04, 2.38, 2.07 | 0.96, 0.92, 1.01 | 0.80, 0.83, 0.80 |
+| Cut off from its ledger | 4.01, 3.98, 3.63 | | 1.17, 1.11, 1.26 | 0.96, 0.87, 0.95 |
+| Running for 5% of the time | 25.3, 26.2, 27.9 | | 1.68, 3.00, 2.55 | 0.81, 0.79, 0.87 |
+| Killed | 1.03, 0.95, 1.18 | | 0.45, 0.45, 0.46 | 0.34, 0.30, 0.35 |
+| Gateway CPU time, s | 1.6 to 2.1 | 1.6 to 1.7 | 1.3 to 1.9 | 1.3 to 1.7 |
+| Subscribers' CPU time, s | 2.4 to 3.3 | 0.9 to 1.2 | 1.5 to 1.9 | 0.9 to 1.2 |
+| MB | 87.3 to 88.0 | 87.2 to 87.3 | 88.9 to 89.3 | 87.2 to 87.5 |
+
+The last column has announcements instead of the shorter timers. Shorter timers come closer than expected for a dead gateway. They
+lose for a slow one, and their heartbeats cost the subscribers 0.3 cores for each thousand at all times. On the internet, a 0.6 s
+timeout would also fire on one retransmission.
+
+I had blamed the gateway for the slow fan-out. Most of the gain of a144197 is in the subscribers, which decoded 378 warnings each.
+They now reuse the previous batch's list if its bytes are equal, which also helps several subscribers in one process.
+
+On a local cluster with three ledgers and three gateways a site and 100 subscribers (one run), the last subscriber followed the first by
+0.02 s when healthy, by 0.28 and 0.43 s when a gateway of each site was paused in turn, by 0.31 s when the ocean was then cut silently,
+and by 0.38 s when another gateway was paused during that outage.
+
+## Hedging under overload
+
+| Observation | Change |
+| --- | --- |
+| On a machine without spare cores, 5,000 subscribers made 3,344, 707, 1,634, 166 and 836 moves in five images, and used over twice the CPU time. One prompt batch had reset the wait. | The time that a batch took at the standby is added to the wait, and decays by a fifth for each prompt batch. |
+| In the reconnection storm with three gateways a site, the outage cost 2.5 handshakes a subscriber. | A worker holds its announcements for as long again as its own fan-out took, and a standby that is not needed yet tries one gateway. That gave 1.5 to 1.9. |
+| A log of the attempts showed that half of the subscribers then tried the paused site, whose gateways were still advertised as current. | The next standby is chosen 4 s after a move. |
+| A restarted gateway got every subscriber's standby handshake within 3 s, and the next batch took 1.1 to 1.5 s instead of 0.5 s. I suspected the load generator's garbage collection; disabling it changed nothing. | The handshakes are spread over a time that grows with the load. |
+
+## Handshakes in a thread
+
+Commit 8980bec accepted connections and ran their handshakes in a second thread of each worker, and was reverted.
+
+| 8 cores | Thread | Event loop |
+| --- | --- | --- |
+| Last of 400 subscribers of one worker, while four processes make P-384 handshakes (0.18 s without them), 14 batches | 0.17 to 0.27 s | 0.18 to 0.27 s, once 0.66 s |
+| The next handshake after 1,000 reset connections | 0.03 to 0.05 s | 0.05 s |
+| Storm, killed: gateway CPU time a connection | 2.24, 1.72, 2.30 ms | 1.68, 1.47, 1.78 ms |
+| Storm, killed: the interrupted batch at the last live subscriber | 1.17, 0.68, 1.21 s | 0.66, 0.70, 0.76 s |
+| Storm, killed: the replay | 18.8, 15.8, 19.5 s | 16.7, 14.8, 18.0 s |
+
+The handshake queue already yields to fresh batches, so the thread gains about 0.04 s in a flood. It loses more than that in a storm,
+probably because both threads release the interpreter lock at every system call and then wait for each other.
+
+## A gateway's own ledger
+
+A gateway followed only its own site's ledgers while they claimed to be current. If one advertised a batch and then sent nothing, the
+gateway asked the same ledger again without end. It now also watches the nearest other site, with a request slot of its own, and only
+for the two newest batches, so that a backlog still crosses the ocean once.

@@ -67,7 +67,6 @@ class WorkerState:
         self.selections = SelectionStore(data_directory, self.scheduler)
         self.listeners: set[StateListener] = set()
         self.counters: Counter[str] = Counter()
-        self._reported_counters: Counter[str] = Counter()
         self.encode_heartbeat = lru_cache(maxsize=256)(self._encode_heartbeat)
         self._node_name = node_name
         self._deadline_s = config.cluster.deadline_s
@@ -101,13 +100,13 @@ class WorkerState:
             self._set_state(state)
         if self.state.is_current != self.is_current:
             self._tick_listeners()
-        self.counters["over_budget_slices"] = self.scheduler.over_budget_count
-        totals, previous = (
-            Counter(dict.copy(self.counters)),
-            self._reported_counters,
-        )  # Another thread counts too.
-        self._reported_counters = totals
-        return dict(totals - previous)
+        self.counters["over_budget_slices"], self.scheduler.over_budget_count = (
+            self.scheduler.over_budget_count,
+            0,
+        )
+        counters = dict(self.counters)
+        self.counters.clear()
+        return counters
 
     def _set_state(self, state: GatewayState) -> None:
         previous, self.state = self.state, state

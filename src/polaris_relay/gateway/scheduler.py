@@ -183,8 +183,7 @@ class WorkScheduler:
             check_queue_length(claims, self.get_account(claims, is_bulk=is_bulk).waiting_count)
 
     def has_urgent_work(self) -> bool:
-        """Any thread may call this."""
-        return any(not is_deferrable for is_deferrable, _, _ in self._queue[:1])
+        return bool(self._queue) and not self._queue[0][0]
 
     def pause_deferrable_work(self) -> None:
         """Call when a fresh batch arrives."""

@@ -5,36 +5,81 @@ encrypts only what the kernel accepts, and an idle connection holds no buffer. S
 """
 
 import asyncio
+import contextlib
+import logging
+import select
+import socket
 import ssl
+from collections.abc import Callable
+from typing import Any
 
+from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.transport.sockets import set_tcp_option
 
+HANDSHAKE_TIMEOUT_S = 30.0
+_ACCEPTS_PER_ITERATION = 128
 _RECORD_BYTES = 16_384
 """The largest TLS record. A read of this size leaves nothing inside OpenSSL that epoll would not report."""
+_UNSENT_KERNEL_BYTES = 65_536
+"""Bounds the kernel memory of a stalled reader, and the replayed bytes queued ahead of a fresh batch."""
 _WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
+
+logger = logging.getLogger(__name__)
+
+
+def _has_peer_closed(descriptor: int) -> bool:
+    poller = select.poll()
+    poller.register(descriptor, getattr(select, "POLLRDHUP", select.POLLHUP))  # POLLRDHUP is Linux only.
+    return bool(poller.poll(0))
 
 
 class TlsTransport(asyncio.Transport):
     """The server side of one connection. The protocol is paused whenever any byte is unsent."""
 
-    def __init__(self, connection: ssl.SSLSocket, protocol: asyncio.Protocol) -> None:
-        """`connection` has completed its handshake."""
-        extra_info = {
-            "socket": connection,
-            "sslcontext": connection.context,
-            "peercert": connection.getpeercert(),
-        }
-        super().__init__(extra_info)
+    def __init__(
+        self, connection: ssl.SSLSocket, protocol: asyncio.Protocol, handshakes: HandshakeQueue
+    ) -> None:
+        self._extra_info: dict[str, Any] = {"socket": connection, "sslcontext": connection.context}
+        super().__init__(self._extra_info)
         self._loop = asyncio.get_running_loop()
         self._socket = connection
         self._descriptor = connection.fileno()
         self._protocol = protocol
+        self._handshakes = handshakes
         self._unsent = bytearray()
         self._is_drained = asyncio.Event()
         self._is_closing = False
+        self._has_started = False
         self._is_corked = False
-        self.resume_reading()
-        protocol.connection_made(self)
+        self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.abort)
+        self._loop.add_reader(self._descriptor, self._queue_handshake)
+
+    def _queue_handshake(self) -> None:
+        self._loop.remove_reader(self._descriptor)
+        self._loop.remove_writer(self._descriptor)
+        self._handshakes.add_handshake(self, self._has_started)
+
+    def continue_handshake(self) -> None:
+        if self._is_closing or _has_peer_closed(self._descriptor):  # The client timed out in the queue.
+            self.abort()
+            return
+        self._has_started = True
+        try:
+            self._socket.do_handshake()
+            self._extra_info["peercert"] = self._socket.getpeercert()
+        except ssl.SSLWantReadError:
+            self._loop.add_reader(self._descriptor, self._queue_handshake)
+        except ssl.SSLWantWriteError:
+            self._loop.add_writer(self._descriptor, self._queue_handshake)
+        except OSError:
+            self.abort()
+        else:
+            self._handshakes.counters[
+                "resumed_handshakes" if self._socket.session_reused else "full_handshakes"
+            ] += 1
+            self._handshake_timer.cancel()
+            self.resume_reading()
+            self._protocol.connection_made(self)
 
     def _read_record(self) -> None:
         try:
@@ -121,8 +166,44 @@ class TlsTransport(asyncio.Transport):
         if self._socket.fileno() < 0:
             return
         self._is_closing = True
+        self._handshake_timer.cancel()
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         self._socket.close()
         self._is_drained.set()
-        self._loop.call_soon(self._protocol.connection_lost, None)
+        if "peercert" in self._extra_info:
+            self._loop.call_soon(self._protocol.connection_lost, None)
+
+
+async def accept_connections(
+    listener: socket.socket,
+    context: ssl.SSLContext,
+    create_protocol: Callable[[], asyncio.Protocol],
+    handshakes: HandshakeQueue,
+) -> None:
+    """Serve each connection to `listener` with a TlsTransport, until cancelled."""
+
+    def serve_connection(connection: socket.socket) -> None:
+        with contextlib.suppress(OSError):  # The client has reset the connection.
+            TlsTransport(_wrap_socket(connection, context), create_protocol(), handshakes)
+
+    listener.setblocking(False)
+    while True:
+        try:
+            serve_connection((await asyncio.get_running_loop().sock_accept(listener))[0])
+            for _ in range(_ACCEPTS_PER_ITERATION):  # One iteration of a busy event loop can be long.
+                serve_connection(listener.accept()[0])
+            await asyncio.sleep(0)
+        except (BlockingIOError, ConnectionError):
+            pass
+        except OSError as error:  # The process has no descriptor or memory left.
+            logger.warning("cannot accept a connection: %s", error)
+            await asyncio.sleep(0.1)
+
+
+def _wrap_socket(connection: socket.socket, context: ssl.SSLContext) -> ssl.SSLSocket:
+    with connection:  # wrap_socket takes over the descriptor unless it fails.
+        connection.setblocking(False)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        set_tcp_option(connection, "TCP_NOTSENT_LOWAT", _UNSENT_KERNEL_BYTES)
+        return context.wrap_socket(connection, server_side=True, do_handshake_on_connect=False)

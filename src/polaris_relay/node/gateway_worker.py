@@ -15,11 +15,12 @@ from aiohttp import web
 
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.feed import WorkerState
-from polaris_relay.gateway.handshakes import HandshakeQueue, start_acceptor
+from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.gateway.process_metrics import TotalsCollector
 from polaris_relay.gateway.request_errors import SubscriberRequestHandler
 from polaris_relay.gateway.routes import create_application
 from polaris_relay.gateway.shared_ring import SharedRing
+from polaris_relay.gateway.tls_transport import accept_connections
 from polaris_relay.model.api import NodeStatus
 from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.credentials import create_server_context
@@ -73,13 +74,16 @@ async def serve_subscribers(
     )
     handshakes = HandshakeQueue(feed.scheduler.has_urgent_work, feed.counters)
     start_periodic_collection()
-    start_acceptor(socket.socket(fileno=listener_fd), context, create_handler, handshakes)
     async with asyncio.TaskGroup() as tasks:
+        acceptor = tasks.create_task(
+            accept_connections(socket.socket(fileno=listener_fd), context, create_handler, handshakes)
+        )
         announcer = tasks.create_task(feed.announcer.run_rounds())
         ticker = tasks.create_task(feed.run_ticks())
         scheduler = tasks.create_task(feed.scheduler.run_jobs())
         await backend.serve_object(feed)
         scheduler.cancel()
+        acceptor.cancel()
         ticker.cancel()
         announcer.cancel()
 
