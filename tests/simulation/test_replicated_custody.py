@@ -53,17 +53,17 @@ def store_image(cluster):
     return sequence, list(submission.files.values())
 
 
-def test_manifest_reaches_every_replica_and_enters_each_site_once():
+def test_manifest_goes_once_to_each_ledger_of_base_and_to_each_site_across_the_ocean():
     cluster = create_cluster()
     cluster.wait_for_convergence()
     messages, nodes = record_messages(cluster), cluster.config.nodes
     store_image(cluster)
     crossings = Counter(
-        nodes[destination].site
+        destination if nodes[destination].site == "base" else nodes[destination].site
         for source, destination, message in messages
         if isinstance(message, ManifestDelivery) and nodes[source].site != nodes[destination].site
     )
-    assert crossings == {"base": 1, "main": 1, "archive": 1}
+    assert crossings == dict.fromkeys([*cluster.config.list_ledgers("base"), "main", "archive"], 1)
 
 
 def test_one_replica_of_a_site_sends_inventories_and_requests_files():
