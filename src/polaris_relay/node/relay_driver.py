@@ -184,8 +184,11 @@ class RelayDriver:
         self._has_output.set()
 
     async def _send_ticks(self) -> None:
+        due_time = time.monotonic()
         while True:
-            self._core.handle_tick(time.monotonic())
+            now = time.monotonic()
+            self._core.handle_tick(now, lag_s=now - due_time)
+            due_time = time.monotonic() + TICK_INTERVAL_S
             self._has_output.set()
             await asyncio.sleep(TICK_INTERVAL_S)
 

@@ -5,6 +5,7 @@ forwarded chunk and a pipeline run all follow the sync. After any `handle_` call
 the driver calls `take_instructions`, sends the outbox and offers `list_pending_peers` to the transport.
 """
 
+import math
 import random
 
 from cachetools import FIFOCache
@@ -44,6 +45,12 @@ from polaris_relay.storage.space import get_reserved_bytes
 MAX_QUERIED_FILES = 16_384
 _BUSY_REPORT_INTERVAL_S = 0.1
 """While pipeline runs are unfinished, the ledgers get stored files and results in batches this far apart."""
+_OVERLOAD_LAG_S = 0.015
+_ALERT_WAIT_S = 8.0
+"""Longer than the interval at which a ledger requests the results that it lacks."""
+_DEFERRAL_CYCLE_S = 4.0
+_DEFERRAL_S = 3.0
+"""While alerts wait for an overloaded relay, it defers archiving for this part of each cycle."""
 
 
 class RelayCore:
@@ -83,7 +90,8 @@ class RelayCore:
         self._live_ledgers: frozenset[str] = frozenset()
         self._unsent_signals: dict[str, list[FileCustody]] = {}
         self._unreported_files: dict[FileKey, None] = {}
-        self._next_report_time = 0.0
+        self._next_report_time = self._mean_lag_s = 0.0
+        self._process_request_time = -math.inf
         self._querying_peers: FIFOCache[FileKey, tuple[str, ...]] = FIFOCache(MAX_QUERIED_FILES)
         """Peers that may be sending each file. They are told of blocks that another peer delivers."""
 
@@ -151,7 +159,14 @@ class RelayCore:
         for ledger in sorted(self._live_ledgers - previous):
             self._reporter.handle_ledger_connected(ledger, now)
 
-    def handle_tick(self, now: float) -> None:
+    def handle_tick(self, now: float, lag_s: float = 0.0) -> None:
+        """`lag_s` is the time for which the tick waited for the event loop."""
+        self._mean_lag_s += (min(lag_s, 10 * _OVERLOAD_LAG_S) - self._mean_lag_s) / 10
+        self._sender.defer_archiving(
+            self._mean_lag_s > _OVERLOAD_LAG_S
+            and now < self._process_request_time + _ALERT_WAIT_S
+            and now % _DEFERRAL_CYCLE_S < _DEFERRAL_S
+        )
         self._sender.handle_tick(now)
         self._reporter.handle_tick(now)
 
@@ -206,6 +221,7 @@ class RelayCore:
     def _handle_ledger_message(self, envelope: Envelope, now: float) -> None:
         match envelope.message:
             case ProcessRequest() as request:
+                self._process_request_time = now
                 self._tasks.handle_request(envelope.source, request, envelope.sent_time, now)
             case ImageResolved(object_key):
                 self._urgencies.mark_resolved(object_key)

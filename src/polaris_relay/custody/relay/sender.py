@@ -120,6 +120,13 @@ class FileSender:
         for queue in self.queues.values():
             queue.demote_object(object_key, urgency)
 
+    def defer_archiving(self, is_deferred: bool) -> None:
+        """Send only fresh files, and those that an alert or a second site may wait for, or again all."""
+        for peer, queue in self.queues.items():
+            is_archive = self._config.sites[self._config.nodes[peer].site].role is SiteRole.ARCHIVE
+            urgency = Urgency.FRESH if is_archive else Urgency.REFERENCE
+            queue.lowest_sent_urgency = urgency if is_deferred else Urgency.REFILL
+
     def drop_file(self, file: FileKey) -> None:
         """Stop sending a file that this relay no longer holds."""
         self._pushes.pop(file, None)

@@ -136,6 +136,8 @@ class TransferQueue:
         """When to query again: the end of a backoff, or the timeout of a query or a custody signal."""
         self._arrival_indexes = itertools.count()
         self._has_queried = False
+        self.lowest_sent_urgency = Urgency.REFILL
+        """Less urgent transfers wait."""
 
     def get_transfer(self, file: FileKey) -> Transfer | None:
         return self._transfers.get(file.object_key, {}).get(file)
@@ -268,7 +270,7 @@ class TransferQueue:
         transfer, awaiting = self._sendable.get_first(), self._awaiting_answer.get_first()
         if transfer and awaiting and transfer.order.is_fresh and awaiting.order < transfer.order:
             return None
-        return transfer
+        return transfer if transfer and transfer.urgency <= self.lowest_sent_urgency else None
 
     def _is_query_due(self, transfer: Transfer) -> bool:
         if transfer.urgency is Urgency.FRESH or len(self._sendable) + len(self._timers) < QUERY_WINDOW_FILES:
