@@ -9,6 +9,7 @@ import importlib
 import logging
 import os
 import signal
+import sys
 import threading
 import time
 from collections.abc import Awaitable, Callable, Iterator
@@ -33,6 +34,9 @@ _LOCK_TIMEOUT_S = 3.0
 
 logger = logging.getLogger(__name__)
 
+_SWITCH_INTERVAL_S = 0.001
+"""Behind an event loop that is never idle, a thread waits this long after each system call."""
+
 
 def run_node(config: ClusterConfig, node_name: str, log_level: str = "info") -> None:
     """Run `node_name` until SIGINT or SIGTERM. An unhandled exception in any thread ends the process."""
@@ -46,6 +50,7 @@ def run_node(config: ClusterConfig, node_name: str, log_level: str = "info") -> 
     # Only this role's modules are imported, which bounds start-up time and memory.
     run_role = getattr(importlib.import_module(f"polaris_relay.node.{node.role}"), f"run_{node.role}")
     start_periodic_collection()
+    sys.setswitchinterval(_SWITCH_INTERVAL_S)
     with lock_data_directory(Path(node.data_directory)):
         logger.info("node starting", extra={"pid": os.getpid(), "data_directory": node.data_directory})
         run_under_watchdog(lambda: run_role(config, node_name), config.cluster.watchdog_timeout_s)
