@@ -2,9 +2,11 @@
 
 from collections import Counter
 
+import pytest
+
 from polaris_relay.ledger.acquisition import PIPELINED_OBJECTS
-from polaris_relay.ledger.share_queries import MAX_RUNNING_QUERIES
-from polaris_relay.model.custody_messages import FileRequest, ShareQuery, ShareReply, Urgency
+from polaris_relay.ledger.share_queries import MAX_RUNNING_QUERIES, MAX_RUNNING_QUERIES_WITHOUT_ALERTS
+from polaris_relay.model.custody_messages import FileRequest, ProcessResults, ShareQuery, ShareReply, Urgency
 from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.network import MessageFilter
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
@@ -36,13 +38,21 @@ def list_queried_ids(messages):
     }
 
 
-def test_relay_that_is_slow_to_reply_gets_few_backlog_queries_and_each_fresh_one():
+@pytest.mark.parametrize(
+    ("withheld_types", "expected_count"),
+    [((), MAX_RUNNING_QUERIES_WITHOUT_ALERTS), ((ProcessResults,), MAX_RUNNING_QUERIES[Urgency.UNPROCESSED])],
+    ids=["published", "overdue"],
+)
+def test_relay_that_is_slow_to_reply_gets_few_backlog_queries_and_each_fresh_one(
+    withheld_types, expected_count
+):
     cluster = create_backlog()
+    cluster.network.filters.append(MessageFilter(withheld_types))
     messages = record_messages(cluster)
     cluster.network.filters.append(MessageFilter(source="base-relay-0", types=(ShareReply,)))
     cut_links(cluster, [])
     cluster.scheduler.advance_clock(5.0)
-    assert len(list_queried_ids(messages)) == MAX_RUNNING_QUERIES[Urgency.UNPROCESSED]
+    assert len(list_queried_ids(messages)) == expected_count
 
     fresh_id = cluster.submit_object().key.object_id
     cluster.wait_until(lambda: fresh_id in list_queried_ids(messages), "the fresh query", timeout_s=3.0)

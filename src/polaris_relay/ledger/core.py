@@ -45,6 +45,7 @@ from polaris_relay.model.custody_messages import (
     FilesLost,
     FilesStored,
     ImageResolved,
+    Inventory,
     ManifestDelivery,
     ManifestRequest,
     ProcessResults,
@@ -172,6 +173,7 @@ class LedgerCore:
         self.outages = OutageLog(config, site, catalog, get_wall_time())
         self.deliveries = DeliveryMonitor(context, self.outages)
         self._has_caught_up = False
+        self._timeline_inventories: list[Inventory] = []
         self.commit_latencies: list[float] = []
         """Seconds from readout to commit. The driver drains this list into its metrics."""
 
@@ -272,7 +274,11 @@ class LedgerCore:
         self._inventory_publisher.publish_inventory(self._knowledge, now)
         for image in self.pins.list_outdated_images(now):
             self._resolve_image(image, now)
-        self.context.timeline.record_pending_stage("saved", self.inventories.is_saved, now)
+        site_inventories = [self.inventories.get_inventory(self.context.site)]
+        site_inventories += self.inventories.list_reachable_inventories()
+        if site_inventories != self._timeline_inventories:
+            self._timeline_inventories = site_inventories
+            self.context.timeline.record_pending_stage("saved", self.inventories.is_saved, now)
 
     def _record_committed_manifest(self, key: ObjectKey) -> None:
         sequence = self.batches.find_sequence(key.object_id)

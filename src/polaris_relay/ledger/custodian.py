@@ -22,6 +22,7 @@ from polaris_relay.ledger.rebalancing import Rebalancer
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.share_queries import ShareQueryTracker
 from polaris_relay.ledger.verification import BatchCheck, Scrubber, Verification, Verifier
+from polaris_relay.model.config import SiteRole
 from polaris_relay.model.custody_messages import (
     FilesStored,
     InventoryAcknowledgement,
@@ -33,6 +34,7 @@ from polaris_relay.model.custody_messages import (
 )
 from polaris_relay.model.network import Envelope
 from polaris_relay.model.object_store_messages import BucketFault, BucketReply
+from polaris_relay.model.sequence import SequenceSet
 
 CUSTODIAN_MESSAGES = (
     RelayReport,
@@ -64,6 +66,7 @@ class Custodian:
         self._context = context
         self._holdings = holdings
         self._inventories = inventories
+        self._images = images
         self._losses = losses
         self._second_copies = second_copies
         self._share_queries = share_queries
@@ -128,7 +131,9 @@ class Custodian:
 
     def finish_step(self, now: float) -> None:
         self._holdings.finish_step()
-        self._share_queries.advance_queries(now)
+        overdue = self._images.without_known_batch - SequenceSet.from_numbers(self._images.fresh_manifests)
+        is_archive = self._context.role is SiteRole.ARCHIVE
+        self._share_queries.advance_queries(now, has_overdue_alerts=bool(overdue) and not is_archive)
         self._bucket_requests.advance_jobs(now)
         self._context.timeline.record_pending_stage("receipt", self._holdings.receipts.__contains__, now)
 

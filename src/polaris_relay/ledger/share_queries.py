@@ -19,6 +19,8 @@ from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interv
 QUERY_INTERVAL_S = 1.0
 MAX_RUNNING_QUERIES = {Urgency.UNPROCESSED: 4, Urgency.REFERENCE: 2, Urgency.BACKLOG: 1, Urgency.REFILL: 1}
 """After the loss of its catalog a relay reads every file, and the last two must leave threads for alerts."""
+MAX_RUNNING_QUERIES_WITHOUT_ALERTS = 8
+"""For each urgency, while no overdue batch needs the relays."""
 
 
 @dataclass(frozen=True)
@@ -80,7 +82,7 @@ class ShareQueryTracker:
         if (query := self._queries.get(reply.query_id)) and not self._has_reply(query, relay):
             query.replies[relay] = reply
 
-    def advance_queries(self, now: float) -> None:
+    def advance_queries(self, now: float, *, has_overdue_alerts: bool) -> None:
         """Finish the queries that have all their replies, and send those that are due."""
         reports = self._holdings.reports
         for query_id, query in list(self._queries.items()):
@@ -90,7 +92,8 @@ class ShareQueryTracker:
                 query.callback(ShareQueryResult(query.manifest, query_id, replies), now)
         running_counts = Counter(query.urgency for query in self._queries.values())
         for urgency, queued in self._queued.items():
-            for _ in range(min(len(queued), MAX_RUNNING_QUERIES[urgency] - running_counts[urgency])):
+            limit = MAX_RUNNING_QUERIES[urgency] if has_overdue_alerts else MAX_RUNNING_QUERIES_WITHOUT_ALERTS
+            for _ in range(min(len(queued), limit - running_counts[urgency])):
                 self._admit_query(queued.popleft())
         for query_id, query in self._queries.items():
             for relay, report in reports.items():

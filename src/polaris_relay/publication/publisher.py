@@ -214,7 +214,7 @@ class Publisher:
         return self._images[image_id].results if image_id in self._images else None
 
     def handle_backup_tasks(self, image_id: str, now: float) -> None:
-        """Request the image's results often, because only a request starts the task of a pulled file."""
+        """Request results as the image's files arrive, because a pulled file starts no task itself."""
         if (image := self._images.get(image_id)) and not image.is_expedited:
             image.is_expedited, image.request_time = True, now
             self._policy.record_backups(image_id, now)
@@ -286,10 +286,11 @@ class Publisher:
         age_s = now - image.readout_monotonic
         is_fresh = is_within_deadline(age_s, self._config.cluster)
         interval_s = _FRESH_REQUEST_INTERVAL_S if is_fresh else _LATE_REQUEST_INTERVAL_S
-        interval_s = _EXPEDITED_REQUEST_INTERVAL_S if is_fresh and image.is_expedited else interval_s
+        is_expedited = is_fresh and image.is_expedited
+        arrival_interval_s = _EXPEDITED_REQUEST_INTERVAL_S if is_expedited else _ARRIVAL_REQUEST_INTERVAL_S
         task_count = self._count_queued_tasks(image, now)
         image.request_time = now + scale_retry_interval(interval_s, task_count)
-        image.arrival_request_time = now + scale_retry_interval(_ARRIVAL_REQUEST_INTERVAL_S, task_count)
+        image.arrival_request_time = now + scale_retry_interval(arrival_interval_s, task_count)
         request = ProcessRequest(list(image.results.missing_tasks), age_s)
         for relay in self._live_relays:
             self._outbox.send(relay, request)
