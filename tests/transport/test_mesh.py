@@ -9,7 +9,7 @@ import pytest
 from polaris_relay.model.custody_messages import Chunk, ChunkData, InventoryUpdate, Urgency
 from polaris_relay.model.errors import ConfigError, InvalidInputError
 from polaris_relay.model.network import Priority
-from polaris_relay.model.wire import MAX_MESSAGE_BYTES
+from polaris_relay.model.wire import MAX_MESSAGE_BYTES, encode_message
 from polaris_relay.runtime.encryption import create_codecs
 from polaris_relay.testbed.network.conditions import LinkChange
 from polaris_relay.transport.encrypted_stream import EncryptedStream
@@ -41,13 +41,13 @@ async def test_every_node_receives_one_copy_from_every_node(cluster: MeshCluster
 
 async def test_messages_of_every_size_and_class_cross_three_links_intact(cluster: MeshCluster) -> None:
     cases = itertools.product((10, 17_000, 400_000, 5_000_000), Priority)
-    expected = {create_message(size, seed): priority for seed, (size, priority) in enumerate(cases)}
-    expected[InventoryUpdate(bytes(MAX_MESSAGE_BYTES - 1000), 0, None, None)] = Priority.ALERT
-    for message, priority in expected.items():
+    expected = [(create_message(size, seed), priority) for seed, (size, priority) in enumerate(cases)]
+    expected.append((InventoryUpdate(bytes(MAX_MESSAGE_BYTES - 1000), 0, None, None), Priority.ALERT))
+    for message, priority in expected:
         cluster.nodes["summit-ledger"].mesh.send("archive-ledger", message, priority)
     receiver = cluster.nodes["archive-ledger"]
     await wait_until(lambda: len(receiver.messages) >= len(expected))
-    assert set(receiver.messages) == set(expected)
+    assert set(map(encode_message, receiver.messages)) == {encode_message(item) for item, _ in expected}
 
 
 async def test_oversized_message_is_refused_by_its_sender(stopped_cluster: MeshCluster) -> None:
