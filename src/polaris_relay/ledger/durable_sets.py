@@ -52,6 +52,8 @@ class DurableSets:
     """Release 0.3.0 recorded evictions at the ledger. The set is kept until every relay has recorded it."""
     second_copy_admitted = _DurableSet("second-copy-admitted")
     """The objects to which COPY_LIMIT applies. The others were stored by a release without second copies."""
+    remote_receipts = _DurableSet("remote-receipts")
+    """At the summit, the objects that a site beyond its neighbors has last listed."""
     unscrubbed = _DurableSet("unscrubbed")
     unscrubbed_batches = _DurableSet("unscrubbed-batches")
     bucket_manifests = _DurableSet("bucket/manifests")

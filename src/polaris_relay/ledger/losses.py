@@ -31,6 +31,10 @@ class LossDetector:
         self._replicas = replicas
         links = [link.sites for link in context.config.links.values() if context.site in link.sites]
         self._neighbors = {site for sites in links for site in sites} - {context.site}
+        self._remote_sites = sorted(context.config.sites.keys() - self._neighbors - {context.site})
+        self._unheard_sites = set(self._remote_sites)
+        """The remote sites of which this process has had no inventory."""
+        self._stored_inputs: object = None
         self.lost = EMPTY_SEQUENCES
         """Objects that lack a file here, after a search of every neighbor, and that no site lists."""
 
@@ -55,13 +59,26 @@ class LossDetector:
         return join_sequences([self.lost, *(inventory.lost for inventory in siblings)])
 
     def handle_tick(self) -> None:
+        if self._context.role is SiteRole.SOURCE:
+            self._store_remote_receipts()
         if not self._replicas.is_active:
             self.lost = EMPTY_SEQUENCES
         for site in self._context.config.sites if self.lost else ():
             self.lost -= self._inventories.get_inventory(site).receipts
 
+    def _store_remote_receipts(self) -> None:
+        """Inventories live in memory, and a restart in an outage must not make a saved file count as lost."""
+        self._unheard_sites.difference_update(self._inventories.reachable_sites)
+        receipts = [self._inventories.get_inventory(site).receipts for site in self._remote_sites]
+        if (inputs := (receipts, bool(self._unheard_sites))) != self._stored_inputs:
+            self._stored_inputs, sets = inputs, self._context.sets
+            earlier = sets.remote_receipts if self._unheard_sites else EMPTY_SEQUENCES
+            sets.remote_receipts = join_sequences([earlier, *receipts])
+
     def _may_have_unreachable_copy(self, sequence: SequenceNumber) -> bool:
         """Whether a site last listed a copy, or a neighbor, through which files leave, cannot be searched."""
+        if sequence in self._context.sets.remote_receipts:
+            return True
         for site in self._context.config.sites.keys() - {self._context.site}:
             inventory = self._inventories.get_inventory(site)
             if sequence in inventory.receipts or sequence in inventory.unavailable:

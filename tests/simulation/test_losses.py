@@ -1,0 +1,31 @@
+"""A file counts as lost only if no site may have it."""
+
+from polaris_relay.model.batch import DetectorStatus
+from polaris_relay.model.custody_messages import ProcessResults
+from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.network import MessageFilter
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
+from tests.simulation.test_repair import OCEAN_LINKS, cut_links
+
+
+def test_restart_in_an_outage_does_not_fail_a_detector_whose_file_main_holds():
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, 1, gateways_per_site=0, tick_interval_s=0.1))
+    cluster.network.filters.append(MessageFilter((ProcessResults,)))
+    submission = cluster.submit_object()
+    cluster.wait_until(lambda: submission.is_finished, "the second site")
+    cluster.scheduler.advance_clock(3.0)
+    cut_links(cluster, OCEAN_LINKS)
+    for name in ("base-relay-0", "base-ledger"):
+        process = (cluster.relays | cluster.ledgers)[name]
+        process.replace_disk(None)
+        process.start_process()
+    cluster.restart_ledger(SUMMIT)
+    cluster.relays["summit-relay-0"].corrupt_file(next(iter(submission.files.values())))
+    cluster.network.filters.clear()
+    cluster.scheduler.advance_clock(50.0)
+
+    cut_links(cluster, [])
+    cluster.wait_for_commit()
+    cluster.wait_for_convergence()
+    (batch,) = cluster.ledgers[SUMMIT].disk.batches.values()
+    assert {result.status for result in batch.decode_batch().results} == {DetectorStatus.OK}
