@@ -59,3 +59,9 @@ of that pause was not measured by itself. `Content-MD5` replaces the library's n
 ## Audit
 
 `--object-store --seed 1 --image-count 120 --fault-count 50` passed every check, with 8 altered and 7 lost objects and 4 outages of the bucket.
+So did `--seed 2 --image-count 150 --fault-count 60 --ledgers-per-site 3`, with 10 damaged objects, 5 outages and 4 dead hosts.
+
+## Open
+
+With every site and MinIO on 8 cores, a working bucket added about 1.1 s to alerts that were 4 s apart, and 0.5 s at 12 s. A frozen one added 0.1 to
+0.5 s. Shared cores may explain the first figure, but hardly the others. The three states always ran in one order, and the cause was not found.
