@@ -31,7 +31,6 @@ VARIANTS: dict[str, list[tuple[str, str]]] = {
     ],
     "no-stale-limit": [("_STALE_LIMIT_SAMPLE_COUNT = 12", "_STALE_LIMIT_SAMPLE_COUNT = 10**9")],
     "no-lossy-state": [("LinkLoad.LOSSY if delay_s", "LinkLoad.OVERFLOWING if delay_s")],
-    "no-short-queue": [("_SHORT_QUEUE_DELAY_S = 0.025", "_SHORT_QUEUE_DELAY_S = 0")],
     "no-tail-padding": [("            channel.pad_tails(now)\n", "")],
     "no-duplicates": [("_DUPLICATION_DELAY_RTT_COUNT = 3.5", "_DUPLICATION_DELAY_RTT_COUNT = 1e9")],
     "no-starting-gain": [("if not has_overflowed and rtt_s > LONG_RTT_S:", "if False:")],
@@ -63,7 +62,7 @@ def run_variant(name: str, directory: Path, cores: list[int], workload: list[str
     if result.returncode:
         return f"{name} failed: {result.stderr[-100:]}"
     figures = re.findall(
-        r"(?:values:|duplicate_mb=|channel_failures=|queue_overflow=)([\d.e+ ]+)", result.stdout
+        r"(?:values:|duplicate_mb=|channel_failures=|queue_overflow=|bulk_mb=)([\d.e+ ]+)", result.stdout
     )
     return f"{name} " + " | ".join(figure.strip() for figure in figures)
 
@@ -78,7 +77,7 @@ def main() -> None:
     if not core_count:
         sys.exit(f"too few cores: core_count={len(cores)} variant_count={len(names)}")
     core_groups = [cores[index * core_count : (index + 1) * core_count] for index in range(len(names))]
-    print(*workload, "\nvariant values | duplicate MB | channel failures | queue overflow %")
+    print(*workload, "\nvariant values | duplicate MB | channel failures | queue overflow % | bulk MB")
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(len(names)) as executor:
         for name in names:
             write_variant(name, Path(directory, name))

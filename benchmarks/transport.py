@@ -203,6 +203,7 @@ async def run_benchmark(options: argparse.Namespace) -> None:
             f"  duplicate_mb={duplicate_bytes / 1e6:.0f}",
             f"channel_failures={sum(await benchmark.list_statistics('base', 'channel_failures'))}",
             f"queue_overflow={counters.overflow_packets / counters.delivered_packets:.1%}",
+            f"bulk_mb={sum(await benchmark.list_statistics('main', 'bulk_bytes')) / 1e6:.0f}",
             *[
                 f"{site}_cpu_s={sum(await benchmark.list_statistics(site, 'cpu_s')):.1f}"
                 for site in ("base", "main")

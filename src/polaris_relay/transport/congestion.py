@@ -46,12 +46,10 @@ _GAIN_GROWTH = 0.15
 _STALE_LIMIT_SAMPLE_COUNT = 12
 """Samples with waiting transfers and no overflow after which the limit is stale. Slow start takes fewer."""
 _STALE_LIMIT_GROWTH = 1.25
-_BACKGROUND_LOSS_RATIO = 0.025
 _MAX_RANDOM_LOSS_RATIO = 0.07
 _IGNORED_LOSS_COUNT = 2
 """In a sample of a few segments, one random loss would look like overflow, and keep a low limit low."""
 _EMPTY_QUEUE_DELAY_S = 0.005
-_SHORT_QUEUE_DELAY_S = 0.025
 
 
 class TcpStatistics(NamedTuple):
@@ -66,8 +64,6 @@ class TcpStatistics(NamedTuple):
 
 class LinkLoad(enum.Enum):
     UNDERUSED = enum.auto()
-    SHORT_QUEUE = enum.auto()
-    """Or the jitter of a busy host. It counts as underuse unless the pacing limit explains it."""
     FULL = enum.auto()
     LOSSY = enum.auto()
     OVERFLOWING = enum.auto()
@@ -84,10 +80,7 @@ def classify_load(samples: list[TcpStatistics], previous_sent_count: int) -> Lin
     delay_s = sum(sample.queue_delay_s * sample.sent_segments for sample in samples) / sent_count
     if loss_ratio >= _MAX_RANDOM_LOSS_RATIO:
         return LinkLoad.LOSSY if delay_s < _EMPTY_QUEUE_DELAY_S else LinkLoad.OVERFLOWING
-    if delay_s < _EMPTY_QUEUE_DELAY_S:
-        return LinkLoad.UNDERUSED
-    is_queue_short = delay_s < _SHORT_QUEUE_DELAY_S and loss_ratio < _BACKGROUND_LOSS_RATIO
-    return LinkLoad.SHORT_QUEUE if is_queue_short else LinkLoad.FULL
+    return LinkLoad.UNDERUSED if delay_s < _EMPTY_QUEUE_DELAY_S else LinkLoad.FULL
 
 
 class LoadTracker:
@@ -137,7 +130,7 @@ class LoadTracker:
             return 0
         is_recovering, self._recovery_count = self._recovery_count > 0, max(self._recovery_count - 1, 0)
         is_paced = self._pacing_limit < _MAX_PACING_GAIN * delivery_rate
-        load = self._classify_sample(samples, delivery_rate, is_paced=is_paced)
+        load = self._classify_sample(samples, delivery_rate)
         self._sent_count = sum(sample.sent_segments for sample in samples)
         self.max_delivery_rate = max(self.max_delivery_rate, delivery_rate)
         self._recent_rates.append(delivery_rate)
@@ -149,7 +142,7 @@ class LoadTracker:
         if load in (LinkLoad.LOSSY, LinkLoad.OVERFLOWING) and is_loaded:
             self._handle_overflow(load, is_recovering=is_recovering)
         else:
-            growth = self._compute_growth(load) if was_backlogged and is_paced else 0.0
+            growth = self._compute_growth() if was_backlogged and is_paced else 0.0
             if had_blocked and self._blocked_count > _STALE_LIMIT_SAMPLE_COUNT:
                 # Short bursts, or a window that fills only some streams, never deliver at the limit.
                 growth = max(growth, _STALE_LIMIT_GROWTH)
@@ -158,16 +151,14 @@ class LoadTracker:
         self.has_overflowed &= self._underused_count < _UNDERUSED_SAMPLE_COUNT
         return self._underused_count
 
-    def _compute_growth(self, load: LinkLoad) -> float:
-        return (1.04 if load is LinkLoad.SHORT_QUEUE else 1.01) + min(
-            _GAIN_GROWTH * self._underused_count, 0.5
-        )
+    def _compute_growth(self) -> float:
+        return 1.01 + min(_GAIN_GROWTH * self._underused_count, 0.5)
 
-    def _classify_sample(self, samples: list[TcpStatistics], rate: float, *, is_paced: bool) -> LinkLoad:
+    def _classify_sample(self, samples: list[TcpStatistics], rate: float) -> LinkLoad:
         load = classify_load(samples, self._sent_count)
         if load is LinkLoad.LOSSY and rate > _LOSSY_PACING_GAIN * max(self._recent_rates, default=0.0):
             return LinkLoad.FULL  # With no queue and a rising rate, the loss is random.
-        return LinkLoad.UNDERUSED if load is LinkLoad.SHORT_QUEUE and not is_paced else load
+        return load
 
     def _handle_overflow(self, load: LinkLoad, *, is_recovering: bool) -> None:
         self.has_overflowed, self._blocked_count = True, 0
