@@ -55,3 +55,32 @@ The whole product is far below this: `goodput.py polaris:relays=1,connected=1` g
 three sites on one RAM disk. In a trace on a loaded machine the link never overflowed, the window was mostly not full, and
 the forwarding relay's 50 ms tick took up to 170 ms, so the limit there is the host and not the rate rules. The slow first
 touch of a RAM disk's pages is a guess that we did not test. **The target is missed.**
+
+## The ablation, repeated
+
+Two idle 8-core machines, four cores a variant, two variants at a time, each machine with its own unchanged copy. One run each, on the same links as above. Images are medians in
+seconds. Goodput is the median in Mb/s on a 500 Mb/s link; for the step from 10 Mb/s, it is the mean of the first 6 s. A first attempt on a 32-core machine gave no figures, because one variant's
+text no longer matched the source. The program now checks all variants first.
+
+| Variant | 60 MB, idle 1 Gb/s | 30 MB beside bulk | Flaps, 5 s up | 5% loss | 9% loss | Step to 500 | 120 MB without a probe, first | 30 MB after a step | Decision |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Unchanged, twice | 0.84, 0.90 | 0.96, 0.93 | 302, 285 | 460, 459 | 424, 435 | 265, 276 | 3.12, 2.93 | 0.93, 0.94 | |
+| No restart after lasting underuse | 0.79 | 0.92 | 326 | 463 | **249** | **186** | 2.83 | 0.93 | Kept |
+| No state for loss without a queue | 0.82 | 0.95 | 278 | 461 | **41** | 223 | 2.91 | 0.92 | Kept |
+| No enlarged receive buffer | 0.88 | 0.93 | 296 | 452 | **216** | 256 | 2.97 | 0.92 | Kept |
+| No state for a short queue | 0.82 | 0.94 | 299 | 459 | 433 | 260 | 2.87 | 0.89 | **Dropped** |
+| No rise of a stale limit | 0.85 | 0.98 | 290 | 459 | 434 | 229 | 2.89 | 0.98 | See below |
+| No room for slow start | 0.85 | 0.94 | 302 | 458 | 433 | 264 | 2.91 | 0.96 | See below |
+
+Only 9% loss separates the first three rules from the noise. We had expected 5% to be enough.
+
+The last two rules were made for other conditions, so we ran those too. Both stay.
+
+| Rule | Workload | With | Without |
+| --- | --- | --- | --- |
+| Rise of a stale limit | The first image after a step from 50 to 500 Mb/s beside bulk, with two and four relays in turn, s | 2.02, 2.74, 1.93, 2.68 | 2.07, 3.17, 2.24, 3.64 |
+| | MB of bulk in those runs | 511, 214, 494, 228 | 486, 265, 472, 264 |
+| Room for slow start | 1 GB on an unprobed 3 Gb/s link, one relay, s | 4.60, 3.93, 4.75 | 5.31, 4.21, 4.93 |
+| | 750 MB after a probe, four relays, s | 2.72, 3.05, 3.23 | 2.75, 3.32, 2.98 |
+
+A 60 MB image crosses the idle link in 0.73 to 1.04 s, with a median of 0.84. Its roofline is 0.73 s, or 0.88 s if one packet is lost twice, as about four are.
