@@ -1,4 +1,7 @@
-# Worker processes or threads for the data path
+# Worker processes, threads or several relays
+
+The product has threads in each relay (design B below), and runs [several relays on a host](#several-relays-a-host). The first sections compare
+the designs of release 0.4.0, whose targets were CPU time. The later ones choose by wall time.
 
 Release 0.3.0 passed every byte through one event loop in 16 kB TLS records, and then to a store process. Two replacements were built.
 
@@ -69,3 +72,31 @@ conditions is a factor of 1.7, not 5.
 
 The comparison of the copies first ran in eight threads, whose 8 kB reads spent minutes passing the interpreter lock. That is the likely reason for the timeouts of
 the 6 GB runs on the idle machine, so the designs have no idle-machine figures for large files, and none on a disk.
+
+## Why ingest slowed down beside forwarding
+
+6 GB reached the summit in 5 s alone, and in 10 to 15 s in a working cluster. `benchmarks/science_frames.py` times frames through all four sites
+with the CPU time of each kind of process. These runs have 96 detectors (3.05 GB), emulated links with MTU 9000 and a touched RAM disk, on an idle
+machine with 32 cores. Each row is one cluster. Times are seconds from readout, and CPU is core-seconds.
+
+| Commit | Relays a site | Summit | Base | Main | Batch | CPU: machine | Client | Summit | Base | Main | Archive | Workers |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| b6d7635 | 2 | 4.2, 4.8 | 4.9, 5.6 | 11.1, 11.0 | 9.4, 9.7 | 190 | 8.2 | 15 | 27 | 30 | 20 | 60 |
+| The same data path | 4 | 5.9, 6.8 | 6.4, 7.1 | 7.6, 8.4 | 9.0, 9.7 | 225 | 7.6 | 17 | 28 | 37 | 27 | 73 |
+| The same data path | 8 | 7.4, 7.5 | 7.9, 7.8 | 8.7, 8.9 | 9.5, 9.4 | 239 | 6.7 | 22 | 38 | 41 | 31 | 64 |
+| Upload batches and larger chunks | 2 | 4.1 | 4.7 | 6.3 | 7.1 | 156 | 5.5 | 13 | 17 | 19 | 13 | 62 |
+| The same | 4 | 4.0 | 4.4 | 5.4 | 7.1 | 179 | 6.0 | 15 | 20 | 21 | 16 | 69 |
+
+The machine's host withheld 106 to 192 core-seconds during each of the first three runs, and 2 to 5 during the others, so the gain is overstated.
+
+The first guess was the summit relay's interpreter lock, and it was wrong: more relays made ingest *slower*. Ingest competes for cores. With
+eight relays the machine was busy on 26 of its 32 cores until the archive had the frame. The idle cores of the earlier measurement were an
+average that included the long tail to `main`, in which two relays' interpreter locks were the limit. Linux also schedules each session as one
+*autogroup*. Every node of a local cluster has its own session, so the camera gets one share among twenty, and the niceness of a worker counts only
+against its own relay.
+
+`perf` showed where a relay's time went: 31 to 40% in the interpreter, about 15% in the wake-ups that pass its lock, and under a third in
+copies, AES and hashes. Nearly all of the first two is a cost per chunk, of about 1 ms at each end. A chunk was 0.1 s of one stream, and a stream on
+a 150 ms link carries 6.5 MB/s at most, so ocean chunks averaged 630 kB on a link of any speed. They now last up to 0.4 s on a fast channel
+(2.1 MB on average), and end at multiples of a power of two, so that the next hop need not join two buffers. `SO_RCVLOWAT` was considered, to save
+wake-ups in `recv`, but those were under 1% of the samples.

@@ -119,3 +119,31 @@ that crashed, and a longer timeout only moves the problem. It is now archived as
 
 The watcher submits each image a second time to confirm that it is saved, possibly hours later. That read the files again
 without checking them, so it could send a file that was being rewritten. It now skips those that have changed.
+
+## Batches, and one read
+
+A file cost its relay three round trips between threads and its share of a sync, whatever its size. A frame now carries several whole files. A
+large file's digest follows its last part, so the hashing threads and the second read are gone. The second read had also caught a file that
+changed during ingest. The size and modification time now do, and so does a comparison of digests if a file is sent twice.
+
+Seconds from readout for a 60 MB science frame, on an idle 32-core machine with emulated links of 1 Gb/s. They are medians of three frames, on
+two different machines.
+
+| Client | Relays a site | Summit | Base | Batch at one subscriber | Client CPU |
+| --- | --- | --- | --- | --- | --- |
+| b6d7635 | 2 | 0.72 | 0.77 | 1.45 | 0.55 |
+| Batches of 2 MiB | 2 | 0.45 | 0.88 | 1.55 | 0.35 |
+| b6d7635 | 4 | 0.50 | 0.65 | 1.23 | 0.67 |
+| Batches of 2 MiB | 4 | 0.25 | 0.77 | 1.48 | 0.39 |
+
+**Batching alone made the alerts later.** The expectation that the summit's 0.7 s were the largest share of the latency was wrong, because the link to
+`base` needs 0.52 s for the frame and ran at the same time. What counts is when that link starts, and whether it stays full. Batches of 2 MiB
+delayed the first file from 0.06 to 0.10 s, and the bursts overflowed the link's queue (100 to 1,400 packets an image, against none). A batch now
+has at most half the bytes that its relay has already been sent.
+
+## A relay that goes silent after the upload
+
+Faster ingest widened a gap: a relay that has taken its share still needs the link's time to forward it. Pausing it then cost 2.9 s with
+`--wait saved`, and without it the alerts waited for the relay's return. The client now probes those relays in the background until the image is
+saved, and uploads a silent relay's share again. A command that exits cannot do that, so closing a client waits until 0.7 s after the upload.
+Waiting for `saved` in every call was rejected, because ingest must return during an outage.
