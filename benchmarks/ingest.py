@@ -33,9 +33,18 @@ def write_frame(directory: Path, file_count: int, file_kb: int) -> list[Path]:
 def check_stored_files(cluster: LocalCluster, site: str, image_id: str, paths: list[Path]) -> list[Path]:
     """Compare the copies at `site` with `paths`, and return the paths of the copies."""
     directories = cluster.list_data_directories(site)
-    stored = {path.name: path for directory in directories for path in directory.rglob(f"{image_id}/*")}
+
+    def list_copies() -> dict[str, Path]:
+        return {path.name: path for directory in directories for path in directory.rglob(f"{image_id}/*")}
+
+    stored = list_copies()
     for path in paths:
-        if path.read_bytes() != stored[path.name].read_bytes():
+        try:
+            content = stored[path.name].read_bytes()
+        except FileNotFoundError:  # The site has moved the file to the relay that placement names.
+            stored = list_copies()
+            content = stored[path.name].read_bytes()
+        if content != path.read_bytes():
             raise AssertionError(f"stored file differs: image_id={image_id} name={path.name}")
     return list(stored.values())
 
