@@ -11,7 +11,7 @@ from aiohttp import web
 from blake3 import blake3
 
 from polaris_relay.client import event_stream
-from polaris_relay.client.subscriber import AsyncSubscriber, Subscriber
+from polaris_relay.client.subscriber import AsyncSubscriber, Subscriber, read_token_file
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.model import stream
 from polaris_relay.model.alert_values import encode_alerts, list_alerts
@@ -199,6 +199,23 @@ async def test_revocation_is_raised_and_not_delivered_as_data(access, gateways):
     gateways[0].fault = "revocation"
     with pytest.raises(AuthenticationError, match="the token is revoked"):
         await collect_image_ids(access)
+
+
+@pytest.mark.parametrize("is_replaced", [True, False])
+async def test_refusal_of_a_token_that_its_file_no_longer_has_is_retried(
+    access, gateways, tmp_path, is_replaced
+):
+    gateways[0].fault, token_path, image_ids = "revocation", tmp_path / "token", []
+    token_path.write_text("old")
+    options = {"start": "earliest", "follow": False}
+    with contextlib.nullcontext() if is_replaced else pytest.raises(AuthenticationError):
+        async with AsyncSubscriber(
+            access[0], read_token_file(token_path), access[2], **options
+        ) as subscriber:
+            async for batch in subscriber:
+                image_ids.append(batch.image_id)
+                token_path.write_text("new" if is_replaced else "old")
+    assert image_ids == ["image-0", "image-1", "image-2"][: 3 if is_replaced else 1]
 
 
 async def test_unknown_authority_is_raised(gateways):

@@ -27,7 +27,13 @@ from polaris_relay.client.hedging import HedgePolicy
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
 from polaris_relay.client.standby import Socket, Standby
 from polaris_relay.model.alerts import Packet
-from polaris_relay.model.errors import CorruptDataError, PolarisError, ProtocolError, RetryableError
+from polaris_relay.model.errors import (
+    AuthenticationError,
+    CorruptDataError,
+    PolarisError,
+    ProtocolError,
+    RetryableError,
+)
 from polaris_relay.model.http_errors import get_error_type
 from polaris_relay.model.stream import (
     CURSOR_HEADER,
@@ -206,7 +212,10 @@ class EventStream:
 
     def _record_event(self, event: Event | StreamFailure, clock: GatewayClock) -> Event:
         if isinstance(event, StreamFailure):
-            raise get_error_type(event.status)(f"{self.gateway_url}: {event.error}")
+            error_type = get_error_type(event.status)
+            if error_type is AuthenticationError and self._gateways.has_replaced_token():
+                error_type = RetryableError  # The next request raises if the new token is refused too.
+            raise error_type(f"{self.gateway_url}: {event.error}")
         if isinstance(event, Heartbeat):
             self.is_current = event.is_current
             self._ranking.record_heartbeat(event)

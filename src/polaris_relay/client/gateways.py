@@ -133,6 +133,10 @@ class GatewayPool:
         self._connected_urls: set[str] = set()
         """The gateways that have ever answered."""
 
+    def has_replaced_token(self) -> bool:
+        """Return whether an open connection may have an older token than the next request would."""
+        return isinstance(self._token, FileToken) and self._token.read_current() != self._token
+
     async def close(self) -> None:
         await asyncio.gather(*self._closing_tasks, return_exceptions=True)
         if self._session is not None:
