@@ -18,9 +18,15 @@ IMAGE_KEY = ObjectKey(ObjectKind.IMAGE, "image-1")
 
 
 class SampleFile:
-    def __init__(self, name: str = "a.fits", size: int = 4 * BLOCK_BYTES - 100, seed: int = 0) -> None:
+    def __init__(
+        self,
+        name: str = "a.fits",
+        size: int = 4 * BLOCK_BYTES - 100,
+        seed: int = 0,
+        object_key: ObjectKey = IMAGE_KEY,
+    ) -> None:
         self.content = random.Random(f"{name}{seed}").randbytes(size)
-        self.key = FileKey(IMAGE_KEY, name, size, blake3(self.content).digest())
+        self.key = FileKey(object_key, name, size, blake3(self.content).digest())
 
     def create_chunk(
         self, start_block: int = 0, stop_block: int | None = None, urgency: Urgency = Urgency.BACKLOG

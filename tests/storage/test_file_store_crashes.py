@@ -7,10 +7,11 @@ from pathlib import Path
 
 import pytest
 
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.ranges import EMPTY_RANGES
 from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.shares import confirm_share
-from polaris_relay.storage.files.staging import StagedFile, WholeFileWriter
+from polaris_relay.storage.files.staging import StagedFile, WholeFile, WholeFileWriter
 from tests.storage.samples import SampleFile, create_manifest, read_content
 
 SAMPLES = [
@@ -20,6 +21,10 @@ SAMPLES = [
     SampleFile("grouped"),
 ]
 MANIFEST = create_manifest(SAMPLES)
+BATCH = [
+    SampleFile(name, 1000, object_key=ObjectKey(ObjectKind.IMAGE, image_id))
+    for image_id, name in (("first", "a"), ("first", "b"), ("second", "a"))
+]
 
 
 class CrashRecorder:
@@ -90,6 +95,9 @@ def run_workload(recorder):
         recorder.acknowledged[grouped.key] = store.write_chunks(writes)[0].blocks
     StagedFile(store, ingested.key).finish_file(ingested.content)
     recorder.acknowledged[ingested.key] = ingested.key.all_blocks
+    files = [WholeFile(sample.key, sample.content) for sample in BATCH]
+    assert WholeFileWriter(store).write_files(files) == [None] * len(BATCH)
+    recorder.acknowledged |= {sample.key: sample.key.all_blocks for sample in BATCH}
     recorder.acknowledged[MANIFEST.sequence] = confirm_share(store, MANIFEST, False, {})
     recorder.take_snapshot()
     store.close()
@@ -114,7 +122,7 @@ async def test_acknowledged_data_survives_a_crash_at_any_point(open_store, tmp_p
         if MANIFEST.sequence in acknowledged:
             assert MANIFEST.sequence in store.manifests
             assert await store.get_manifest(MANIFEST.sequence) == MANIFEST
-        for sample in SAMPLES:
+        for sample in SAMPLES + BATCH:
             (custody,) = await store.get_custody([sample.key])
             assert not acknowledged.get(sample.key, EMPTY_RANGES) - custody.blocks, directory.name
             for start_block, stop_block in (sample.key.all_blocks - custody.blocks).ranges:
