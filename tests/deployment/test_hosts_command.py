@@ -14,7 +14,7 @@ HOST_OPTIONS = [
 
 @pytest.fixture
 def config_path(tmp_path):
-    run_polaris("init", "--directory", tmp_path, *HOST_OPTIONS, "--ledgers-per-site=1")
+    run_polaris("init", "--directory", tmp_path, *HOST_OPTIONS, "--ledgers-per-site=1", "--relays-per-site=3")
     return tmp_path / "polaris.toml"
 
 
@@ -26,13 +26,13 @@ def test_replacement_renews_only_its_host_and_keeps_the_comments(config_path):
     assert "No other node" in run_polaris("hosts", "replace", "m2.test", "--config", config_path)
 
     config = load_config(config_path)
-    expected_names = ["main-gateway-0", "main-ledger", "main-relay-0"]
+    expected_names = ["main-gateway-0", "main-ledger", "main-relay-0", "main-relay-1", "main-relay-2"]
     replaced = {name: (node.host, node.generation) for name, node in config.nodes.items() if node.generation}
     assert replaced == dict.fromkeys(expected_names, ("m2.test", 2))
     assert sorted(path.stem for path, key in old_keys.items() if path.read_bytes() != key) == expected_names
     assert list_outdated_names(config) == []
     assert config_path.read_text().startswith("# Rack plan.")
-    assert config_path.read_text().count("# Rack 4.") == 3
+    assert config_path.read_text().count("# Rack 4.") == 5
     assert list(config_path.parent.glob("hosts/m.test/*/*main*")) == []
 
 
