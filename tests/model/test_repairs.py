@@ -5,11 +5,12 @@ from polaris_relay.model.batch_outcome import BatchOutcome, ProblemCount
 from polaris_relay.model.repairs import find_repaired_statuses
 
 
-def create_outcome(*, failed="", completed="", missing_count=0, has_names=True):
-    """Each character of `failed` and `completed` names a detector."""
+def create_outcome(*, failed="", completed="", missing=(), absent_extension_count=0, has_names=True):
+    """Each item of `failed`, `completed` and `missing` names a file."""
+    missing_count = len(missing) + absent_extension_count
     counts = {DetectorStatus.FAILED: len(failed), DetectorStatus.MISSING: missing_count}
     problems = tuple(ProblemCount(status, count, "", "") for status, count in counts.items() if count)
-    names = (tuple(failed), tuple(completed)) if has_names else ()
+    names = (tuple(failed), tuple(missing), tuple(completed)) if has_names else ()
     return BatchOutcome(len(failed + completed) + missing_count, len(completed), problems, *names)
 
 
@@ -20,10 +21,16 @@ def create_outcome(*, failed="", completed="", missing_count=0, has_names=True):
         ({"failed": "ab"}, [{"completed": "a", "failed": "b"}], []),
         ({"failed": "ab"}, [{"completed": "a", "failed": "b"}, {"completed": "b"}], ["failed"]),
         ({"failed": "a"}, [{"completed": "z"}], []),
-        ({"failed": "a", "missing_count": 1}, [{"completed": "a"}], ["failed"]),
-        ({"failed": "a", "missing_count": 1}, [{"completed": "z"}], ["missing"]),
-        ({"failed": "ab", "has_names": False}, [{"completed": "a"}], []),
-        ({"failed": "ab", "has_names": False}, [{"completed": "ab", "has_names": False}], ["failed"]),
+        ({"failed": "a", "missing": "m"}, [{"completed": "a"}], ["failed"]),
+        ({"failed": "a", "missing": "m"}, [{"completed": "m"}], ["missing"]),
+        ({"missing": "m"}, [{"completed": "z"}], []),
+        ({"missing": ["m", "unnamed/3"]}, [{"completed": "m"}], []),
+        ({"missing": ["m", "unnamed/3"]}, [{"completed": "yz"}], []),
+        ({"missing": ["m", "unnamed/3"]}, [{"completed": "m"}, {"completed": "z"}], ["missing"]),
+        ({"failed": "a", "missing": ["unnamed/2"]}, [{"completed": "a"}], ["failed"]),
+        ({"absent_extension_count": 1}, [{"completed": "z"}], []),
+        ({"failed": "a", "has_names": False}, [{"completed": "z"}], []),
+        ({"missing": "m", "has_names": False}, [{"completed": "z", "has_names": False}], []),
     ],
 )
 def test_loss_is_repaired_only_by_its_own_detectors(parent, supplements, expected):

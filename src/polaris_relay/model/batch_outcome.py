@@ -5,8 +5,8 @@ from collections.abc import Iterable
 import msgspec
 
 from polaris_relay.model.batch import Batch, DetectorStatus, Problem
-from polaris_relay.model.manifest import BatchManifest
-from polaris_relay.model.supplements import RETRIED_STATUSES, is_supplement_id
+from polaris_relay.model.manifest import BatchManifest, SupplementaryManifest
+from polaris_relay.model.supplements import RETRIED_STATUSES
 
 LOSS_LABELS = {
     DetectorStatus.FAILED: "failed",
@@ -40,10 +40,12 @@ class BatchOutcome(msgspec.Struct, frozen=True):
     """Detectors that should have been subtracted. A calibration frame has none."""
     subtracted_count: int
     problems: tuple[ProblemCount, ...] = ()
-    retried_detectors: tuple[str, ...] = ()
-    """Those that `polaris reprocess` would subtract. Empty for a batch that release 0.4.0 indexed."""
-    completed_detectors: tuple[str, ...] = ()
-    """Of a supplementary image only: all other detectors. Empty likewise."""
+    retried_files: tuple[str, ...] = ()
+    """The files that `polaris reprocess` would subtract. A detector's name can change when it is paired."""
+    missing_files: tuple[str, ...] = ()
+    """The declared files that had not arrived. See also `model.unnamed_files`."""
+    completed_files: tuple[str, ...] = ()
+    """Of a supplementary image only: its files that are not in `retried_files`."""
 
     @property
     def is_failure(self) -> bool:
@@ -75,13 +77,20 @@ def summarize_outcome(manifest: BatchManifest, batch: Batch) -> BatchOutcome:
     )
     subtracted_count = sum(result.status in _SUBTRACTED_STATUSES for result in batch.results)
     retried, completed = list[str](), list[str]()
-    for detector, problems in problems_by_detector.items():
+    for entry in manifest.batch_entries:
+        problems = problems_by_detector.get(entry.detector or "", ())
         if any(problem.status in RETRIED_STATUSES for problem in problems):
-            retried.append(detector)
-        elif is_supplement_id(manifest.object_id):
-            completed.append(detector)
-    totals = add_problem_counts(counts)
-    return BatchOutcome(len(problems_by_detector), subtracted_count, totals, tuple(retried), tuple(completed))
+            retried.append(entry.file.name)
+        elif entry.detector and isinstance(manifest, SupplementaryManifest):
+            completed.append(entry.file.name)
+    return BatchOutcome(
+        len(problems_by_detector),
+        subtracted_count,
+        add_problem_counts(counts),
+        retried_files=tuple(retried),
+        missing_files=() if isinstance(manifest, SupplementaryManifest) else manifest.missing_files,
+        completed_files=tuple(completed),
+    )
 
 
 def add_problem_counts(counts: Iterable[ProblemCount]) -> tuple[ProblemCount, ...]:

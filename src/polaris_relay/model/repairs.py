@@ -6,6 +6,7 @@ from collections.abc import Callable, Collection
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.batch_outcome import BatchOutcome, ProblemCount
 from polaris_relay.model.supplements import RETRIED_STATUSES, format_supplement_id, is_supplement_id
+from polaris_relay.model.unnamed_files import is_placeholder
 
 OutcomeLookup = Callable[[str], BatchOutcome | None]
 """Returns the outcome of the batch with an image ID, or None if there is none."""
@@ -27,18 +28,11 @@ def find_repaired_statuses(
     """Return each status of the losses in `outcome` whose detectors all have their alerts by now."""
     if outcome is None or not outcome.losses or not (later := list_later_outcomes(image_id, get_outcome)):
         return ()
-    completed = {detector for item in later for detector in item.completed_detectors}
-    # A missing file can have no name yet, and release 0.4.0 recorded no names, so these are counted.
-    other_count = sum(
-        len(item.completed_detectors) or max(0, item.detector_count - _count_losses(item, RETRIED_STATUSES))
-        for item in later
-    ) - len(completed.intersection(outcome.retried_detectors))
-    if not outcome.retried_detectors:
-        other_count -= _count_losses(outcome, RETRIED_STATUSES)
+    completed = {name for item in later for name in item.completed_files}
     repaired: list[DetectorStatus] = []
-    if other_count >= 0 and completed.issuperset(outcome.retried_detectors):
+    if outcome.retried_files and completed.issuperset(outcome.retried_files):
         repaired += RETRIED_STATUSES
-    if other_count >= _count_losses(outcome, [DetectorStatus.MISSING]):
+    if _includes_missing_files(completed, outcome):
         repaired.append(DetectorStatus.MISSING)
     return tuple(loss.status for loss in outcome.losses if loss.status in repaired)
 
@@ -54,5 +48,9 @@ def is_repaired(outcome: BatchOutcome | None, repaired_statuses: Collection[Dete
     return bool(repaired_statuses) and not list_remaining_losses(outcome, repaired_statuses)
 
 
-def _count_losses(outcome: BatchOutcome, statuses: Collection[DetectorStatus]) -> int:
-    return sum(loss.count for loss in outcome.losses if loss.status in statuses)
+def _includes_missing_files(completed: set[str], outcome: BatchOutcome) -> bool:
+    """A placeholder stands for any file that was not declared. No file supplies an absent extension."""
+    missing_count = sum(loss.count for loss in outcome.losses if loss.status is DetectorStatus.MISSING)
+    late_files = completed.difference(outcome.retried_files)
+    named_files = {name for name in outcome.missing_files if not is_placeholder(name)}
+    return named_files <= late_files and missing_count == len(outcome.missing_files) <= len(late_files)

@@ -9,26 +9,32 @@ Invariants:
 
 import contextlib
 import errno
+import functools
 import logging
 import math
 from collections import Counter
 from pathlib import Path
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.batch_listing import create_listed_header, remove_listing_fields
+from polaris_relay.model.batch_outcome import BatchOutcome, summarize_outcome
 from polaris_relay.model.durable import drop_cached_pages, quarantine_file, write_atomically
 from polaris_relay.model.errors import CorruptDataError, RetryableError
 from polaris_relay.model.publication_messages import BatchHeader
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.supplements import format_supplement_id, is_supplement_id
 from polaris_relay.storage.database import Database
 
 logger = logging.getLogger(__name__)
 
 MAX_UNWRITTEN_BYTES = 256 * 1024**2
 _FILES_PER_DIRECTORY = 1000
+_MAX_CACHED_OUTCOMES = 1024
 INDEX_FILE_NAME = "batches.sqlite"
 _RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 """Read errors that say nothing about the file."""
@@ -100,6 +106,12 @@ def read_batch_file(path: Path, *, from_device: bool = False) -> CommittedBatch:
     return batch
 
 
+@functools.lru_cache(_MAX_CACHED_OUTCOMES)
+def _read_outcome(path: Path) -> BatchOutcome:
+    batch = read_batch_file(path)
+    return summarize_outcome(batch.manifest, batch.decode_batch())
+
+
 class FileBatchStore(BatchStore):
     """The BatchStore in the data directory `directory`. Not thread-safe."""
 
@@ -168,9 +180,29 @@ class FileBatchStore(BatchStore):
     def _select_headers(self, clause: str, *parameters: object) -> list[BatchHeader]:
         rows = self._database.query(f"SELECT CAST(header AS BLOB) FROM batches WHERE {clause}", parameters)
         try:
-            return [decode_record(record, BatchHeader) for (record,) in rows]
+            headers = [decode_record(record, BatchHeader) for (record,) in rows]
         except CorruptDataError as error:
             raise self._database.discard(str(error)) from error
+        return list(map(self._add_file_names, headers))
+
+    def _add_file_names(self, header: BatchHeader) -> BatchHeader:
+        """Release 0.4.0 indexed outcomes without the file names that match a loss to its repair."""
+        summary = header.summary
+        if summary.inputs is not None or summary.outcome is None:
+            return header
+        if is_supplement_id(header.image_id) or (
+            summary.outcome.losses and self._has_supplement(header.image_id)
+        ):
+            with contextlib.suppress(OSError, CorruptDataError):
+                outcome = _read_outcome(get_batch_path(self._directory, header.sequence))
+                return replace(header, summary=replace(summary, outcome=outcome))
+        return header
+
+    def _has_supplement(self, image_id: str) -> bool:
+        supplement_id = format_supplement_id(image_id, 1)
+        return any(header.image_id == supplement_id for header, _ in self._unwritten.values()) or bool(
+            self._database.query("SELECT 1 FROM batches WHERE image_id = ?", (supplement_id,))
+        )
 
     def _load_index(self) -> None:
         rows = self._database.query("SELECT record FROM sequence_sets")

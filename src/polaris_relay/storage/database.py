@@ -1,6 +1,7 @@
 """SQLite databases whose content can be rebuilt: a corrupt file is moved aside and an empty one opened."""
 
 import asyncio
+import contextlib
 import logging
 import sqlite3
 from collections.abc import Callable, Hashable, Sequence
@@ -70,7 +71,11 @@ def open_database(path: Path, schema: str, version: int) -> sqlite3.Connection:
     except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
         if _get_primary_code(error) in _TRANSIENT_CODES:
             # Exclusive locking keeps the WAL index in memory, so it works on a full disk.
-            return _connect(path, schema, version, "EXCLUSIVE")
+            connection = _connect(path, schema, version, "EXCLUSIVE")
+            with contextlib.suppress(sqlite3.OperationalError):
+                # The query process can read beside this lock only while the WAL is empty.
+                connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+            return connection
         logger.error("moving corrupt database aside: path=%s: %s", path, error)
     _quarantine_database(path)
     return _connect(path, schema, version, "NORMAL")

@@ -17,23 +17,48 @@ from polaris_relay.storage.catalog import CATALOG_FILE_NAME, SqliteCatalog
 from polaris_relay.storage.database import Database
 
 _BUSY_TIMEOUT_S = 0.2
+_MIN_WAL_INDEX_BYTES = 32 * 1024
+
+
+def _get_file_size(path: str) -> int:
+    try:
+        return Path(path).stat().st_size
+    except FileNotFoundError:
+        return 0
 
 
 class _ReadOnlyDatabase(Database):
+    """An owner that started on a full disk has no shared WAL index, and so holds an exclusive lock.
+
+    While its WAL is empty, the main file has all content. It is then read without a lock, and a result
+    counts only if neither file has changed.
+    """
+
     def __init__(self, path: Path) -> None:
         self._path = path
+        has_wal_index = _get_file_size(f"{path}-shm") >= _MIN_WAL_INDEX_BYTES
+        self._unlocked_version = None if has_wal_index else self._read_file_version()
+        uri = f"{path.absolute().as_uri()}?mode=ro&immutable={self._unlocked_version is not None:d}"
         try:
-            self._connection = sqlite3.connect(
-                f"{path.absolute().as_uri()}?mode=ro", _BUSY_TIMEOUT_S, uri=True
-            )
+            self._connection = sqlite3.connect(uri, _BUSY_TIMEOUT_S, uri=True)
         except sqlite3.DatabaseError as error:
             raise self.discard(str(error)) from error
 
     def query(self, statement: str, parameters: Sequence[object] = ()) -> list[Any]:
         try:
-            return self._connection.execute(statement, parameters).fetchall()
+            rows = self._connection.execute(statement, parameters).fetchall()
         except sqlite3.DatabaseError as error:
             raise self.discard(str(error)) from error
+        if self._unlocked_version is not None and self._unlocked_version != self._read_file_version():
+            raise self.discard("it was written during the query")
+        return rows
+
+    def _read_file_version(self) -> int | None:
+        """Return the modification time of the main file, or None if the WAL has content."""
+        try:
+            return None if _get_file_size(f"{self._path}-wal") else self._path.stat().st_mtime_ns
+        except OSError as error:
+            raise self.discard(type(error).__name__) from error
 
     def discard(self, reason: str) -> Any:
         return RetryableError(f"cannot read {self._path.name}: {reason}")
@@ -49,7 +74,7 @@ class BatchReader(FileBatchStore):
 
     def __init__(self, directory: Path) -> None:
         self._database = _ReadOnlyDatabase(directory / INDEX_FILE_NAME)
-        self._unwritten = {}
+        self._directory, self._unwritten = directory, {}
 
     def read_durable_sequences(self) -> SequenceSet:
         rows = self._database.query("SELECT record FROM sequence_sets")
