@@ -120,3 +120,35 @@ tests:
       - {series: 'polaris_problems{site="good", kind="detectors_lost"}', values: "0+0x40"}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 30m, exp_samples: []}
+  # The relays of base are dead, which explains every fault until main-archive is cut after 20 minutes.
+  - interval: 1m
+    input_series:
+      - {series: 'polaris_problems{site="base", kind="relays_down"}', values: "1+0x40"}
+      - {series: 'polaris_problems{site="summit", kind="site_partitioned"}', values: "1+0x40"}
+      - {series: 'polaris_problems{site="main", kind="site_partitioned"}', values: "1+0x40"}
+      - {series: 'polaris_problems{site="archive", kind="site_partitioned"}', values: "1+0x40"}
+      - {series: 'polaris_link_up{site="summit", link="summit-base"}', values: "0+0x40"}
+      - {series: 'polaris_neighbor_contact{site="summit", link="summit-base"}', values: "0+0x40"}
+      - {series: 'polaris_neighbor_contact{site="base", link="summit-base"}', values: "0+0x40"}
+      - {series: 'polaris_link_up{site="main", link="base-main"}', values: "0+0x40"}
+      - {series: 'polaris_neighbor_contact{site="main", link="base-main"}', values: "0+0x40"}
+      - {series: 'polaris_neighbor_contact{site="base", link="base-main"}', values: "0+0x40"}
+      - {series: 'polaris_link_up{site="archive", link="base-archive"}', values: "0+0x40"}
+      - {series: 'polaris_neighbor_contact{site="archive", link="base-archive"}', values: "0+0x40"}
+      - {series: 'polaris_neighbor_contact{site="base", link="base-archive"}', values: "0+0x40"}
+      - {series: 'polaris_link_up{site="main", link="main-archive"}', values: "1x20 0+0x20"}
+      - {series: 'polaris_link_up{site="archive", link="main-archive"}', values: "1x20 0+0x20"}
+      - {series: 'polaris_neighbor_contact{site="main", link="main-archive"}', values: "1x20 0+0x20"}
+      - {series: 'polaris_neighbor_contact{site="archive", link="main-archive"}', values: "1x20 0+0x20"}
+    promql_expr_test:
+      - expr: count by (alertname, site, link) (ALERTS)
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="PolarisRelaysDown", site="base"}', value: 1}
+      - expr: count by (alertname, site, link) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="PolarisRelaysDown", site="base"}', value: 1}
+          - {labels: '{alertname="PolarisLinkDown", link="main-archive"}', value: 1}
+          - {labels: '{alertname="PolarisSitePartitioned", site="main"}', value: 1}
+          - {labels: '{alertname="PolarisSitePartitioned", site="archive"}', value: 1}

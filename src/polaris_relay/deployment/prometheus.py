@@ -8,10 +8,24 @@ from polaris_relay.model.config import ClusterConfig
 
 RULES_FILE_NAME = "alerts.yml"
 
+_LINKS_WITHOUT_RELAYS = (
+    '(polaris_neighbor_contact and on (site) min by (site) (polaris_problems{kind="relays_down"}) > 0)'
+)
+_CUT_LINKS = f"(polaris_neighbor_contact == 0 unless on (link) {_LINKS_WITHOUT_RELAYS})"
+"""Every partition that dead relays do not explain separates two neighbors that both have relays."""
+
 _SCRAPE_RULES = {
     ProblemKind.SITE_DOWN: ('max by (site) (up{job="polaris"}) == 0', "site"),
     ProblemKind.NODE_DOWN: ('up{job="polaris"} == 0', "node"),
-    ProblemKind.LINK_DOWN: ("min by (link) (polaris_link_up) == 0", "link"),
+    ProblemKind.LINK_DOWN: (
+        f"min by (link) (polaris_link_up) == 0 unless on (link) {_LINKS_WITHOUT_RELAYS}",
+        "link",
+    ),
+    ProblemKind.SITE_PARTITIONED: (
+        'max by (site) (polaris_problems{kind="site_partitioned"}) > 0 '
+        f"unless on (site) (polaris_neighbor_contact unless on (site) {_CUT_LINKS})",
+        "site",
+    ),
 }
 """The expression and the subject's label of each problem that Prometheus can attribute more precisely."""
 _IMAGE_KINDS = (

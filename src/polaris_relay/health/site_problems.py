@@ -53,6 +53,16 @@ def find_site_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[He
         yield create_problem(ProblemKind.SECOND_COPIES_MISSING, site, message)
 
 
+def find_neighbor_contacts(config: ClusterConfig, status: SiteStatus) -> dict[str, bool]:
+    """Return, for each relay link of the site, whether any route reaches the site at its other end."""
+    partitioned_sites = set(status.unreachable_sites) - set(status.linked_sites)
+    return {
+        name: partitioned_sites.isdisjoint(link.sites)
+        for name, link in config.links.items()
+        if link.role == "relay" and status.site in link.sites
+    }
+
+
 def find_batch_problems(status: SiteStatus) -> Iterator[HealthProblem]:
     """Yield the problems of the detectors in the newest batches that `status` lists."""
     all_outcomes = {image_id: batch.outcome for image_id, batch in status.recent_batches.items()}

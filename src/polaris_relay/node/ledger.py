@@ -11,7 +11,7 @@ from aiohttp.typedefs import Handler
 
 from polaris_relay.custody.senders import filter_senders
 from polaris_relay.gateway.revocations import RevocationSet
-from polaris_relay.health.site_problems import find_batch_problems, find_site_problems
+from polaris_relay.health.site_problems import find_batch_problems, find_neighbor_contacts, find_site_problems
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.api import LinkStatus, SiteStatus
 from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
@@ -156,6 +156,7 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
         collect=ledger.collect_status,
         list_channels=ledger.mesh.get_channel_statuses,
         find_problems=lambda status: [*find_site_problems(config, status), *find_batch_problems(status)],
+        find_contacts=lambda status: find_neighbor_contacts(config, status),
     )
     async with contextlib.AsyncExitStack() as stack:
         stack.callback(lister.close)

@@ -53,10 +53,13 @@ def record_commit_latency(latency_s: float) -> None:
 
 
 def render_metrics(
-    status: SiteStatus | NodeStatus, channels: Sequence[ChannelStatus], problems: Sequence[HealthProblem]
+    status: SiteStatus | NodeStatus,
+    channels: Sequence[ChannelStatus],
+    problems: Sequence[HealthProblem],
+    contacts: dict[str, bool],
 ) -> bytes:
     """Return the process's metrics and those of the arguments in the Prometheus text format."""
-    return generate_latest() + generate_latest(_StatusCollector(status, channels, problems))
+    return generate_latest() + generate_latest(_StatusCollector(status, channels, problems, contacts))
 
 
 class _StatusCollector:
@@ -65,8 +68,10 @@ class _StatusCollector:
         status: SiteStatus | NodeStatus,
         channels: Sequence[ChannelStatus],
         problems: Sequence[HealthProblem],
+        contacts: dict[str, bool],
     ) -> None:
         self._problems = problems
+        self._contacts = contacts
         self._status = status
         self._channels = channels
 
@@ -78,6 +83,7 @@ class _StatusCollector:
         yield from _collect_site(self._status)
         yield from _collect_problems(self._problems)
         yield from _collect_links(self._status.links)
+        yield from _collect_contacts(self._contacts)
         # Relays and gateways export their own counters. Repeating them here would double every sum.
         for node in self._status.nodes:
             if node.role is NodeRole.LEDGER:
@@ -136,6 +142,14 @@ def _collect_problems(problems: Sequence[HealthProblem]) -> Iterator[Metric]:
     family = GaugeMetricFamily("polaris_problems", "Problems that this ledger sees now.", labels=["kind"])
     for kind in ProblemKind:
         family.add_metric([kind], sum(problem.kind is kind for problem in problems))
+    yield family
+
+
+def _collect_contacts(contacts: dict[str, bool]) -> Iterator[Metric]:
+    description = "1 if any route reaches the site at the other end of the link."
+    family = GaugeMetricFamily("polaris_neighbor_contact", description, labels=["link"])
+    for link, has_contact in contacts.items():
+        family.add_metric([link], has_contact)
     yield family
 
 

@@ -24,6 +24,7 @@ def add_monitoring_routes(
     collect: Callable[[], Awaitable[Status]],
     list_channels: Callable[[], list[ChannelStatus]] = list,
     find_problems: Callable[[Status], list[HealthProblem]] = lambda status: [],
+    find_contacts: Callable[[Status], dict[str, bool]] = lambda status: {},
 ) -> None:
     """Add /healthz, /readyz and /metrics to `app`.
 
@@ -48,7 +49,7 @@ def add_monitoring_routes(
             )
         status = await collect()
         return web.Response(
-            body=render_metrics(status, list_channels(), find_problems(status)),
+            body=render_metrics(status, list_channels(), find_problems(status), find_contacts(status)),
             headers={"Content-Type": _METRICS_CONTENT_TYPE},
         )
 
