@@ -45,6 +45,7 @@ class ScriptedSummit:
         self.contents: dict[str, bytes] = {}
         self.before_status = lambda: None
         self.is_full = False
+        self.waiting_reason = "no link is up"
         self.rank_relays = lambda name: RELAYS
         self.routes = [
             web.get("/v1/incarnation", self.get_incarnation),
@@ -89,7 +90,9 @@ class ScriptedSummit:
             sequence=SequenceNumber(1, 0), object_key=KEY, exposure=exposure, entries=entries
         )
         summary = api.ObjectSummary(KEY, exposure, manifest.total_bytes, {}, False, None)
-        status = api.ObjectStatus("summit", summary, [api.Milestone.HELD], [manifest], [], "no link is up")
+        status = api.ObjectStatus(
+            "summit", summary, [api.Milestone.HELD], [manifest], [], self.waiting_reason
+        )
         return create_json_response(status)
 
 
@@ -205,6 +208,12 @@ async def test_timeout_names_the_last_obstacle(client, summit, paths):
         await client.ingest_image(paths, "image-1", timeout_s=1.5)
     summit.is_full = False
     with pytest.raises(RetryableError, match="not saved yet: no link is up"):
+        await client.ingest_image(paths, "image-1", wait=api.Milestone.SAVED, timeout_s=1.5)
+
+
+async def test_timeout_without_an_obstacle_names_only_the_milestone(client, summit, paths):
+    summit.waiting_reason = None
+    with pytest.raises(RetryableError, match=r"not saved yet$"):
         await client.ingest_image(paths, "image-1", wait=api.Milestone.SAVED, timeout_s=1.5)
 
 

@@ -11,6 +11,8 @@ from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from tests.deployment.loopback import TIMEOUT_S, run_deployment
 
 CADENCE_S = 1.0
+EXPOSURE_COUNT = 59
+"""The camera repeats these exposures, because exposure 59 has a legitimate pipeline warning."""
 
 
 class Observatory:
@@ -37,7 +39,7 @@ class Observatory:
         ):
             index = len(self.paths_by_image)
             image_id = f"image-{index:03}"
-            paths = self._sky.write_exposure(self._directory / image_id, index).paths
+            paths = self._sky.write_exposure(self._directory / image_id, index % EXPOSURE_COUNT).paths
             await client.ingest_image(paths, image_id, wait=Milestone.SAVED, timeout_s=TIMEOUT_S)
             self.paths_by_image[image_id] = paths
             await self._receive_batches(follow=True)

@@ -21,6 +21,12 @@ from tests.polling import wait_until
 pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.slow]
 
 STREAM_PATH = "/v1/batches/stream"
+READ_RETRY_AFTER = """async ([url, token]) => {
+    for (;;) {
+        const response = await fetch(url, {headers: {Authorization: `Bearer ${token}`}});
+        if (response.status === 429) return response.headers.get("Retry-After");
+    }
+}"""
 NGINX_CONFIG = """
 daemon off; master_process off; pid nginx.pid; events {}
 http {
@@ -77,6 +83,7 @@ async def test_ticket_opens_only_streams_and_only_until_it_expires(gateway, monk
 @pytest.mark.skipif(shutil.which("chromium") is None, reason="chromium is not on PATH")
 async def test_documented_script_subscribes_from_another_origin(gateway):
     await gateway.commit_image("browser")
+    limited_token = issue_token(gateway.harness.config, "limited", requests_per_s=1)
     script = f"""([gateway, token]) => new Promise((resolve, reject) => {{
         {read_example("js")}
         subscribe(gateway, token, (batch) => batch.image_id === "browser" && resolve(batch)).catch(reject);
@@ -90,7 +97,8 @@ async def test_documented_script_subscribes_from_another_origin(gateway):
         header = await page.evaluate(
             "async (url) => (await fetch(url)).headers.get('WWW-Authenticate')", gateway.url + STREAM_PATH
         )
-    assert (len(batch["alerts"]), header) == (20, "Bearer")
+        retry_after = await page.evaluate(READ_RETRY_AFTER, [f"{gateway.url}/v1/status", limited_token])
+    assert (len(batch["alerts"]), header, retry_after) == (20, "Bearer", "1")
 
 
 @pytest.mark.skipif(shutil.which("nginx") is None, reason="nginx is not on PATH")

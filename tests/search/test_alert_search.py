@@ -14,6 +14,7 @@ import requests
 from astropy import units
 from astropy.coordinates import SkyCoord
 from astropy.table import Table
+from astropy.time import Time
 from mocpy import MOC
 
 from polaris_relay.client import InvalidInputError, NotFoundError
@@ -112,6 +113,10 @@ async def test_time_range_and_limit(gateway, batches, caplog):
         assert list(dict.fromkeys(table["imageId"])) == [f"image-{index}" for index in range(4, 9)]
         assert (table["readoutTime"][0], table["ra"].unit) == (since, units.deg)
         assert not caplog.text
+        tai_times = Time([START_TIME + 4, START_TIME + 9], format="unix").tai
+        assert (await client.search_alerts(*tai_times))["alertId"].tolist() == table["alertId"].tolist()
+        with pytest.raises(InvalidInputError, match="invalid since '61100"):
+            await client.search_alerts(61100.0)
         newest = await client.search_alerts(since, until, limit=100)
         assert newest["alertId"].tolist() == table["alertId"].tolist()[-100:]
         assert "the limit has cut off older alerts" in caplog.text

@@ -66,7 +66,9 @@ async def download_object(
     files = sorted({entry.file for manifest in chosen.manifests for entry in manifest.batch_entries})
     files = [file for file in files if file_names is None or file.name in file_names]
     if not files:
-        raise RetryableError(f"{object_key} is not sealed yet: {chosen.waiting_reason}")
+        raise RetryableError(
+            ": ".join(filter(None, (f"{object_key} is not sealed yet", chosen.waiting_reason)))
+        )
     holders = [name for name, status in statuses.items() if status.summary.copies.get(name) is CopyState.HELD]
     config = client.config
     sites = sorted(

@@ -436,7 +436,8 @@ class AsyncIngestClient(AsyncClient):
             # The ledger has restarted and lost the declaration.
             raise RetryableError(str(error)) from error
         if milestone not in status.milestones:
-            raise _MilestonePendingError(f"not {milestone} yet: {status.waiting_reason}")
+            reason = f": {status.waiting_reason}" if status.waiting_reason else ""
+            raise _MilestonePendingError(f"not {milestone} yet{reason}")
         self._wait_start_times.pop(object_key, None)
         return status
 

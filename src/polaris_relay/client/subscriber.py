@@ -9,9 +9,9 @@ import asyncio
 import contextlib
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Iterator, Sequence
-from datetime import datetime
+from datetime import date, datetime
 from pathlib import Path
-from typing import TYPE_CHECKING, Literal, NamedTuple, TypedDict, TypeVar, Unpack
+from typing import TYPE_CHECKING, Literal, NamedTuple, TypedDict, TypeVar, Union, Unpack
 from urllib.parse import quote
 
 import msgspec
@@ -40,7 +40,11 @@ from polaris_relay.model.times import format_time, parse_time
 
 if TYPE_CHECKING:
     from astropy.table import Table
+    from astropy.time import Time
     from mocpy import MOC
+
+QueryTime = Union[str, date, "Time"]
+"""A string or datetime without an offset is UTC."""
 
 T = TypeVar("T")
 
@@ -95,11 +99,15 @@ def get_gateway_access(config: ClusterConfig, token: str | None = None) -> Gatew
     return GatewayAccess([node.url for node in gateways], token, get_ca_path(config))
 
 
-def _format_query_time(value: str | datetime, parameter: str) -> str:
-    return format_time(parse_time(value if isinstance(value, str) else value.isoformat(), parameter))
+def _format_query_time(value: QueryTime, parameter: str) -> str:
+    if isinstance(value, date):
+        value = value.isoformat()
+    elif hasattr(value, "utc"):
+        value = value.utc.isot
+    return format_time(parse_time(str(value), parameter))
 
 
-def _format_time_range(since: str | datetime | None, until: str | datetime | None) -> dict[str, str]:
+def _format_time_range(since: QueryTime | None, until: QueryTime | None) -> dict[str, str]:
     bounds = {"since": since, "until": until}
     return {name: _format_query_time(value, name) for name, value in bounds.items() if value is not None}
 
@@ -229,8 +237,8 @@ class AsyncSubscriber(AsyncClient):
 
     async def list_images(
         self,
-        since: str | datetime | None = None,
-        until: str | datetime | None = None,
+        since: QueryTime | None = None,
+        until: QueryTime | None = None,
         limit: int = 10_000,
         selection: ImageSelection | None = None,
     ) -> list[ImageListing]:
@@ -248,8 +256,8 @@ class AsyncSubscriber(AsyncClient):
 
     async def search_alerts(
         self,
-        since: str | datetime | None = None,
-        until: str | datetime | None = None,
+        since: QueryTime | None = None,
+        until: QueryTime | None = None,
         limit: int | None = None,
         *,
         filter: str | None = None,
@@ -268,8 +276,8 @@ class AsyncSubscriber(AsyncClient):
     async def export_alerts(
         self,
         result_format: str,
-        since: str | datetime | None = None,
-        until: str | datetime | None = None,
+        since: QueryTime | None = None,
+        until: QueryTime | None = None,
         limit: int | None = None,
         *,
         filter: str | None = None,
