@@ -100,3 +100,33 @@ copies, AES and hashes. Nearly all of the first two is a cost per chunk, of abou
 a 150 ms link carries 6.5 MB/s at most, so ocean chunks averaged 630 kB on a link of any speed. They now last up to 0.4 s on a fast channel
 (2.1 MB on average), and end at multiples of a power of two, so that the next hop need not join two buffers. `SO_RCVLOWAT` was considered, to save
 wake-ups in `recv`, but those were under 1% of the samples.
+
+## Several relays a host
+
+Goodput of 6 GB over 10 Gb/s at 150 ms and 1% loss, in Gb/s, overall and (sustained). Each figure is one run on an idle machine with a RAM disk.
+
+| Chunks | One relay | Four relays |
+| --- | --- | --- |
+| 0.1 s of a stream (b6d7635, measured earlier on another machine) | 3.9 (4.0) | 6.5 (8.8) |
+| Up to 0.4 s | 4.6 (7.0) | 6.3 (9.5) |
+
+The two designs that scale with a host's cores are worker processes (`d517b1b`) and several relays (in the product since `96adb7a`). Worker processes were **not
+measured again**, and were never built into a whole relay, so the choice is not a side-by-side result. Four relays already fill the link, and
+they cost 15% more CPU than two for a frame that reached `main` 0.9 s sooner. Workers could at best save that 15%, for a second implementation of
+priorities, space and failure handling. Eight relays were no faster than four. `polaris init` cannot see its hosts' cores, so it gives a site at
+least four relays. Their cost is a memory budget each, and a channel to every relay of the next site.
+
+The machine as a whole stays limited by CPU: 163 core-seconds for 3.05 GB, of which the pipelines take 62 and the relays 69. What remains in a
+relay's profile is spread thinly: no function of the product holds the interpreter lock for more than 8% of the samples.
+
+| Also tried | Outcome |
+| --- | --- |
+| Huge pages for the pooled buffers | Undecided, because its one run failed in the benchmark's own check. Zeroing them took 8% of one profile, since the pool remaps 100 to 200 MB an image. Not kept. |
+| A window of 0.03 s instead of 0.15 s on short links, so that small files finish in order | Undecided: the machine was too loaded. It may regain what upload bursts cost ([ingest-client.md](ingest-client.md)). Not kept. |
+
+## Small files
+
+10,000 files of 10 kB at 1 Gb/s moved at 99 Mb/s overall with two relays. Alone, a relay stored such a file in 204 microseconds and read it in 64, so most of
+its 1.5 ms was the frame, the task and the passing of the interpreter lock. Fewer index look-ups and `Path` objects brought the store to 136 and 21.
+With up to 64 files in a frame as well, two relays reach 114 Mb/s (180 sustained), and four 150 (280). The two changes were not timed separately on an idle
+machine. The target of 440 allows 1.8 s, and reconnecting and requesting the first file take 1.5 s.

@@ -139,11 +139,13 @@ two different machines.
 **Batching alone made the alerts later.** The expectation that the summit's 0.7 s were the largest share of the latency was wrong, because the link to
 `base` needs 0.52 s for the frame and ran at the same time. What counts is when that link starts, and whether it stays full. Batches of 2 MiB
 delayed the first file from 0.06 to 0.10 s, and the bursts overflowed the link's queue (100 to 1,400 packets an image, against none). A batch now
-has at most half the bytes that its relay has already been sent.
+has at most half the bytes that its relay has already been sent. With that and two relays, three runs gave 0.42 to 0.49 s at the summit, 0.75 to 0.81 s at
+`base` and 1.43 to 1.62 s to the batch, which is no better than before. Four relays were not measured again.
 
 ## A relay that goes silent after the upload
 
 Faster ingest widened a gap: a relay that has taken its share still needs the link's time to forward it. Pausing it then cost 2.9 s with
 `--wait saved`, and without it the alerts waited for the relay's return. The client now probes those relays in the background until the image is
 saved, and uploads a silent relay's share again. A command that exits cannot do that, so closing a client waits until 0.7 s after the upload.
-Waiting for `saved` in every call was rejected, because ingest must return during an outage.
+Waiting for `saved` in every call was rejected, because ingest must return during an outage. In `benchmarks/summit_failure.py`, a killed
+host now costs at most 0.1 s, and a paused one 0.2 to 0.6 s.

@@ -27,3 +27,10 @@ Allowing one image beyond those that fit also fails: six images that share the s
 Sixty clients took a relay to 2,720 MiB, because each of 240 streams held three or four 4 MiB buffers, and five other holders had
 limits of their own. A reservation for each part would let a stream hold one buffer while it waits for the next, which can deadlock. A stream
 reserves for its whole file instead, after the frame's prefix and before its body. The same run now peaks at 647 MiB.
+
+## What the first version of the grants missed
+
+- The simulator found a file that was larger than the free space while that space was above the eviction threshold, so nothing was evicted. The
+  missing files of declared images now count as used space.
+- A refused client asks every ledger replica, and each granted one image of its own. Only the active replica now grants when space is short.
+- Missing bytes were the count times the mean size, which is too little when the small files come first.
