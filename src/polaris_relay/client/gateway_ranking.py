@@ -10,6 +10,7 @@ from polaris_relay.model.stream import OVERLOAD_DELAY_S, Heartbeat
 
 _NEGLIGIBLE_LOAD = 10
 """Streams for each worker, which it serves in a few milliseconds."""
+_MAX_FRESH_BATCHES = 2
 _TOLERATED_LOAD_RATIO = 1.2
 _REMOTE_CURRENT, _REMOTE_UNKNOWN, _LOCAL_CURRENT, _REMOTE_DOUBTFUL, _LOCAL_DOUBTFUL, _DOWN = range(6)
 """The tiers of standby gateways. Another site comes first, because a whole site can fail."""
@@ -33,6 +34,11 @@ class GatewayRanking:
     @property
     def active_load(self) -> int:
         return self._status.load or 0
+
+    @property
+    def is_replaying(self) -> bool:
+        """Whether the latest heartbeat had more pending batches than can be fresh at once."""
+        return self._status.pending_count > _MAX_FRESH_BATCHES
 
     def set_active_url(self, url: str) -> None:
         self.active_url = url

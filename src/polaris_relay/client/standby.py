@@ -126,7 +126,10 @@ class Standby:
         minimum_s, maximum_s = _CONNECTION_DELAY_RANGE_S
         maximum_s += min(_DELAY_S_PER_LOAD * self._ranking.active_load, _MAX_ADDED_DELAY_S)
         delay_s = random.uniform(minimum_s, maximum_s) * (_REPLACEMENT_DELAY_FACTOR if self.is_current else 1)
-        return delay_s + max(0.0, self._takeover_time + _ADVERTISEMENT_LAG_S - time.monotonic())
+        if (lag_s := self._takeover_time + _ADVERTISEMENT_LAG_S - time.monotonic()) <= 0:
+            return delay_s
+        # After a failure, the remaining gateways are busiest with the replays, which are not urgent.
+        return self._retry_delay_s if self._ranking.is_replaying else delay_s + lag_s
 
     async def _connect_later(self) -> None:
         if self._is_needed.is_set():
