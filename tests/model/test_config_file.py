@@ -8,7 +8,9 @@ from polaris_relay.model.config_file import format_config, load_config, parse_ad
 from polaris_relay.model.errors import ConfigError
 
 HOSTS = {"summit": ["summit.test"], "base": ["base.test"], "main": ["main.test"], "archive": ["archive.test"]}
-CONFIG = create_config(HostLayout(HOSTS, link_addresses={("main.test", "base-main-backup"): "backup.test"}))
+CONFIG = create_config(
+    HostLayout(HOSTS, relays_per_site=1, link_addresses={("main.test", "base-main-backup"): "backup.test"})
+)
 TEXT = "[cluster]\ndeadline_s = 60.0\n\n" + format_config(CONFIG)
 
 
