@@ -55,6 +55,19 @@ and by 0.38 s when another gateway was paused during that outage.
 | A log of the attempts showed that half of the subscribers then tried the paused site, whose gateways were still advertised as current. | The next standby is chosen 4 s after a move. |
 | A restarted gateway got every subscriber's standby handshake within 3 s, and the next batch took 1.1 to 1.5 s instead of 0.5 s. I suspected the load generator's garbage collection; disabling it changed nothing. | The handshakes are spread over a time that grows with the load. |
 
+The storm at a quarter of its size (3,750 subscribers, 8 cores, alternating) after those changes, at bc9d92a:
+
+| | Paused, three gateways a site: 0.4.0 | Now | Killed, one gateway a site: 0.4.0 | Now |
+| --- | --- | --- | --- | --- |
+| Interrupted batch, live subscribers, s | 3.18, 2.85, 2.74 | 1.43, 1.62, 1.45 | 0.92, 0.98 | 0.80, 0.66 |
+| Interrupted batch, replaying subscribers, s | 4.59, 5.36, 4.78 | 3.94, 3.69, 4.29 | 2.66, 2.34 | 2.00, 2.03 |
+| Handshakes a subscriber in the outage | 0.37, 0.48, 0.51 | 1.40, 1.43, 1.47 | 0.64, 0.51 | 0.44, 0.50 |
+| Replay, s | 23.2, 19.3, 18.3 | 25.2, 23.8, 22.2 | 17.7, 15.1 | 18.3, 17.4 |
+
+The added handshake is the next standby, at a sibling, which 0.4.0 did not open. It is what makes a second failure cheap. Commit 6b44f0a
+postpones it for replaying subscribers, and the full-size storm then had 0.63 to 0.74 handshakes. The replay remains about a tenth
+slower than with 0.4.0. A full-size run of 0.4.0 beside it failed for a missing dependency and was not repeated.
+
 ## Handshakes in a thread
 
 Commit 8980bec accepted connections and ran their handshakes in a second thread of each worker, and was reverted.
