@@ -79,3 +79,34 @@ def test_detector_name_does_not_depend_on_the_other_files(tmp_path, create_cards
         *pair_entries(seal_files(late).entries, reference, is_lone_image=True),
     ]
     assert [(item.detector, item.reference.name) for item in results] == [(expected, "template2.fits")] * 4
+
+
+@pytest.mark.parametrize(
+    "create_cards",
+    [lambda index: {"DETECTOR": "MegaCam", "CCDNAME": f"ccd{index}"}, lambda index: {"DETECTOR": "CCD"}],
+    ids=["distinct second keyword", "file names"],
+)
+def test_shared_value_pairs_no_file_with_the_reference_of_another_detector(tmp_path, create_cards):
+    def declare_paths(kind, count):
+        paths = [write_fits(tmp_path / kind / f"{i}.fits", **create_cards(i)) for i in range(count)]
+        return create_declaration(ObjectKey(kind, "id"), paths)
+
+    reference, image = seal_files(declare_paths(ObjectKind.REFERENCE, 1)), declare_paths(ObjectKind.IMAGE, 3)
+    for entries in (
+        seal_files(image, reference).entries,
+        pair_entries(seal_files(image).entries, reference, is_lone_image=False),
+    ):
+        assert [entry.reference and entry.reference.name for entry in entries] == ["0.fits", None, None]
+    earlier = assign_files(replace(image, files=image.files[:2]), reference)
+    assert assign_files(image, reference, earlier)["2.fits"].reference is None
+
+
+def test_declared_file_that_arrives_under_another_name_pairs_by_its_header(tmp_path):
+    def declare_paths(kind, prefix, count):
+        paths = [write_fits(tmp_path / f"{prefix}{i}.fits", DETECTOR=f"D{i}") for i in range(count)]
+        return create_declaration(ObjectKey(kind, "id"), paths)
+
+    reference = seal_files(declare_paths(ObjectKind.REFERENCE, "template", 2))
+    earlier = assign_files(declare_paths(ObjectKind.IMAGE, "first", 2), reference)
+    assignments = assign_files(declare_paths(ObjectKind.IMAGE, "second", 1), reference, earlier)
+    assert assignments["second0.fits"].reference.name == "template0.fits"

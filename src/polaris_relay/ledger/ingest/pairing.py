@@ -61,14 +61,14 @@ class _ReferenceIndex:
         self._lone_entry = entries[0] if is_lone_image and len(entries) == 1 else None
 
     def pair_file(
-        self, file: DeclaredFile, label: str, is_label_unique: bool
+        self, file: DeclaredFile, label: str, is_label_unique: bool, candidates: Iterable[str]
     ) -> tuple[str, FileEntry | None]:
         """Return the detector name and the reference file of `file`.
 
         `is_label_unique` means that `label` is known to distinguish `file` from the image's other files.
+        `candidates` are the header values that may name its detector.
         """
-        candidates = [] if _has_explicit_name(file) else list(filter(None, file.header_names))
-        for name in candidates:
+        for name in () if _has_explicit_name(file) else candidates:
             entry = self._by_detector.get(name) or self._by_first_ccd.get(_get_first_ccd(name))
             # A reference from before release 0.5 does not record which keyword its names come from.
             if entry and (
@@ -105,6 +105,9 @@ def _pair_files(
         values = (item[1] for item in enumerate(file.header_names) if value_counts[item] == 1)
         return next(filter(None, values), file.name)
 
+    # One earlier file with the same headers may be the same detector under another file name.
+    repeated = {file.header_names for file in files} & {file.header_names for file in others}
+    detector_counts = value_counts - Counter(item for names in repeated for item in enumerate(names))
     labels = {file.name: choose_label(file) for file in files}
     label_counts = Counter([*labels.values(), *(file.detector for file in others)])
     used_names = {file.detector for file in others}
@@ -112,7 +115,8 @@ def _pair_files(
     for file in sorted(files, key=lambda file: file.name):
         # Some cameras write the same value into every file.
         label = labels[file.name] if label_counts[labels[file.name]] == 1 else file.name
-        name, entry = index.pair_file(file, label, has_siblings)
+        values = (item[1] for item in enumerate(file.header_names) if detector_counts[item] == 1)
+        name, entry = index.pair_file(file, label, has_siblings, filter(None, values))
         name = next((item for item in (name, label) if item not in used_names), file.name)
         used_names.add(name)
         pairs[file.name] = name, entry
