@@ -63,3 +63,19 @@ def test_archiving_is_slowed_and_never_stopped(site, urgency, lag_s, are_alerts_
         core.handle_tick(index / 10, lag_s)
         sending_count += bool(core.list_pending_peers())
     assert 0 < sending_count < TICK_COUNT / 2 if is_deferred else sending_count == TICK_COUNT
+
+
+@pytest.mark.parametrize(
+    ("site", "urgency", "expected"),
+    [
+        ("main", Urgency.UNPROCESSED, False),
+        ("main", Urgency.BACKLOG, True),
+        ("archive", Urgency.UNPROCESSED, True),
+    ],
+)
+def test_lookup_says_whether_only_archiving_waits_for_it(site, urgency, expected):
+    config = plan_cluster(ClusterOptions()).config
+    core = RelayCore(config, "base-relay-0", SimpleNamespace(), [], Outbox(), random.Random(0))
+    request = FileRequest({f"{site}-relay-0": [SampleFile().key]}, urgency, 0.0)
+    core.handle_message(Envelope(f"{site}-ledger", request, 0.0), 0.0)
+    assert [lookup.is_for_archiving for lookup in core.take_instructions(0.0)] == [expected]

@@ -82,13 +82,23 @@ async def test_no_further_call_starts_while_the_event_loop_is_busy(open_store, s
 
 async def test_queued_queries_start_in_ascending_order(open_store, started_calls):
     store = await open_store()
-    samples, manifest = await store_image(store)
+    samples, _ = await store_image(store)
     started_calls.clear()
     later_queries = [store.get_custody([samples[0].key], order=3.0) for _ in range(FILE_COUNT)]
     await started_calls.gather_queued(
         *later_queries,
-        store.confirm_share(manifest, False, {}, order=2.0),
+        store.get_custody([samples[2].key], order=2.0),
         store.get_custody([samples[1].key], order=1.0),
     )
-    subjects = [arguments[name == "confirm_share"] for name, arguments in started_calls if arguments]
-    assert subjects.index([samples[1].key]) + 1 == subjects.index(manifest) < FILE_COUNT
+    subjects = [arguments[0] for _, arguments in started_calls if arguments]
+    assert subjects.index([samples[1].key]) + 1 == subjects.index([samples[2].key]) < FILE_COUNT
+
+
+async def test_lookup_does_not_wait_for_queued_confirmations(open_store, started_calls):
+    store = await open_store()
+    samples, manifest = await store_image(store)
+    started_calls.clear()
+    confirmations = [store.confirm_share(manifest, False, {}) for _ in range(FILE_COUNT)]
+    await started_calls.gather_queued(*confirmations, store.get_custody([samples[0].key], order=1.0))
+    names = [name for name, arguments in started_calls if arguments]
+    assert names.index("get_custody") == THREAD_COUNTS[PoolName.CONFIRMATION]

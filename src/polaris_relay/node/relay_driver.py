@@ -50,6 +50,8 @@ logger = logging.getLogger(__name__)
 
 TICK_INTERVAL_S = 0.1
 TELEMETRY_INTERVAL_S = 0.5
+_ARCHIVING_LOOKUP_DELAY_S = 30.0
+"""A queued look-up for archiving lets those pass that arrive up to this much later."""
 _FILE_MESSAGE_INTERVAL_S = 0.02
 """Minimum time between messages that list files. Chunks, pipeline runs and last results are not delayed."""
 
@@ -262,6 +264,7 @@ class RelayDriver:
             return []
         unfinished.update(files)
         order = self._core.get_query_order(files[0].object_key, time.monotonic())
+        order += _ARCHIVING_LOOKUP_DELAY_S * instruction.is_for_archiving
         try:
             return await self._store.get_custody(files, instruction.accepts_transit, order=order)
         finally:

@@ -244,7 +244,7 @@ class FileStore:
         `candidates` has this relay's share under each rule that the claim may name. An I/O error is returned
         as a fault: a file with one is not held, and nothing is claimed if the manifest has one.
         """
-        pool = PoolName.VERIFICATION if verify else PoolName.QUERY
+        pool = PoolName.VERIFICATION if verify else PoolName.CONFIRMATION
         return await self._pools.submit_call(
             pool, shares.confirm_share, self._store, manifest, verify, candidates, order=order
         )

@@ -44,6 +44,7 @@ class PoolName(enum.Enum):
     BULK_WRITE = enum.auto()
     BULK_READ = enum.auto()
     QUERY = enum.auto()
+    CONFIRMATION = enum.auto()
     VERIFICATION = enum.auto()
 
 
@@ -53,6 +54,7 @@ THREAD_COUNTS = {
     PoolName.BULK_WRITE: 8,
     PoolName.BULK_READ: 4,
     PoolName.QUERY: 4,
+    PoolName.CONFIRMATION: 4,
     PoolName.VERIFICATION: 4,
 }
 

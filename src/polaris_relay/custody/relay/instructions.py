@@ -30,6 +30,8 @@ class LookUpCustody:
     The driver may omit the files that an unfinished look-up with the same key covers, so that the repeats
     do not accumulate in an overloaded relay.
     """
+    is_for_archiving: bool = False
+    """No alert waits for the answer, so other look-ups go first."""
 
 
 @dataclass(frozen=True)

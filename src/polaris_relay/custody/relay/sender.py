@@ -123,9 +123,9 @@ class FileSender:
     def defer_archiving(self, is_deferred: bool) -> None:
         """Send only fresh files, and those that an alert or a second site may wait for, or again all."""
         for peer, queue in self.queues.items():
-            is_archive = self._config.sites[self._config.nodes[peer].site].role is SiteRole.ARCHIVE
-            urgency = Urgency.FRESH if is_archive else Urgency.REFERENCE
-            queue.lowest_sent_urgency = urgency if is_deferred else Urgency.REFILL
+            queue.lowest_sent_urgency = (
+                self._get_lowest_alert_urgency(peer) if is_deferred else Urgency.REFILL
+            )
 
     def drop_file(self, file: FileKey) -> None:
         """Stop sending a file that this relay no longer holds."""
@@ -138,8 +138,14 @@ class FileSender:
             if target in self._config.nodes:
                 claimed = SchedulingKey(request.urgency, sent_time - request.age_s)
                 callback = partial(self._send_requested, target, claimed)
+                is_for_archiving = request.urgency > self._get_lowest_alert_urgency(target)
                 self._instructions.append(
-                    LookUpCustody(files, callback, request_key=(target, request.urgency))
+                    LookUpCustody(
+                        files,
+                        callback,
+                        request_key=(target, request.urgency),
+                        is_for_archiving=is_for_archiving,
+                    )
                 )
 
     def handle_signal(self, peer: str, signal: CustodySignal, now: float) -> None:
@@ -199,6 +205,10 @@ class FileSender:
         for peer, queue in self.queues.items():
             for query in queue.take_queries(now):
                 self._outbox.send(peer, query, query.priority)
+
+    def _get_lowest_alert_urgency(self, peer: str) -> Urgency:
+        is_archive = self._config.sites[self._config.nodes[peer].site].role is SiteRole.ARCHIVE
+        return Urgency.FRESH if is_archive else Urgency.REFERENCE
 
     def _list_downstream_sites(self, view: NetworkView) -> list[str]:
         source_site = self._config.get_site(SiteRole.SOURCE)
