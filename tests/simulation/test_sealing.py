@@ -8,13 +8,14 @@ from polaris_relay.ledger.ingest.pipelines import PipelineSelector
 from polaris_relay.ledger.ingest.tickets import decode_ticket
 from polaris_relay.model.api import Abandonment, Declaration, DeclaredFile, Milestone, VerifyRequest
 from polaris_relay.model.config import Settings
-from polaris_relay.model.custody_messages import ManifestDelivery, Urgency
+from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults, Urgency
 from polaris_relay.model.errors import ConflictError, InvalidInputError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.ingest_messages import SubmissionUpdate, UploadReport
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES, Submission
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.network import MessageFilter
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
 
@@ -330,3 +331,32 @@ def test_partial_images_that_their_client_declares_again_do_not_block_a_new_imag
     wait_until_saved(cluster, upload_once(cluster))
     for submission in partial_submissions:
         wait_until_saved(cluster, upload_once(cluster, submission))
+
+
+def test_neither_of_two_sealed_cameras_is_refused_before_the_batch_decides():
+    cluster = create_cluster(ledger_count=3)
+    first = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    rivals = {REPLICAS[0]: first, REPLICAS[1]: create_rival(first)}
+    cluster.network.filters = [MessageFilter((SubmissionUpdate, ManifestDelivery, ProcessResults))]
+    for ledger, submission in rivals.items():
+        cluster.camera.submit_once(submission, cluster.ledgers[ledger])
+    for ledger, submission in rivals.items():
+        wait_for_manifest(cluster, submission, ledger)
+    cluster.network.filters = [MessageFilter((ProcessResults,))]
+    cluster.wait_until(
+        lambda: all(len(list_manifests(cluster, first, name)) == 2 for name in rivals), "rivals"
+    )
+
+    for ledger, submission in rivals.items():
+        ingest = cluster.ledgers[ledger].machine.ingest
+        plan = ingest.declare_object(submission.declaration, cluster.scheduler.now)
+        assert [(upload.stored, upload.is_needed) for upload in plan.uploads] == [(None, False)] * len(
+            FILE_SIZES
+        )
+
+    cluster.network.filters.clear()
+    wait_until_saved(cluster, first)
+    winning_files = list_files(*get_status(cluster, first).manifests)
+    (winner,) = (item for item in rivals.values() if sorted(item.files.values()) == winning_files)
+    plan = cluster.ledgers[SUMMIT].machine.ingest.declare_object(winner.declaration, cluster.scheduler.now)
+    assert sorted(upload.stored for upload in plan.uploads) == winning_files

@@ -2,7 +2,7 @@
 
 Invariants:
 - A later declaration of an object joins an earlier submission, or is a rival with files of its own. Of two
-  rivals, the first that is sealed wins.
+  rivals, the first that is sealed wins. If two replicas have each sealed one, the batch decides.
 - A ledger that may be behind its peers or its relays accepts no new object that they could contradict.
 """
 
@@ -116,6 +116,10 @@ class IngestCore:
         if (clocks := declaration.clocks) and self._is_token_issuer(clocks.summit.incarnation):
             self._context.timeline.camera_clock.set_time(clocks.camera_time, clocks.summit.monotonic_time)
         contents = self._contents.get_contents(declaration.object_key)
+        if contents.entries.keys() >= set(names) and contents.is_contested:
+            # The batch may choose either camera, so neither learns of other digests before it exists.
+            uploads = self._create_upload_plan(names, convert_contents(contents), contents, now).uploads
+            return UploadPlan([replace(upload, stored=None, is_needed=False) for upload in uploads])
         submission = self._resolve_submission(declaration, contents, now)
         if not contents.entries.keys() >= set(names):
             self._open_submission(submission, declaration, now)
