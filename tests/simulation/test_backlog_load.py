@@ -79,3 +79,15 @@ def test_neighbor_that_lacks_the_backlog_is_asked_only_for_its_first_objects():
     assert len(request_counts) == PIPELINED_OBJECTS
     cluster.network.filters.clear()
     cluster.wait_for_convergence()
+
+
+def test_ledger_batches_its_events_for_a_backlog_and_not_while_a_fresh_image_is_open():
+    cluster = create_backlog()
+    core = cluster.ledgers["base-ledger"].machine
+    assert not core.is_draining_backlog
+    cluster.network.filters.append(MessageFilter((ProcessResults,)))
+    cut_links(cluster, [])
+    cluster.wait_until(lambda: core.is_draining_backlog, "the backlog")
+    cluster.submit_object()
+    cluster.wait_until(lambda: core.images.fresh_manifests, "the fresh image")
+    assert not core.is_draining_backlog

@@ -61,6 +61,9 @@ from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.catalog import Catalog
 from polaris_relay.storage.register_store import RegisterStore
 
+_MAX_USUAL_FRESH_IMAGES = 4
+_MIN_BACKLOG_OBJECTS = 16
+
 
 class LedgerCore:
     def __init__(
@@ -224,6 +227,13 @@ class LedgerCore:
         self._custodian.finish_step(now)
         self._update_state(now)
         self.context.sets.write_changes()
+
+    @property
+    def is_draining_backlog(self) -> bool:
+        """Whether throughput matters more than latency. It is False while a usual image is on its way."""
+        if fresh_count := len(self.images.fresh_manifests):
+            return fresh_count > _MAX_USUAL_FRESH_IMAGES
+        return len(self.acquirer.acquisitions) + len(self.images.open_images) >= _MIN_BACKLOG_OBJECTS
 
     def is_ready(self, now: float) -> bool:
         """Operators ask a ready replica first, so one with siblings is not ready until it has caught up."""

@@ -30,11 +30,9 @@ logger = logging.getLogger(__name__)
 
 TICK_INTERVAL_S = 0.05
 MAX_EVENTS_PER_STEP = 512
-_BUSY_TIME_SHARE = 0.05
-_BUSY_BURST_S = 4.0
-"""The thread is busy while it has used over this share of a core, beyond what it saved in this time."""
-_BUSY_STEP_INTERVAL_S = 0.025
-"""A busy thread lets events accumulate for this long, because a backlog raises the cost of a step."""
+_BACKLOG_TICK_INTERVAL_S = 0.1
+_BACKLOG_STEP_INTERVAL_S = 0.025
+"""A backlog raises the cost of each step and tick, so events then accumulate for this long."""
 _CONDITION_TIME_SHARE = 0.05
 """The largest share of the thread's time for the conditions of waiting clients, whatever their number."""
 _MAX_UNLIMITED_CONDITIONS = 8
@@ -142,13 +140,15 @@ class LedgerDriver:
             waiter.cancel()
 
     def _run_steps(self) -> None:
-        next_tick_time = repayment_time = 0.0
+        next_tick_time = 0.0
         with monitor_progress("ledger state machine") as report_progress:
             while not self._is_stopping:
                 events = self._take_events(next_tick_time - time.monotonic())
-                start_time, start_cpu_s = time.monotonic(), time.thread_time()
+                start_time, has_backlog = time.monotonic(), self._core.is_draining_backlog
                 if start_time >= next_tick_time:
-                    next_tick_time = time.monotonic() + TICK_INTERVAL_S
+                    next_tick_time = start_time + (
+                        _BACKLOG_TICK_INTERVAL_S if has_backlog else TICK_INTERVAL_S
+                    )
                     self._reserve.maintain()
                     events.append(LedgerCore.handle_tick)
                 for event in (*events, LedgerCore.finish_step):
@@ -156,11 +156,8 @@ class LedgerDriver:
                 self._commit_step()
                 self._release_outputs()
                 report_progress()
-                repayment_time = max(repayment_time, start_time - _BUSY_BURST_S)
-                repayment_time += (time.thread_time() - start_cpu_s) / _BUSY_TIME_SHARE
-                repayment_time = min(repayment_time, start_time + 1.0)
-                if repayment_time > start_time and len(events) < MAX_EVENTS_PER_STEP:
-                    time.sleep(max(0.0, start_time + _BUSY_STEP_INTERVAL_S - time.monotonic()))
+                if has_backlog and len(events) < MAX_EVENTS_PER_STEP:
+                    time.sleep(max(0.0, start_time + _BACKLOG_STEP_INTERVAL_S - time.monotonic()))
 
     def _take_events(self, timeout_s: float) -> list[Event]:
         events: list[Event] = []
