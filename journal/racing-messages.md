@@ -48,6 +48,12 @@ batches. With three that is 2%. Copies cost 1 MB a batch on a fast link instead 
 after Python 3.12, and pyeclib had corrupted its heap on malformed fragments. A change of code would also have needed a negotiation with 0.4.0
 peers, whose relays drop unknown header fields. On the slow link, 25% parity no longer gains anything (third row above). Parity is deleted.
 
+## The whole product
+
+On an idle 32-core machine, with the new failover rule, the slowest images of `slow-link`, `lossy-link` and `delayed-link` took 3.74, 2.53 and 2.21 s, one run each.
+0.4.0 took 16 s in `slow-link`, on a busy machine. The 3.74 s is the image during which the only link collapses: its batch needed 2.05 s from the first subscriber to the last, against 1.1 to 1.4 s for
+the transport alone. We did not find out why. Two other sets of runs, at loads of 40 to 100, failed the 4 s limit with slowest images of 5 to 10 s, and there the time until an image was saved had grown as well.
+
 ## Not built
 
 | Option | Why not |
