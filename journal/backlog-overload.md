@@ -56,3 +56,40 @@ repeated request took more of that.
 - One share query at a time for the backlog protected the alerts, and made the refill of a disk take 35 to 50 s. The limit now
   applies only while a batch is overdue.
 - The idle cost of a node has no hot spot. Most of it is the cost of waking up, so only fewer messages reduce it.
+- Ledgers first batched their events whenever they used over 5% of a core. One real-size image could reach that, so they now do
+  it only for a backlog. We did not measure the healthy latency of either rule.
+
+## Results
+
+**The audit does not pass reliably on 8 cores.** Each figure is one run's longest wait with a path up, in seconds, with 200
+images and three ledgers a site. Bold runs passed every check, which allows two images of 200 to exceed 60 s. Seeds from 1014 on
+never replace a dead host. Some runs had a profiler attached, and all after the first row had the sampler.
+
+| Added in this row | 904 | 921 | 922 | 923 | 1014 | 1015 | 1016 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Nothing (414f578) | **42** | 240 | 183 | 74 | 108 | **47** | 96 |
+| Other work (4441a02) | **55** | 75, 188 | Not drained | Not drained | 93, 132 | 122 | Not drained |
+| No niceness, slots for share queries, the share for conditions | | 164, 206 | 163 | 130 | 76 | | 177 |
+| Cheap look-ups, fewer inventories and requests, longer polls | 62 | 107, 181 | 95, 105 | 72 | **46**, 100 | **56** | 53 |
+| One path for heartbeats, late prepares, batched steps, shared health checks | **39** | **45**, 82 | 79, 79 | 69, 71 | **48** | 57 | **48** |
+| The same with a switch interval of 1 ms | | 72 | 67 | **54** | | | |
+| The watcher's lease and the workers' session, with either interval | **41** | 74, 120 | **48**, 66, 105 | **55**, 99 | | **51** | |
+| Deferred archiving, and 1 ms from here on | **40** | 70, 77, 99 | 63, 90, 126 | **55**, 79, 91 | 98 | 66 | **37** |
+| The pool for confirmations, and in most runs the order of look-ups | **43**, **43** | 64, 112, 124, 167 | **37**, **59**, 68, 151 | **61**, 70, 86 | 82 | **46** | **41**, **45** |
+
+Seeds 1017 and 1018 ran once, in the last row, and failed with 96 and 72 s. The five extra phases passed in the seventh row.
+
+The machines' speed varied more than the later changes can gain. The same commit and seed gave 37 and 151 s on two machines at
+the same time. A fixed piece of work, the start of a fork server, took 1.15 to 2.08 s of CPU time depending on the machine and
+the hour, and the later rows ran in the slower hours. On one machine, seed 1014 waited 46, 48 and 82 s when that work took 1.15,
+1.50 and 1.87 s. The fourth and fifth rows are therefore a gain, but **no change from the sixth row on has a gain of its own that these
+runs show**, and a loss is not excluded. They need alternating runs on a quiet machine.
+
+On 32 cores that other jobs loaded to an average of 65, seed 921 waited 73 s and seed 923 waited 30 s, before the workers had their
+own session. No run had 32 idle cores.
+
+A run that misses the deadline often fails the drain too. Its disk losses wait for each other, so the last one comes after 300 s,
+and the refill of that disk has under a minute.
+
+What still saturates 8 cores after an outage is spread evenly: about 2.5 cores for twelve ledgers, 2.8 for twelve relays, 0.6 for
+the link emulator, 0.5 for gateways and 0.5 to 1 for clients. The workers use under half a core.
