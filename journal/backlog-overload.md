@@ -75,7 +75,7 @@ never replace a dead host. Some runs had a profiler attached, and all after the 
 | The same with a switch interval of 1 ms | | 72 | 67 | **54** | | | |
 | The watcher's lease and the workers' session, with either interval | **41** | 74, 120 | **48**, 66, 105 | **55**, 99 | | **51** | |
 | Deferred archiving, and 1 ms from here on | **40** | 70, 77, 99 | 63, 90, 126 | **55**, 79, 91 | 98 | 66 | **37** |
-| The pool for confirmations, and in most runs the order of look-ups | **43**, **43** | 64, 112, 124, 167 | **37**, **59**, 68, 151 | **61**, 70, 86 | 82 | **46** | **41**, **45** |
+| The pool for confirmations, and in most runs the order of look-ups | **43**, **43**, **50** | 64, 112, 124, 167, 185, not drained | **37**, **59**, 68, 151 | **61**, 62, 70, 86 | 82, 84, 86 | **46**, **61** | **41**, **45**, **52** |
 
 Seeds 1017 and 1018 ran once, in the last row, and failed with 96 and 72 s. The five extra phases passed in the seventh row.
 
@@ -86,10 +86,22 @@ the hour, and the later rows ran in the slower hours. On one machine, seed 1014 
 runs show**, and a loss is not excluded. They need alternating runs on a quiet machine.
 
 On 32 cores that other jobs loaded to an average of 65, seed 921 waited 73 s and seed 923 waited 30 s, before the workers had their
-own session. No run had 32 idle cores.
+own session. No run had 32 idle cores. Three later runs there, at a load average of 200 to 300, were stopped; two had
+already missed the drain timeout.
 
 A run that misses the deadline often fails the drain too. Its disk losses wait for each other, so the last one comes after 300 s,
 and the refill of that disk has under a minute.
 
 What still saturates 8 cores after an outage is spread evenly: about 2.5 cores for twelve ledgers, 2.8 for twelve relays, 0.6 for
 the link emulator, 0.5 for gateways and 0.5 to 1 for clients. The workers use under half a core.
+
+## What to try next
+
+Seed 921 passed only once, in the fifth row, and its last row is worse than that. In the run that waited 185 s, `base` had
+lost its catalogs and a host. It stored no file for 50 s while it read its old files again, and completed almost no image for 130 s.
+No reference regained its receipt in that time. The references that late images need share the slots of those images, and have
+the most copies, so their queries come last. That is a suspect and not a proven cause. Give them their own slots, then compare the
+pool for confirmations and the deferral of archiving with the fifth row, alternately on one machine.
+
+In three runs of seed 1014 that did not drain, a few detectors had no alerts. In the one that we read, the summit's host died
+with their only copies, the batches named them as failed, and the audit's timeout came before its `polaris reprocess`.
