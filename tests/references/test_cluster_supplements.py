@@ -67,6 +67,28 @@ async def test_files_that_arrive_after_the_batch_yield_their_alerts_once(
         await survey.ingest_image("other+supp1")
 
 
+async def test_batch_does_not_wait_for_a_dead_summit_relay_whose_files_yield_their_alerts_later(start_survey):
+    survey = await start_survey(deadline_s=15.0)
+    expected_sources = list_sources(await survey.publish_image("control"))
+    await survey.set_links(["summit-base"], "down")
+
+    async def is_summit_isolated():
+        return not any(link.is_up for link in (await survey.operator.get_site_status("summit")).links)
+
+    await poll_until(is_summit_isolated)
+    # The command exits, whereas an open client would upload the files again.
+    journal_directory = survey.directory / "camera-journal"
+    await survey.run_command(
+        "ingest", *survey.paths, "--image-id", "image", "--journal-directory", journal_directory
+    )
+    await survey.cluster.kill_nodes("summit-relay-1")
+    await survey.set_links(["summit-base"], "up")
+    parent = await survey.wait_for_batch("image")
+    assert 0 < len(parent.alerts) < len(expected_sources)
+    await survey.cluster.start_nodes("summit-relay-1")
+    assert list_sources(parent, await survey.wait_for_batch("image+supp1")) == expected_sources
+
+
 async def test_reprocessing_publishes_each_skipped_detector_once_during_an_ocean_outage(start_survey):
     survey = await start_survey()
     expected_sources = list_sources(await survey.publish_image("control"))

@@ -55,7 +55,7 @@ from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.ingest_messages import UploadReport
 from polaris_relay.model.manifest import BatchManifest, Manifest
 from polaris_relay.model.network import Envelope, NetworkView, Outbox
-from polaris_relay.model.supplements import is_supplement_id
+from polaris_relay.model.supplements import LOST_FILE_REASON, is_supplement_id
 from polaris_relay.publication.publisher import Publisher
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.catalog import Catalog
@@ -162,6 +162,7 @@ class LedgerCore:
             self.supplements = SupplementSealer(
                 context,
                 manifests,
+                holdings,
                 inventories,
                 images,
                 references,
@@ -254,16 +255,27 @@ class LedgerCore:
                 self._publish_image(image, now)
 
     def _fail_lost_detectors(self, loss: FilesLost, shares: ShareQueryResult, now: float) -> None:
-        if not self.holdings.has_no_pending_relays:
+        if not self.holdings.has_no_recent_absence(now):
             return
         lost_files = {entry.file for entry in shares.missing_entries}.intersection(loss.files)
+        images = (image.manifest.object_id for image in self.images.open_images.values())
+        collected = list(filter(None, map(self.publisher.get_results, images)))
         results = [
-            (task, DetectorResult(task.detector, DetectorStatus.FAILED, "the only copy of the file was lost"))
-            for image in self.images.open_images.values()
-            if (collected := self.publisher.get_results(image.manifest.object_id))
-            for task in collected.missing_tasks
+            (task, DetectorResult(task.detector, DetectorStatus.FAILED, LOST_FILE_REASON))
+            for image_results in collected
+            for task in image_results.missing_tasks
             if task.science in lost_files
         ]
+        # A relay without space processes a file from memory, and may still be forwarding it.
+        lost_files -= {
+            task.science
+            for image_results in collected
+            for task, result in image_results.by_task.items()
+            if result.reason != LOST_FILE_REASON
+        }
+        if lost_files and self.context.role is SiteRole.STANDBY:
+            files = [file for file in loss.files if file in lost_files]
+            self.losses.send_loss(SiteRole.PRIMARY, FilesLost(loss.sequence, files))
         self.publisher.handle_message(Envelope(self.context.node_name, ProcessResults(results), now), now)
 
     def _update_state(self, now: float) -> None:

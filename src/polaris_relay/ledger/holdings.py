@@ -31,14 +31,15 @@ EVICTION_SPACE_MULTIPLE = 2.0
 REFILL_SPACE_MULTIPLE = 4.0
 """Free space, in multiples of a relay's reserve, below which bulk stops, eviction runs and refill stops."""
 
+_RESTART_DEADLINE_SHARE = 1 / 6
 _MAX_IMMEDIATE_EVALUATIONS = 64
 """Up to this many held objects keep their receipts while their claims pass from one rule to another."""
 
 
 @dataclass(frozen=True)
 class _Absence:
-    deadline: float
-    """When the relay is given up, and the site fetches its files again."""
+    start_time: float
+    """`relay_replacement_timeout_s` later the relay is given up, and the site fetches its files again."""
     sequences: SequenceSet
     """The objects that were complete when the relay stopped answering."""
 
@@ -116,7 +117,7 @@ class SiteHoldings:
         self._request_times: dict[str, float] = {}
         self._live_peers: frozenset[str] = frozenset()
         # Until a relay has reported, it may hold a part of any object that this ledger knew before.
-        absence = _Absence(context.start_time + self._replacement_timeout_s, manifests.sequences)
+        absence = _Absence(context.start_time, manifests.sequences)
         self._absences = dict.fromkeys(self._relays, absence)
         self._releases: dict[str, SequenceSet] = {}
         """Evictions that this ledger has sent to each relay since that relay last echoed a nonce."""
@@ -184,6 +185,11 @@ class SiteHoldings:
         """Whether a relay answers, and every relay that does not has been given up."""
         return bool(self.reports) and not self._absences
 
+    def has_no_recent_absence(self, now: float) -> bool:
+        """Whether a relay answers, and every other has been silent for longer than a restart takes."""
+        restart_s = _RESTART_DEADLINE_SHARE * self._context.config.cluster.deadline_s
+        return bool(self.reports) and all(now >= a.start_time + restart_s for a in self._absences.values())
+
     def find_abandoned(self, sequences: SequenceSet) -> SequenceSet:
         """Return those of `sequences` that may be complete if a relay, which was given up, returns."""
         if not self._abandoned:
@@ -200,6 +206,13 @@ class SiteHoldings:
         if not claims or not all(relay_claims.has_share(manifest.sequence) for relay_claims in claims):
             return []
         return self._calculator.list_unclaimed_entries(manifest)
+
+    def list_stored_entries(self, manifest: Manifest) -> list[FileEntry]:
+        """Return the files that the site is known to hold."""
+        if manifest.sequence in self.receipts:
+            return list(manifest.entries)
+        missing = {entry.file for entry in self.list_missing_entries(manifest)}
+        return [entry for entry in manifest.entries if entry.file not in missing] if missing else []
 
     def assign_shares(self, manifest: Manifest, has_second_copy: bool = False) -> Mapping[str, RangeSet]:
         """Return the share that each answering relay should hold."""
@@ -281,9 +294,7 @@ class SiteHoldings:
     def handle_view(self, view: NetworkView, now: float) -> None:
         connected, self._live_peers = view.live_peers - self._live_peers, view.live_peers
         for relay in [relay for relay in self.reports if relay not in view.live_peers]:
-            self._absences[relay] = _Absence(
-                now + self._replacement_timeout_s, self.local_receipts | self.unavailable
-            )
+            self._absences[relay] = _Absence(now, self.local_receipts | self.unavailable)
             del self.reports[relay]
             self._derived = None
         for relay in self._relays:
@@ -295,7 +306,9 @@ class SiteHoldings:
         for relay in self._relays:
             if relay in self._live_peers and (relay not in self.reports or relay in self._releases):
                 self._request_report(relay, now)
-            if relay in self._absences and now >= self._absences[relay].deadline:
+            if (absence := self._absences.get(relay)) and (
+                now >= absence.start_time + self._replacement_timeout_s
+            ):
                 self._abandoned[relay] = self._absences.pop(relay).sequences
                 self._derived = None
 

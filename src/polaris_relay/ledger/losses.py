@@ -1,4 +1,8 @@
-"""Decides when the missing files of an object exist at no site, and lets its batch go ahead without them."""
+"""Decides when no site can supply the missing files of an object, and lets its batch go ahead without them.
+
+The batch waits for an absent relay only while it can still meet its deadline, because a file that returns
+gets a supplementary image. The object is reported as lost only when every absent relay has been given up.
+"""
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
@@ -13,6 +17,8 @@ from polaris_relay.publication.replicas import ReplicaMonitor
 
 _MIN_AGE_DEADLINE_SHARE = 0.5
 """Until an image has used this share of its deadline, its camera may still upload a file again."""
+_ABSENCE_DEADLINE_SHARE = 2 / 3
+"""Until an image has used this share of its deadline, its batch waits for a relay that may return."""
 
 
 class LossDetector:
@@ -38,20 +44,26 @@ class LossDetector:
         self.lost = EMPTY_SEQUENCES
         """Objects that lack a file here, after a search of every neighbor, and that no site lists."""
 
-    def record_failed_search(self, sequence: SequenceNumber, files: list[FileKey], age_s: float) -> None:
+    def record_failed_search(
+        self, sequence: SequenceNumber, files: list[FileKey], age_s: float, now: float
+    ) -> None:
         """Record that repeated requests to the neighbors have brought none of `files`."""
         context = self._context
-        is_overdue = age_s > _MIN_AGE_DEADLINE_SHARE * context.config.cluster.deadline_s
-        if (
-            not is_overdue
-            or not self._holdings.has_no_pending_relays
-            or self._may_have_unreachable_copy(sequence)
-        ):
+        deadline_share = age_s / context.config.cluster.deadline_s
+        if deadline_share <= _MIN_AGE_DEADLINE_SHARE or self._may_have_unreachable_copy(sequence):
             return
-        self.lost = self.lost.with_number(sequence)
+        if self._holdings.has_no_pending_relays and all(
+            self._inventories.get_inventory(site).has_all_relays for site in self._neighbors
+        ):
+            self.lost = self.lost.with_number(sequence)
+        elif deadline_share <= _ABSENCE_DEADLINE_SHARE or not self._holdings.has_no_recent_absence(now):
+            return
         if context.role is SiteRole.SOURCE and self._images.is_awaited(sequence):
-            for site in context.config.processing_sites:
-                context.outbox.send(self._replicas.get_active_ledger(site), FilesLost(sequence, files))
+            self.send_loss(SiteRole.STANDBY, FilesLost(sequence, files))
+
+    def send_loss(self, role: SiteRole, loss: FilesLost) -> None:
+        """The primary site hears of a loss from the standby site, which may still be sending it the files."""
+        self._context.outbox.send(self._replicas.get_active_ledger(self._context.config.get_site(role)), loss)
 
     def find_lost(self) -> SequenceSet:
         """Return the objects that lack a file at every site, as the active replica has determined."""
@@ -83,7 +95,6 @@ class LossDetector:
             inventory = self._inventories.get_inventory(site)
             if sequence in inventory.receipts or sequence in inventory.unavailable:
                 return True
-            is_searchable = site in self._inventories.reachable_sites and inventory.has_all_relays
-            if site in self._neighbors and not is_searchable:
+            if site in self._neighbors and site not in self._inventories.reachable_sites:
                 return True
         return False

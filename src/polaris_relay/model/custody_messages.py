@@ -330,7 +330,7 @@ class ManifestDelivery(Message, frozen=True):
 
 
 class FilesLost(Message, frozen=True):
-    """Summit ledger to processing ledgers: do not delay the batch for these files of an unsaved image."""
+    """Summit to standby to primary ledger: do not delay the batch for these files of an unsaved image."""
 
     sequence: SequenceNumber
     files: list[FileKey]

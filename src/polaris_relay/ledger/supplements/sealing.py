@@ -1,4 +1,4 @@
-"""Seals supplementary images: automatically for late files, and on request for any detector without alerts.
+"""Seals supplementary images: automatically for late or recovered files, and on request for any others.
 
 The alerts that an image is owed are those of its stored science files, minus those that a committed batch
 covers. How a file arrived makes no difference.
@@ -16,6 +16,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.ingest.contents import ContentsIndex
 from polaris_relay.ledger.ingest.pairing import has_lone_image, pair_entries
@@ -29,10 +30,10 @@ from polaris_relay.ledger.references.selection import (
 )
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.ledger.supplements.coverage import Coverage
-from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.config import SiteRole
 from polaris_relay.model.errors import ConflictError, NotFoundError, RetryableError
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind, validate_identifier
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind, validate_identifier
 from polaris_relay.model.manifest import (
     FileEntry,
     ImageManifest,
@@ -54,6 +55,7 @@ logger = logging.getLogger(__name__)
 
 _SCAN_INTERVAL_S = 0.5
 _MANIFESTS_PER_SCAN = 8
+_SUMMARIES_PER_SCAN = 32
 _PRIMARY_DELAY_S = 2.0
 """The standby site seals first, so that two sites rarely seal the same supplementary image."""
 
@@ -80,6 +82,7 @@ class SupplementSealer:
         self,
         context: LedgerContext,
         manifests: ManifestIndex,
+        holdings: SiteHoldings,
         inventories: InventoryExchange,
         images: ImageTracker,
         references: ReferenceIndex,
@@ -91,6 +94,7 @@ class SupplementSealer:
     ) -> None:
         self._context = context
         self._manifests = manifests
+        self._holdings = holdings
         self._inventories = inventories
         self._images = images
         self._references = references
@@ -102,16 +106,22 @@ class SupplementSealer:
         self._scan_time = 0.0
         self._unscanned = EMPTY_SEQUENCES
         self._due_times: dict[SequenceNumber, float] = {}
+        self._with_failures = EMPTY_SEQUENCES
+        """Unexamined manifests whose batch has a failed detector."""
+        self._lost_files: dict[SequenceNumber, list[FileKey]] = {}
+        """Manifests that are examined again when one of these files is stored, in the order of polling."""
 
     def handle_tick(self, now: float) -> None:
-        """Examine the image manifests that have no batch of their own: late files and resubmissions."""
+        """Examine the image manifests whose batch has a failure, or that have no batch of their own."""
         if now < self._scan_time or not self._context.replicas.is_active:
             return
         self._scan_time = now + _SCAN_INTERVAL_S
-        candidates = self._manifests.sequences - self._manifests.references - self._batches.decided
-        candidates = (
-            candidates - self._images.without_local_batch - self._context.sets.examined_for_owed_alerts
-        )
+        self._poll_lost_files()
+        candidates = self._manifests.sequences - self._manifests.references - self._images.without_local_batch
+        candidates -= self._context.sets.examined_for_owed_alerts
+        self._find_failures(candidates & self._batches.decided)
+        candidates -= self._batches.decided - self._with_failures
+        candidates -= SequenceSet.from_numbers(self._lost_files)
         queue = self._unscanned & candidates or candidates
         sequences = list(itertools.islice(reversed(queue), _MANIFESTS_PER_SCAN))
         self._unscanned = queue - SequenceSet.from_numbers(sequences)
@@ -152,33 +162,60 @@ class SupplementSealer:
         detectors = sorted(entry.detector for entry in manifest.parent_entries if entry.detector)
         return ReprocessReply(ReprocessState.CREATED, chain.next_key.object_id, detectors)
 
+    def _find_failures(self, decided: SequenceSet) -> None:
+        """Read the summaries of the newest of `decided`, so that only a batch with failures is decoded."""
+        self._with_failures &= decided
+        for sequence in itertools.islice(reversed(decided - self._with_failures), _SUMMARIES_PER_SCAN):
+            manifest = self._manifests.get_manifest(sequence)
+            summary = self._batches.get_summary(manifest.object_id) if manifest else None
+            losses = summary.outcome.losses if summary and summary.outcome else ()
+            if summary is None or any(loss.status is DetectorStatus.FAILED for loss in losses):
+                self._with_failures = self._with_failures.with_number(sequence)
+            else:
+                self._mark_examined(sequence)
+
+    def _poll_lost_files(self) -> None:
+        for sequence in list(itertools.islice(self._lost_files, _MANIFESTS_PER_SCAN)):
+            files = self._lost_files.pop(sequence)
+            if self._find_stored_files(files[0].object_key).isdisjoint(files):
+                self._lost_files[sequence] = files
+
+    def _find_stored_files(self, key: ObjectKey) -> set[FileKey]:
+        manifests = self._manifests.list_manifests(key)
+        return {e.file for manifest in manifests for e in self._holdings.list_stored_entries(manifest)}
+
+    def _mark_examined(self, sequence: SequenceNumber) -> None:
+        sets = self._context.sets
+        sets.examined_for_owed_alerts = sets.examined_for_owed_alerts.with_number(sequence)
+
     def _examine_manifest(self, sequence: SequenceNumber, now: float) -> None:
         """Mark the manifest as examined only when the committed batches cover all of its science files."""
-        if (manifest := self._manifests.get_manifest(sequence)) is None:
-            return
-        with contextlib.suppress(RetryableError):
-            if isinstance(manifest, SupplementaryManifest) or self._publish_late_files(
-                manifest.object_id, now
-            ):
-                self._context.sets.examined_for_owed_alerts = (
-                    self._context.sets.examined_for_owed_alerts.with_membership(sequence, True)
-                )
+        if (manifest := self._manifests.get_manifest(sequence)) is not None:
+            with contextlib.suppress(RetryableError):
+                self._publish_owed_files(sequence, get_parent_id(manifest) or manifest.object_id, now)
 
-    def _publish_late_files(self, image_id: str, now: float) -> bool:
-        """Seal a supplementary image if one is needed. Returns whether nothing remains to be done."""
+    def _publish_owed_files(self, sequence: SequenceNumber, image_id: str, now: float) -> None:
+        """Seal a supplementary image if one is needed, or else record what `sequence` still waits for."""
         if self._batches.find_sequence(image_id) is None or (chain := self._load_chain(image_id)).is_pending:
-            return False
+            return
         parent, coverage = chain.parent, Coverage(chain.batches)
         self._check_preconditions(now)
-        if parent.exposure.is_calibration or not (entries := self._list_late_entries(parent, coverage, {})):
-            return True
+        entries = [] if parent.exposure.is_calibration else self._list_late_entries(parent, coverage, {})
+        if lost_entries := coverage.list_lost_entries():
+            stored_files = self._find_stored_files(parent.object_key)
+            entries += [entry for entry in lost_entries if entry.file in stored_files]
+        if not entries:
+            if lost_entries:
+                self._lost_files[sequence] = [entry.file for entry in lost_entries]
+            else:
+                self._mark_examined(sequence)
+            return
         pinned = self._references.find_named_reference(parent.reference_id) if parent.reference_id else None
         # Without any reference, the batch names the files and the reason.
         reference = pinned or self._select_reference(parent, None)
         self._seal_supplement(
             chain, coverage, entries, reference, parent.pipeline_id or self._pipelines.get_active_pipeline()
         )
-        return False
 
     def _load_chain(self, parent_id: str) -> SupplementChain:
         batches: list[CommittedBatch] = []

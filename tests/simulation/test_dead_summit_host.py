@@ -1,0 +1,126 @@
+"""A summit relay dies with the only copy of a file, after the image has been sealed."""
+
+import pytest
+
+from polaris_relay.model.config import Settings
+from polaris_relay.model.custody_messages import ProcessResults
+from polaris_relay.model.supplements import LOST_FILE_REASON
+from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
+from tests.publication.recording import OCEAN_LINKS
+
+DEADLINE_S = Settings().deadline_s
+
+
+def create_cluster():
+    return ScriptedCluster(SimulationOptions(Scope.SYSTEM, relays_per_site=3, settings=Settings()))
+
+
+def seal_isolated_image(cluster):
+    """Return an image that only the summit holds, and the relay of each file. The camera does not retry."""
+    cluster.network.cuts = [("summit-base", "summit"), ("summit-base", "base")]
+    cluster.update_topology()
+    submission = cluster.camera.create_submission()
+    cluster.camera.submit_once(submission)
+    manifests = cluster.ledgers[SUMMIT].machine.manifests
+    cluster.wait_until(lambda: manifests.list_manifests(submission.key), "the manifest")
+    holders = {
+        name: relay
+        for name, file in submission.files.items()
+        for relay in cluster.relays.values()
+        if relay.disk.holds_file(file)
+    }
+    assert holders["D0.fits"] is not holders["D1.fits"]
+    return submission, holders
+
+
+def restore_links(cluster, cut_links=()):
+    cluster.network.cuts = [(name, site) for name in cut_links for site in cluster.config.links[name].sites]
+    cluster.update_topology()
+
+
+def list_reasons(cluster, image_id):
+    batches = cluster.ledgers[BASE].batches
+    cluster.wait_until(lambda: batches.find_sequence(image_id), "the batch at base", 120)
+    return [r.reason for r in batches.get_batch(batches.find_sequence(image_id)).decode_batch().results]
+
+
+@pytest.mark.parametrize("recovery", ["restart", "upload"])
+@pytest.mark.parametrize("other_fault", [None, "ocean", "base-relay-0", "ledger restart"])
+def test_batch_meets_its_deadline_and_the_recovered_file_yields_its_alerts_once(recovery, other_fault):
+    cluster = create_cluster()
+    if other_fault in cluster.relays:
+        cluster.relays[other_fault].crash_process()
+    readout_time = cluster.scheduler.now
+    submission, holders = seal_isolated_image(cluster)
+    image_id = submission.key.object_id
+    cluster.checker.failing_files.add(submission.files["D1.fits"])
+    holders["D1.fits"].crash_process()
+    restore_links(cluster, OCEAN_LINKS if other_fault == "ocean" else ())
+    assert list_reasons(cluster, image_id) == [None, LOST_FILE_REASON]
+    assert cluster.scheduler.now - readout_time < 0.8 * DEADLINE_S
+    assert not cluster.ledgers[SUMMIT].machine.losses.find_lost()
+    for name in (BASE, MAIN) if other_fault == "ledger restart" else ():
+        cluster.restart_ledger(name)
+    cluster.scheduler.advance_clock(DEADLINE_S)
+    assert list(cluster.checker.published) == [image_id]
+
+    if recovery == "restart":
+        holders["D1.fits"].start_process()
+    else:
+        cluster.camera.submit_until_finished(submission)
+    assert list_reasons(cluster, f"{image_id}+supp1") == [None]
+    holders["D1.fits"].start_process()
+    restore_links(cluster)
+    cluster.scheduler.advance_clock(DEADLINE_S)
+    assert list(cluster.checker.published) == [image_id, f"{image_id}+supp1"]
+
+
+def test_recovered_file_does_not_wait_for_another_that_is_still_lost():
+    cluster = create_cluster()
+    submission, holders = seal_isolated_image(cluster)
+    image_id = submission.key.object_id
+    cluster.checker.failing_files.update(submission.files.values())
+    for relay in holders.values():
+        relay.crash_process()
+    restore_links(cluster)
+    assert list_reasons(cluster, image_id) == [LOST_FILE_REASON] * 2
+    for number, (name, relay) in enumerate(holders.items(), 1):
+        relay.start_process()
+        assert list_reasons(cluster, f"{image_id}+supp{number}") == [None]
+        assert cluster.checker.alert_images[image_id, name] == f"{image_id}+supp{number}"
+
+
+@pytest.mark.parametrize(("outage_s", "restart_s"), [(0, 30), (100, 8)])
+def test_batch_waits_for_a_relay_that_restarts(outage_s, restart_s):
+    cluster = create_cluster()
+    submission, holders = seal_isolated_image(cluster)
+    cluster.scheduler.advance_clock(outage_s)
+    holders["D1.fits"].crash_process()
+    restore_links(cluster)
+    cluster.scheduler.advance_clock(restart_s)
+    holders["D1.fits"].start_process()
+    assert list_reasons(cluster, submission.key.object_id) == [None, None]
+
+
+@pytest.mark.parametrize("is_at_base", [False, True])
+def test_batch_waits_for_a_file_that_is_slow(monkeypatch, is_at_base):
+    """No chunk passes for two deadlines. The file is on a live relay of the summit, or only at base."""
+    cluster = create_cluster()
+    submission, holders = seal_isolated_image(cluster)
+    file = submission.files["D1.fits"]
+    holders["D0.fits"].crash_process()
+    cluster.checker.failing_files.add(submission.files["D0.fits"])
+    for relay in cluster.relays.values():
+        if relay.site in ("main", "archive", "summit" if is_at_base else "base"):
+            monkeypatch.setattr(relay, "receive_chunk", lambda *arguments: None)
+    restore_links(cluster)
+    if is_at_base:
+        cluster.network.add_filter(ProcessResults, destination=BASE)
+        cluster.wait_until(lambda: "base" in cluster.checker.find_file_sites(file), "the file at base")
+        holders["D1.fits"].crash_process()
+    cluster.scheduler.advance_clock(2 * DEADLINE_S)
+    assert not cluster.checker.published
+    monkeypatch.undo()
+    cluster.network.filters.clear()
+    assert list_reasons(cluster, submission.key.object_id) == [LOST_FILE_REASON, None]
