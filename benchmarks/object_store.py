@@ -2,7 +2,8 @@
 
 `images`: upload, release, verification and download of small and large images.
 `rebuild`: an empty site reads its catalog from the bucket.
-`latency`: alert latency without a bucket at the processing sites, with one, and with one that is frozen.
+`latency`: alert latency without a bucket, and with one that works, is frozen or refuses
+connections. Give MinIO other cores than the cluster's, with `taskset` and `--minio-cores`.
 """
 
 import argparse
@@ -12,6 +13,7 @@ import os
 import shutil
 import signal
 import statistics
+import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -38,6 +40,7 @@ from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 
 FILE_COUNT = 189
 TIMEOUT_S = 600
+BUCKET_STATES = ["absent", "working", "frozen", "refused"]
 
 
 async def wait_until(get_result):
@@ -153,7 +156,10 @@ async def measure_latency(directory, minio, arguments):
     sky = SyntheticSky(PROFILES["standin"], 1)
     reference = sky.write_reference(directory / "reference")
     frames = [sky.write_exposure(directory / f"frame-{index}", index).paths for index in range(2)]
-    for state in ("absent", "working", "frozen"):
+    for run_index, state in enumerate(arguments.states * arguments.round_count):
+        if arguments.minio_cores:
+            command = ["taskset", "-apc", arguments.minio_cores, str(minio.process.pid)]
+            await asyncio.to_thread(subprocess.run, command, check=True, stdout=subprocess.DEVNULL)
         sites = [] if state == "absent" else ["summit", "base", "main", "archive"]
         async with (
             run_cluster(directory, minio, sites, "standin") as (cluster, camera, _),
@@ -161,12 +167,14 @@ async def measure_latency(directory, minio, arguments):
                 cluster.list_gateway_urls("main"), cluster.subscriber_token, cluster.ca_path
             ) as reader,
         ):
-            await camera.add_reference(reference, f"reference-{state}", timeout_s=TIMEOUT_S)
+            await camera.add_reference(reference, f"reference-{run_index}", timeout_s=TIMEOUT_S)
             if state == "frozen":
                 minio.process.send_signal(signal.SIGSTOP)
+            elif state == "refused":
+                minio.kill_process()
             latencies_s = []
             for index in range(arguments.image_count + 1):
-                image_id, start_time = f"{state}-{index}", time.monotonic()
+                image_id, start_time = f"{state}-{run_index}-{index}", time.monotonic()
                 await camera.ingest_image(frames[index % 2], image_id)
                 await wait_until(lambda image_id=image_id: reader.fetch_batch(image_id))
                 latencies_s.append(time.monotonic() - start_time)
@@ -174,10 +182,14 @@ async def measure_latency(directory, minio, arguments):
                 await asyncio.sleep(arguments.cadence_s - latencies_s[-1])
             del latencies_s[0]
             print(
-                f"bucket={state} median_s={statistics.median(latencies_s):.2f} max_s={max(latencies_s):.2f}"
+                f"bucket={state} median_s={statistics.median(latencies_s):.2f} max_s={max(latencies_s):.2f}",
+                f"min_s={min(latencies_s):.2f} load={os.getloadavg()[0]:.0f}",
+                flush=True,
             )
-        # The next cluster must not restore this one's records.
         minio.process.send_signal(signal.SIGCONT)
+        if state == "refused":
+            await asyncio.to_thread(minio.start_process)
+        # The next cluster must not restore this one's records.
         for key in minio.list_keys("survey"):
             if "/images/" not in key and "/references/" not in key:
                 minio.client.delete_object(Bucket="survey", Key=key)
@@ -192,6 +204,9 @@ def main():
     parser.add_argument("--manifest-counts", nargs="+", type=int, default=[1000, 10_000])
     parser.add_argument("--image-count", type=int, default=5)
     parser.add_argument("--cadence-s", type=float, default=4.0)
+    parser.add_argument("--states", nargs="+", choices=BUCKET_STATES, default=BUCKET_STATES)
+    parser.add_argument("--round-count", type=int, default=3)
+    parser.add_argument("--minio-cores", help="for `latency`, a core list as `taskset -c` takes it")
     arguments = parser.parse_args()
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
     for name in arguments.measurements:

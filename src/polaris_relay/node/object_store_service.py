@@ -44,10 +44,11 @@ MAX_QUEUED_RETRIES = 256
 RETRY_DELAY_S = 0.2
 _MAX_FAILED_FILES = 65_536
 LOOKUP_TIMEOUT_S = 1.5
-PAUSE_S = 1.0
-"""A request costs 4 ms of the interpreter, so none starts this soon after data of a fresh image."""
-MAX_PAUSE_S = 3.0
-"""Pauses take at most this much of each period of twice the length, so uploads continue at any cadence."""
+PAUSE_S = 0.5
+"""A request holds the interpreter lock for 4 ms, so none starts this soon after work on a fresh image."""
+MAX_PAUSE_SHARE = 0.5
+"""In the long run pauses take at most this share of the time, so uploads continue at any cadence."""
+MAX_PAUSE_CREDIT_S = 10.0
 _MAX_CACHED_REPLIES = 256
 _RESTORE_SPACE_MULTIPLE = 2.0
 
@@ -58,6 +59,20 @@ class _Restore:
     requests: dict[str, Envelope] = field(default_factory=dict)
     """By target relay, the FileRequest to serve once the file is on disk."""
     is_started: bool = False
+
+
+class RequestPause:
+    """Postpones requests while a relay works on a fresh image. A token bucket limits the total time."""
+
+    def __init__(self) -> None:
+        self.end_time = self._update_time = -math.inf
+        self._credit_s = 0.0
+
+    def record_fresh_work(self, now: float) -> None:
+        credit_s = min(self._credit_s + MAX_PAUSE_SHARE * (now - self._update_time), MAX_PAUSE_CREDIT_S)
+        start_time = max(now, self.end_time)
+        self.end_time = min(now + PAUSE_S, start_time + credit_s)
+        self._credit_s, self._update_time = credit_s - (self.end_time - start_time), now
 
 
 class ObjectStoreService:
@@ -89,7 +104,7 @@ class ObjectStoreService:
         self._failed_files: FIFOCache[FileKey, None] = FIFOCache(_MAX_FAILED_FILES)
         """Files whose last restore failed. A search repeats those without end, so they go last and slowly."""
         self._arrival_indexes = itertools.count()
-        self._pause_start_time = self._resume_time = -math.inf
+        self.pause = RequestPause()
         self._tasks = TaskSet(is_essential=True)
         for _ in range(CONCURRENT_FILES):
             self._tasks.start_task(self._run_restores())
@@ -114,13 +129,8 @@ class ObjectStoreService:
                             message = FileRequest({target: [file]}, urgency, age_s)
                             restore.requests[target] = Envelope(envelope.source, message, envelope.sent_time)
 
-    def handle_fresh_data(self, now: float) -> None:
-        if now >= self._pause_start_time + 2 * MAX_PAUSE_S:
-            self._pause_start_time = now
-        self._resume_time = min(now + PAUSE_S, self._pause_start_time + MAX_PAUSE_S)
-
     async def _wait_for_resumption(self) -> None:
-        while (delay_s := self._resume_time - time.monotonic()) > 0:
+        while (delay_s := self.pause.end_time - time.monotonic()) > 0:
             await asyncio.sleep(delay_s)
 
     def request_restore(self, file: FileKey, urgency: Urgency) -> None:

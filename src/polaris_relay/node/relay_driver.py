@@ -166,7 +166,7 @@ class RelayDriver:
 
     def _pause_object_store(self, urgency: Urgency) -> None:
         if self.object_store is not None and urgency is Urgency.FRESH:
-            self.object_store.handle_fresh_data(time.monotonic())
+            self.object_store.pause.record_fresh_work(time.monotonic())
 
     @exit_on_error
     def _handle_message(self, envelope: Envelope) -> None:
@@ -244,6 +244,7 @@ class RelayDriver:
                         instruction.callback(time.monotonic())
                 case RunTask():
                     instruction.callback(await self._run_task(instruction), time.monotonic())
+                    self._pause_object_store(instruction.order.urgency)
         except (PolarisError, OSError) as error:
             logger.warning("%s failed: %s", type(instruction).__name__, error)
         self._has_output.set()
