@@ -65,3 +65,25 @@ So did `--seed 2 --image-count 150 --fault-count 60 --ledgers-per-site 3`, with 
 
 With every site and MinIO on 8 cores, a working bucket added about 1.1 s to alerts that were 4 s apart, and 0.5 s at 12 s. A frozen one added 0.1 to
 0.5 s. Shared cores may explain the first figure, but hardly the others. The three states always ran in one order, and the cause was not found.
+
+## A second look at the cost to alerts
+
+The benchmark now alternates four states, and pins MinIO. With the cluster on 12 cores and MinIO on 4 others, of a 32-core machine whose other work was
+not pinned, the medians of 4 images, 6 s apart, were these. The load average is in brackets.
+
+| Bucket | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| None | 2.17 s (89) | 3.49 s (71) | 1.78 s (28) |
+| Working | 1.63 s (62) | 2.54 s (89) | 1.60 s (25) |
+| Frozen | 1.81 s (42) | 1.68 s (67) | 1.51 s (21) |
+| Refused | 1.88 s (42) | 1.77 s (45) | 1.70 s (32) |
+
+No state was slower than no bucket, but the noise is larger than the 0.1 to 0.5 s in question.
+
+`py-spy --gil` for 15 s with a working bucket: bucket code held a relay's interpreter lock for about 3 s, which is half of all the time that the
+lock was held, and a ledger's for 0.1 s. No sample was in an import, and the bucket's threads are shared with nothing. The frozen state was not profiled.
+
+So requests must not overlap an image, and the pause had two gaps. It lasted at most 3 s of a fixed window of 6 s, so at a cadence of 4 s, that of the
+first measurement, every second image had no pause. By calculation it also missed 40% of an image that takes 15 s to arrive. And only chunks
+prolonged it, not results. A token bucket now limits the pause to the same half of the time, and results prolong it. The comparison of the two versions
+at 4 s was abandoned when the load passed 200 (7.0 s before, 8.3 s after, 3.2 and 7.7 s without a bucket), so **the gain is unmeasured**.
