@@ -105,3 +105,8 @@ pool for confirmations and the deferral of archiving with the fifth row, alterna
 
 In three runs of seed 1014 that did not drain, a few detectors had no alerts. In the one that we read, the summit's host died
 with their only copies, the batches named them as failed, and the audit's timeout came before its `polaris reprocess`.
+
+## The workers' session was reverted
+
+It showed no gain of its own, and it took the workers out of their node's process group. `polaris cluster pause` and the audit's pause
+fault then left them running, which `test_pause_and_kill_reach_child_processes` found. The results above include it from that row on.

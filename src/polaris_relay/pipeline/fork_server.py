@@ -73,7 +73,7 @@ def _serve_fork_requests(control: socket.socket, serve_jobs: ServeJobs) -> None:
 
 
 def main() -> None:
-    # The relay decides when its workers stop.
+    # Ctrl-C reaches the whole process group. The relay decides when its workers stop.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     # astropy warns about each non-standard card of each file.
     warnings.simplefilter("ignore")

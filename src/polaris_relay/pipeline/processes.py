@@ -67,12 +67,8 @@ class ForkServer:
         control.setblocking(False)
         with server_end:
             command = [sys.executable, "-P", "-m", "polaris_relay.pipeline.fork_server"]
-            # Where Linux divides the cores among sessions, a busy relay then cannot starve its workers.
             process = subprocess.Popen(
-                command,
-                stdin=server_end.fileno(),
-                env=os.environ | _WORKER_ENVIRONMENT,
-                start_new_session=True,
+                command, stdin=server_end.fileno(), env=os.environ | _WORKER_ENVIRONMENT
             )
         try:
             async with asyncio.timeout(_START_TIMEOUT_S):
