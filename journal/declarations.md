@@ -38,6 +38,18 @@ middle sample is pixel noise. It only decides who joins; digests still decide wh
 A subset that joins shares the submission's ID. With inheritance, as before, two clients that each deliver one missing file
 create two submissions, and neither is complete until the seal timeout.
 
+## A superset of a sealed image
+
+A camera declared six files and uploaded two, and the isolated summit lost all its disks. Another host resubmitted one file, which
+was sealed and saved as the image, because only the camera's journal knew better. The camera's six files were then refused, so five
+detectors had neither archive nor alerts. A declaration that has every file of the sealed image now adds its further files, by the
+path of `adds_files`. Allowing this only after `--resubmit` was rejected: a host with a new journal seals the same one-file image.
+The price is that a stray file in a repeated command joins the image, as it would have in the first command.
+
+These conflicts stay. An equal sidecar proves nothing, so a science file must have an equal fingerprint, which excludes images from
+before release 0.5. A further file with a stored file's detector is a copy or another exposure, and would duplicate alerts. A
+reference never grows. An image that is unsealed or contested has no settled files to compare, so the command must be repeated later.
+
 ## Detector names
 
 No function of one header can tell whether `DETECTOR` or `CCDNAME` names the detector, and a new fixed order would have renamed the

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from polaris_relay.model.api import Abandonment, Declaration, DeclaredFile
 from polaris_relay.model.errors import ConflictError
+from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.partner import decode_partner
 from polaris_relay.testbed.simulation.camera import Submission
@@ -187,3 +188,80 @@ def test_status_names_the_cause_when_hosts_declare_as_different_cameras():
             cluster, create_host(cluster, submission, 0, camera_id=str(index)), stalled=NAMES[index::2]
         )
     assert "2 of them were uploaded under another camera_id" in get_status(cluster, submission).waiting_reason
+
+
+@pytest.mark.parametrize("is_single_host", [False, True])
+def test_camera_completes_an_image_that_an_empty_summit_sealed_with_one_file(is_single_host):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    reference = cluster.camera.create_submission(ObjectKind.REFERENCE, FILE_SIZES)
+    cluster.camera.submit_until_finished(reference)
+    cluster.wait_for_convergence()
+    cluster.cut_links("summit-base", "public-internet")
+    submission = upload_once(cluster, stalled=NAMES[2:])
+    for process in cluster.list_site_processes("summit"):
+        process.replace_disk(None)
+        process.start_process()
+    cluster.scheduler.advance_clock(25.0)
+    upload_once(cluster, create_subset(submission, NAMES[3:], is_first=False))
+    cluster.cut_links()
+    wait_until_saved(cluster, submission)
+    assert list_files(*list_manifests(cluster, submission)) == [submission.files[NAMES[3]]]
+    submission.declaration, submission.is_single_host = None, is_single_host
+    upload_once(cluster, submission)
+    image_id, published = submission.key.object_id, cluster.checker.alert_images
+    cluster.wait_until(lambda: all((image_id, name) in published for name in NAMES), "all alerts", 180)
+    assert [published[image_id, name] for name in NAMES] == [*[f"{image_id}+supp1"] * 3, image_id]
+    upload_once(cluster, submission)
+    cluster.wait_for_convergence()
+    assert list_files(*list_manifests(cluster, submission, MAIN)) == sorted(submission.files.values())
+    status = get_status(cluster, submission, MAIN)
+    assert (status.rival_files, status.supplement_ids) == ([], [f"{image_id}+supp1"])
+
+
+STORED_A = DeclaredFile("a.fits", detector="A", header_names=("A",), fingerprint=b"a" * 16)
+STORED_B = DeclaredFile("b.fits", detector="B", header_names=("B",), fingerprint=b"b" * 16)
+FURTHER = DeclaredFile("c.fits", detector="C", header_names=("C",), fingerprint=b"c" * 16)
+SIDECAR = DeclaredFile("a.json", is_image=False, fingerprint=b"s" * 16)
+
+
+def declare_after_sealing(stored_files, files, kind=ObjectKind.IMAGE, *, is_single_host=True):
+    """Seal an object with `stored_files`, and return the plan for another camera's declaration of `files`."""
+    cluster = create_cluster()
+    submission = cluster.camera.create_submission(kind, {file.name: 1000 for file in stored_files})
+    host = create_host(cluster, submission, 0, files=stored_files)
+    wait_for_manifest(cluster, upload_once(cluster, host))
+    declaration = replace(host.declaration, files=files, camera_id="other", is_single_host=is_single_host)
+    return cluster.ledgers[SUMMIT].machine.ingest.declare_object(declaration, cluster.scheduler.now)
+
+
+def test_superset_uploads_only_its_further_files():
+    plan = declare_after_sealing([STORED_A, STORED_B], [STORED_A, STORED_B, FURTHER])
+    assert [upload.name for upload in plan.uploads if upload.is_needed] == [FURTHER.name]
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        pytest.param([FURTHER], id="no shared file"),
+        pytest.param([STORED_A, FURTHER], id="one stored file omitted"),
+        pytest.param([STORED_A, replace(STORED_B, fingerprint=b"x" * 16), FURTHER], id="other content"),
+        pytest.param([STORED_A, STORED_B, replace(FURTHER, detector="A")], id="repeated detector"),
+        pytest.param([STORED_A, STORED_B, replace(FURTHER, header_names=("A",))], id="repeated headers"),
+    ],
+)
+def test_further_file_is_refused_without_a_verified_superset(files):
+    with pytest.raises(ConflictError, match="already exists with other files"):
+        declare_after_sealing([STORED_A, STORED_B], files)
+
+
+@pytest.mark.parametrize(
+    ("stored_files", "kind", "is_single_host"),
+    [
+        pytest.param([SIDECAR, replace(STORED_A, fingerprint=None)], ObjectKind.IMAGE, True, id="sidecar"),
+        pytest.param([STORED_A, replace(STORED_B, fingerprint=None)], ObjectKind.IMAGE, False, id="hosts"),
+        pytest.param([STORED_A], ObjectKind.REFERENCE, True, id="reference"),
+    ],
+)
+def test_superset_is_refused_for_a_reference_or_unverifiable_content(stored_files, kind, is_single_host):
+    with pytest.raises(ConflictError, match="already exists with other files"):
+        declare_after_sealing(stored_files, [*stored_files, FURTHER], kind, is_single_host=is_single_host)

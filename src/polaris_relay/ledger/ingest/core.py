@@ -221,7 +221,7 @@ class IngestCore:
             return derive_submission(self._plan_object(declaration, now), digest)
         earlier, names = candidates[0], {file.name for file in declaration.files}
         declared_names = earlier.list_declared_names(contents)
-        check_repetition(declaration, earlier, declared_names)
+        check_repetition(declaration, earlier, contents)
         if contents.entries.keys() >= names:
             return earlier
         is_subset = len(fit_placeholders(declared_names | names)) > len(names)

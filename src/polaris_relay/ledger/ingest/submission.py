@@ -6,7 +6,8 @@ Invariants:
 - A later declaration gets the tickets or the files of an earlier submission only if its provenance continues
   that of the submission, or if its client has every file. Such a client compares the inherited digests,
   which every plan lists, with its own files before it uploads.
-- No later declaration removes a file name or changes the token.
+- No later declaration removes a file name or changes the token. One adds a name only if it fills a
+  placeholder, sets `adds_files`, or has every file of the sealed image with equal content.
 """
 
 import msgspec
@@ -17,7 +18,7 @@ from polaris_relay.ledger.ingest.contents import ObjectContents
 from polaris_relay.ledger.ingest.pairing import Assignment
 from polaris_relay.model.api import Declaration
 from polaris_relay.model.errors import ConflictError
-from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, ImageManifest, Provenance, ReferenceSelection
 from polaris_relay.model.unnamed_files import fit_placeholders
 
@@ -113,11 +114,48 @@ def list_absent_names(contents: ObjectContents, submission: Submission | None) -
     return sorted(absent_names - abandoned_names), sorted(abandoned_names)
 
 
-def check_repetition(declaration: Declaration, earlier: Submission, declared_names: frozenset[str]) -> None:
-    """Raise ConflictError unless `declaration` has the reference and some of the names of `earlier`."""
-    key, new_names = declaration.object_key, {file.name for file in declaration.files} - declared_names
+def _is_verified_superset(declaration: Declaration, contents: ObjectContents) -> bool:
+    """Return whether `declaration` has every file of a sealed image, and otherwise only new detectors.
+
+    One science file must have an equal fingerprint, because two exposures can have equal sidecars.
+    """
+    key, provenance = declaration.object_key, contents.provenance
+    if key.kind is not ObjectKind.IMAGE or provenance is None or contents.is_contested:
+        return False
+    files = {file.name: file for file in declaration.files}
+    if fit_placeholders(contents.absent_names.union(contents.entries, files)) != files.keys():
+        return False
+    fingerprints = get_provenance(declaration, is_subset=False).fingerprints
+    compared_names = fingerprints.keys() & provenance.fingerprints.keys()
+    if any(fingerprints[name] != provenance.fingerprints[name] for name in compared_names):
+        return False
+    # Only a single host compares the digests of the files that have no recorded fingerprint.
+    if not declaration.is_single_host and not compared_names >= contents.entries.keys():
+        return False
+    science_entries = [entry for entry in contents.entries.values() if entry.detector]
+    detectors = {entry.detector for entry in science_entries}
+    headers = {entry.header_names for entry in science_entries if entry.detector != entry.file.name}
+    repeats_detector = any(
+        file.detector in detectors or (any(file.header_names) and file.header_names in headers)
+        for name, file in files.items()
+        if file.is_image and name not in contents.entries
+    )
+    return not repeats_detector and any(entry.file.name in compared_names for entry in science_entries)
+
+
+def check_repetition(declaration: Declaration, earlier: Submission, contents: ObjectContents) -> None:
+    """Raise ConflictError if `declaration` has another reference, or a file that it may not add."""
+    key, declared_names = declaration.object_key, earlier.list_declared_names(contents)
+    new_names = {file.name for file in declaration.files} - declared_names
     # A new name can fill a placeholder.
-    if not declaration.adds_files and len(fit_placeholders(declared_names | new_names)) > len(declared_names):
-        raise ConflictError(f"{key} already exists with other files: it has no file {min(new_names)!r}")
+    has_more_files = len(fit_placeholders(declared_names | new_names)) > len(declared_names)
+    if has_more_files and not declaration.adds_files and not _is_verified_superset(declaration, contents):
+        message = f"{key} already exists with other files: it has no file {min(new_names)!r}"
+        if key.kind is ObjectKind.IMAGE:
+            message += (
+                "; to add detectors, submit them with all files of the sealed image or set adds_files, "
+                "and for another exposure use another image ID"
+            )
+        raise ConflictError(message)
     if declaration.reference_id not in (None, earlier.reference_id) and not earlier.exposure.is_calibration:
         raise ConflictError(f"{key} already exists with reference_id={earlier.reference_id!r}")
