@@ -73,6 +73,14 @@ went to the operator instead: `main` keeps the history only after the summit has
 alone only if a bypass can be excluded. The first version asked only the summit, which forgets on every restart, so any restart of the
 summit in an outage blocked `reference add`. `base` can vouch too, if it has been running and connected, and no link avoids it.
 
+## A restart before the first report of a relay
+
+Seed 2633 of b134e79 emptied the ledger of `base`, and cut its power 0.26 s after it started, during an ocean outage. The ledger had stored "no
+history", but not yet the result of its relays' first reports. After the restart its catalog no longer counted as new, so it ignored the
+relays' manifests. The summit had been rolled back and had no record either, so batches waited for `main`. A new catalog now stores `new` until a
+relay reports or the first manifest arrives, and a restart in that state equals a first start. Trusting the relays after any restart would be
+wrong, because empty relays receive manifests after the loss. Storing nothing would be wrong too: manifests without a record mean release 0.3.0.
+
 ## Retirement
 
 A retirement is a manifest without entries under the reference's key. It needs no new replication, storage or repair, and

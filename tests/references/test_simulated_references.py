@@ -4,7 +4,7 @@ import pytest
 
 from polaris_relay.ledger.references import resolution
 from polaris_relay.model.api import Declaration, DeclaredFile
-from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
+from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults, RelayReport
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN, SUMMIT, Scope
@@ -90,6 +90,37 @@ def test_base_without_its_catalog_takes_the_references_from_its_relays():
     assert not cluster.checker.published
     cluster.network.filters.remove(withheld)
     assert wait_for_reference_ids(cluster, manifest) == {expected_id}
+
+
+def test_base_without_its_catalog_trusts_its_relays_after_a_restart_before_their_first_report():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    expected_id = add_reference(cluster)
+    cluster.cut_links(*OFFLINE_LINKS)
+    withheld = cluster.network.add_filter(RelayReport, destination=BASE)
+    replace_disks(cluster, dict.fromkeys([*copy_site_disks(cluster, "summit"), BASE]))
+    cluster.scheduler.advance_clock(1.0)
+    cluster.restart_ledger(BASE)
+    cluster.network.filters.remove(withheld)
+    cluster.scheduler.advance_clock(5.0)
+    knowledge = cluster.ledgers[BASE].machine._knowledge
+    assert knowledge.has_history and knowledge.explain_uncertainty(cluster.scheduler.now) is None
+    cluster.cut_links()
+    assert wait_for_reference_ids(cluster, seal_image(cluster)) == {expected_id}
+
+
+def test_restarted_base_takes_no_history_from_manifests_that_its_relays_received_after_the_loss():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.cut_links(*OFFLINE_LINKS)
+    replace_disks(
+        cluster, dict.fromkeys(copy_site_disks(cluster, "summit") | copy_site_disks(cluster, "base"))
+    )
+    cluster.scheduler.advance_clock(3.0)
+    seal_image(cluster)
+    cluster.scheduler.advance_clock(5.0)
+    cluster.restart_ledger(BASE)
+    cluster.scheduler.advance_clock(20.0)
+    knowledge = cluster.ledgers[BASE].machine._knowledge
+    assert knowledge._holdings.reports["base-relay-0"].manifests and not knowledge.has_history
 
 
 def test_batch_waits_while_no_reachable_site_can_know_the_references():

@@ -27,6 +27,8 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.transport.routing import find_tree_path
 
 _HISTORY_KEY = "has-reference-history"
+_NEW_CATALOG_RECORD = b"new"
+"""The catalog has no manifest and no relay has reported, so any manifest on a relay predates the catalog."""
 _OUTAGE_TIMEOUT_MULTIPLE = 3
 """After this many link timeouts without contact, a new reference no longer waits for the primary site."""
 
@@ -53,7 +55,8 @@ class ReferenceKnowledge:
         """The standby site has stayed silent while the summit answered, which it cannot do in an outage."""
         self._is_durable = context.role is SiteRole.STANDBY
         stored = context.catalog.list_state(_HISTORY_KEY).get(_HISTORY_KEY)
-        self._is_catalog_new = self._is_durable and stored is None
+        self._is_catalog_new = self._is_durable and stored in (None, _NEW_CATALOG_RECORD)
+        self._is_record_pending = self._is_catalog_new and not manifests.sequences
         self._reported_relays: set[str] = set()
         self._uncataloged = EMPTY_SEQUENCES
         """Manifests that the relays held when they first reported, and that the catalog still lacks."""
@@ -67,9 +70,12 @@ class ReferenceKnowledge:
         """At the standby site: it may have been silent since the primary site last said that it hears it."""
         self.bypasses_standby = context.role is SiteRole.SOURCE
         """See `Inventory.bypasses_standby`. A summit that has just started cannot exclude it."""
-        if self._is_catalog_new:
+        if self._is_record_pending:
+            context.catalog.put_state(_HISTORY_KEY, _NEW_CATALOG_RECORD)
+        elif self._is_catalog_new:
             # A catalog of release 0.3.0 has manifests and no record.
-            self._record_history(bool(manifests.sequences))
+            self._is_catalog_new = stored is None
+            self._record_history(stored is None)
 
     @property
     def has_stored_history(self) -> bool:
@@ -94,6 +100,8 @@ class ReferenceKnowledge:
             self.has_history = False
         elif not self.has_history and (has_relay_history or self._has_merged_history()):
             self._record_history(True)
+        elif self._is_record_pending and (self._reported_relays or self._manifests.sequences):
+            self._record_history(False)
 
     def explain_uncertainty(self, now: float, *, needs_history: bool = True) -> str | None:
         """Return why this processing site may not know a distributed reference, or None if it knows all."""
@@ -179,7 +187,7 @@ class ReferenceKnowledge:
         return any(stored)
 
     def _record_history(self, has_history: bool) -> None:
-        self.has_history = has_history
+        self.has_history, self._is_record_pending = has_history, False
         if self._is_durable or self._context.role is SiteRole.SOURCE:
             self._context.catalog.put_state(_HISTORY_KEY, b"1" if has_history else b"0")
 
