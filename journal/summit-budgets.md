@@ -34,3 +34,15 @@ reserves for its whole file instead, after the frame's prefix and before its bod
   missing files of declared images now count as used space.
 - A refused client asks every ledger replica, and each granted one image of its own. Only the active replica now grants when space is short.
 - Missing bytes were the count times the mean size, which is too little when the small files come first.
+
+## Three late backlogs in 10,000 schedules
+
+Seeds 1880, 6480 and 9680 of b134e79 missed the deadline after a reconnection. Each had one summit relay with space for one or two
+images, three summit ledgers and syncs of up to 0.3 s, so its eight or nine images passed almost one at a time.
+
+- In 1880 an image took 7.5 s. Up to 1.4 s of that was idle, because a search that found nothing to evict counted as a round, and the next
+  search came a second later. Only a real round now starts that interval. The other steps are serial by design: copies at two sites, the
+  batch, the verification and the release. A summit with space for one image therefore still drains only about nine images a minute on such disks.
+- In 6480 and 9680 the active replica was not the first. The simulated camera passed a refused request only to the first replica, so it
+  reached the active one in a third of its attempts, and the free space stayed unused for up to 7 s at a time. The real client asks every
+  replica (`LedgerSelector.call_ledger`), and the simulated one now does too. No check and no fault changed.

@@ -4,7 +4,8 @@ import pytest
 
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.config import Settings
-from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
+from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults, VerificationRequest
+from polaris_relay.model.errors import StorageFullError
 from polaris_relay.model.manifest import LateFilesManifest
 from polaris_relay.model.publication_messages import AcceptRequest
 from polaris_relay.testbed.simulation import camera
@@ -32,6 +33,39 @@ def test_full_summit_evicts_only_after_two_other_sites_hold_the_image_and_refill
     cluster.wait_until(lambda: cluster.checker.eviction_count == 2, "the eviction of both files")
     cluster.relays["summit-relay-0"].set_disk_full(False)
     cluster.wait_for_convergence()
+
+
+@pytest.mark.parametrize("delay_s", [0.0, 0.3, 0.6])
+def test_full_summit_starts_an_eviction_at_the_first_tick_with_an_evictable_image(delay_s):
+    cluster = fill_summit_during_ocean_outage()
+    cluster.scheduler.advance_clock(delay_s)
+    cluster.network.cuts = []
+    cluster.update_topology()
+    inventories, deadline = cluster.ledgers[SUMMIT].machine.inventories, cluster.scheduler.now + 60.0
+    (sequence,) = cluster.ledgers[SUMMIT].machine.manifests.images
+    while (
+        sequence
+        not in inventories.get_inventory("main").receipts | inventories.get_inventory("archive").receipts
+    ):
+        assert cluster.scheduler.now < deadline
+        cluster.scheduler.advance_clock(0.01)
+    cluster.scheduler.advance_clock(0.25)
+    assert SUMMIT in dict(cluster.list_messages(VerificationRequest))
+
+
+def test_refused_camera_asks_every_replica_once(monkeypatch):
+    cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3)
+    asked_names = []
+    for ledger in cluster.camera.ledgers:
+
+        def refuse_declaration(declaration, now, name=ledger.name):
+            asked_names.append(name)
+            raise StorageFullError("no space")
+
+        monkeypatch.setattr(ledger.machine.ingest, "declare_object", refuse_declaration)
+    cluster.camera.submit_once(cluster.camera.create_submission(), cluster.ledgers[SUMMIT])
+    cluster.scheduler.advance_clock(1.0)
+    assert sorted(asked_names) == sorted(cluster.config.list_ledgers("summit"))
 
 
 def test_eviction_with_one_other_copy_is_detected():

@@ -85,7 +85,8 @@ class Evictor:
             self._finish_round(now)
         if now < self._next_round_time:
             return
-        self._finish_round(now)
+        if self._round:
+            self._finish_round(now)
         is_evicting = self._context.role in EVICTING_ROLES and self._replicas.is_active
         if is_evicting and not self._holdings.has_free_space(EVICTION_SPACE_MULTIPLE):
             self._start_round(now)

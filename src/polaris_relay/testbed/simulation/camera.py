@@ -102,13 +102,23 @@ class SimulatedCamera:
         if was_finished:
             self.submit_until_finished(submission)
 
-    def submit_once(self, submission: Submission, ledger: LedgerProcess | None = None) -> None:
-        """Send one request to `ledger`, by default to any replica that answers."""
+    def submit_once(
+        self,
+        submission: Submission,
+        ledger: LedgerProcess | None = None,
+        refusing_names: tuple[str, ...] = (),
+    ) -> None:
+        """Send one request to `ledger`, by default to any replica that answers.
+
+        Like the client, it passes a refused request to each replica that is not in `refusing_names`.
+        """
         if ledgers := [item for item in ([ledger] if ledger else self.ledgers) if item.is_responsive]:
             ledger = self._scheduler.rng.choice(ledgers) if len(ledgers) > 1 else ledgers[0]
-            ledger.run_event(self._send_request, ledger, submission)
+            ledger.run_event(self._send_request, ledger, submission, refusing_names)
 
-    def _send_request(self, ledger: LedgerProcess, submission: Submission) -> None:
+    def _send_request(
+        self, ledger: LedgerProcess, submission: Submission, refusing_names: tuple[str, ...]
+    ) -> None:
         core = ledger.machine
         if submission.is_first:
             submission.token, submission.is_first = core.publisher.issue_token(self._scheduler.now), False
@@ -123,7 +133,7 @@ class SimulatedCamera:
         is_image = submission.key.kind is ObjectKind.IMAGE
         milestone = Milestone.SAVED if is_image else Milestone.DISTRIBUTED
         submission.is_finished = has_reached(core, submission.key, milestone)
-        self._upload_files(ledger, core, submission)
+        self._upload_files(ledger, core, submission, refusing_names)
         if submission.is_finished:
             self._checker.check_declared_files(submission.files.values())
 
@@ -148,16 +158,21 @@ class SimulatedCamera:
             )
         return replace(submission.declaration, token=submission.token)
 
-    def _upload_files(self, ledger: LedgerProcess, core: LedgerCore, submission: Submission) -> None:
+    def _upload_files(
+        self, ledger: LedgerProcess, core: LedgerCore, submission: Submission, refusing_names: tuple[str, ...]
+    ) -> None:
         assert core.ingest is not None
         try:
             plan = core.ingest.declare_object(self._prepare_declaration(submission), self._scheduler.now)
             ledger.disk.check_space()
         except RetryableError:
             submission.is_finished = False
-            first_ledger = next((item for item in self.ledgers if item.is_responsive), ledger)
-            if first_ledger is not ledger:  # The client also asks the other replicas after a refusal.
-                self._scheduler.call_later(0, self.submit_once, submission, first_ledger)
+            refusing_names += (ledger.name,)
+            unasked = (
+                item for item in self.ledgers if item.is_responsive and item.name not in refusing_names
+            )
+            if next_ledger := next(unasked, None):
+                self._scheduler.call_later(0, self.submit_once, submission, next_ledger, refusing_names)
             return
         except ConflictError:
             if submission.subset_names is None or submission.adds_files:
