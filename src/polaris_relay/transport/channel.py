@@ -52,6 +52,8 @@ _BULK_READ_AHEAD = 2
 _MAX_READ_AHEAD_BYTES = 48 * 1024**2
 _ACKNOWLEDGEMENT_REPEAT_COUNT = 3
 """Consecutive feedback frames use different streams, so a repeat bypasses a stream that lost a packet."""
+TRANSFER_TIMEOUT_S = 60.0
+"""Windows follow the rate, so a written transfer is acknowledged within seconds even on a slow link."""
 
 
 class Channel:
@@ -267,6 +269,12 @@ class Channel:
             and item.header.body_bytes >= _MIN_BATCH_BYTES
             and not (item.is_delivered or item.header.copy_index)
             for item in self.transfers.values()
+        )
+
+    def has_stuck_transfer(self, now: float) -> bool:
+        """Whether a data stream has all but stopped, which heartbeats on the control streams do not show."""
+        return any(
+            item.stream and now - item.write_time > TRANSFER_TIMEOUT_S for item in self.transfers.values()
         )
 
     def is_slow(self, now: float) -> bool:

@@ -339,6 +339,9 @@ class Mesh:
             timeout_s = self._config.cluster.link_timeout_s
             self._fail_channel(channel, TimeoutError(f"the peer is silent: link_timeout_s={timeout_s}"))
             return
+        if now >= self._next_estimate_time and channel.has_stuck_transfer(now):
+            self._fail_channel(channel, TimeoutError("a written transfer is still unacknowledged"))
+            return
         if now >= channel.next_feedback_time:
             self._write_feedback([channel])
         if channel.transfers:
