@@ -113,3 +113,23 @@ every check with a p50 of 1.99 s and a p99 of 2.67 s: 2.39 1.95 2.09 1.82 1.86b 
 With three hosts a site, one run at 705a11f repeated the three slowest [host faults](replicated-commit.md#measurements). A restarted host took 2.01 s at `base`
 and 3.12 s at `main`. A paused host of `base` took 5.33 s: the site had its last file after 3.2 s and its result after 3.3 s, and then waited for
 `main`, which committed after 5.1 s.
+
+## Release 0.4.0 against fa2358b
+
+The two commits alternated on an idle 32-core virtual machine without a warm-up, each in its own virtual environment. The rows are in the order
+of the runs, `b` marks an image that `base` published, and every check passed.
+
+| Commit | Scenario | Seconds to the last subscriber, by image | Core-seconds lost to the host |
+| --- | --- | --- | --- |
+| b6d7635 | `link-faults` | 2.41 1.98 1.99 1.87 1.90b 2.54b 1.88b 1.95b 1.88 2.23b 1.41b 1.58b 2.26 1.51b 1.84 2.17b 2.23b | 4 |
+| fa2358b | `link-faults` | 1.96 1.75 1.79 1.87 2.05b 2.86b 1.69b 1.65b 2.05 1.70b 1.29b 2.11 1.75 2.29b 1.96 2.01b 2.24b | 1 |
+| fa2358b | `slow-link` | 1.66 2.23b 1.54b 1.77b 1.52b 1.72b 3.37b 2.13b 2.31b | Under 3 |
+| b6d7635 | `link-faults` | 1.80 1.77 1.81 1.78 1.74b 2.60b 1.66b 1.70b 1.94 2.17b 1.18b 1.46b 1.82 1.39b 1.94 2.18b 2.17b | 77 |
+| fa2358b | `link-faults` | 2.87 3.03 2.48 3.14 2.53b 3.01b 2.64b 1.91b 2.74 2.18b 1.71b 2.90b 2.90b 2.47b 2.73 2.27b 2.12b | 621 |
+| fa2358b | `lossy-link` | 1.86 2.56b 2.41b 2.63b 2.41b 1.82 2.50b 2.11b 1.97b | About 55 |
+| b6d7635 | `link-faults` | 2.07 1.88 2.04 2.17 2.06b 2.59b 2.02b 2.08b 2.27 2.43b 1.43b 1.91b 2.51b 1.89b 2.00 2.08b 2.15b | 112 |
+| fa2358b | `link-faults` | 2.11 2.00 1.85 1.91 2.05b 2.94b 1.83b 1.90b 2.16 1.70b 1.36b 2.19 2.86b 3.03 2.08 2.08b 1.94b | 105 |
+
+In the first and third pairs, which lost similar CPU time, image 9 (the first ocean cut) gained 0.5 and 0.7 s. Image 5 (the primary is cut 1.2 s after
+readout) lost 0.3 and 0.4 s. Images 11 and 13, the first after each ocean outage, lost 0.3 to 1.1 s. One run of `catch-up` at fa2358b gave 837 Mb/s
+with under 3 core-seconds lost; 0.4.0 did not run it in this series. The causes of these regressions have not been established.
