@@ -1,0 +1,103 @@
+# The promise audit of release 0.5
+
+## Problem
+
+This release replaces the commit protocol, adds second copies and changes the data path. The audit therefore had to be repeated on the
+final code, by a tester who wrote none of it. It judges by the promises below, and a limit in `docs/` excuses nothing.
+
+## The promises, and what checks them
+
+| Promise | Check in `benchmarks/promise_audit.py` | What the audit does not check |
+| --- | --- | --- |
+| P1: saved means every declared file, durable at two sites | P1 compares each reply with the disks. | Power loss: a killed node keeps its page cache, so a missing fsync passes. |
+| A saved image survives any one site | Disk losses, and P2 at the end | A loss timed at the saved reply. A copy that a fault destroyed still counts for a saved reply. |
+| A minute later it survives one host at every site | The two host-loss phases | The loss of three sites, which `docs/guarantees.md` also promises |
+| P2: all sites end byte-identical | P2, Recovery and `verify` | A backlog of 4,000 images, and real frame sizes |
+| P3: one batch, stable IDs, one version | P3, with a pipeline whose output differs by site | `--resubmit`, a lost journal, and a rival that reaches an emptied summit. Replacement under a new generation: the audit starts an empty host under the old one. |
+| Each science file gets its alerts once, or a reason | Alerts, against a separate pipeline run | Unreadable files, two files of one detector, and fields without a reference |
+| P4: 99% within 60 s while a path is up, else flagged late | P4 | The stand-in frame on a 10 Mb/s backup at the real cadence. A ledger with a full or failing disk does not count toward a majority, which excuses some waits. With 200 images, two may be late. |
+| The summit always takes pixels | Ingest, and the `backlog` phase | The time that an ingest takes |
+| No one-shot message carries a promise | Only indirectly, through cuts and restarts | |
+| One client cannot delay another's alerts | One slow subscriber, and one with costly filters | Costly operator or camera requests, and 5,000 subscribers |
+| Right, or it says so | False reasons, late flags and references | Header times and positions, and the text of `status` |
+| Access control, upgrades, Kafka, cutouts and search (`docs/` only) | None | All of them. They have tests of their own. |
+
+## Review of the audit's changes since 0.4.0
+
+No limit or workload was loosened between b6d7635 and 85de484. The counts, timeouts, share of 99% and drawn faults are unchanged, and so is
+`scenario/checker.py`.
+
+- Four things are stricter. The watcher's own abandonments no longer excuse a saved reply, the 60 s limit no longer comes from the product's settings,
+  the path computation no longer uses the product's routing, and database corruption no longer hits preallocated zeros.
+- One excuse is new: a batch may name a watcher's late files by count if their names are unpredictable. It applies only to the new phases.
+- An image is now reprocessed at most once, which can only add failures.
+- The corrupted vote file is now `registers.dat`, and the audit stops if it does not exist.
+
+## Cases outside the audit
+
+A separate driver ran a `tiny` cluster of 85de484 with three ledgers and three relays a site, proxy links and `deadline_s` = 20. It recorded each command's
+reply and both gateways' streams, hashed the disks at each saved reply, and compared each image's alerts with those of the same files in an undisturbed image.
+
+| Case | Result |
+| --- | --- |
+| A truncated, an empty and a non-FITS file, and a sidecar | All are archived, three detectors have a reason, and the other three have alerts. |
+| Two files of one detector; a lone file | Each file has its alerts once. |
+| No reference, then a reference and three concurrent `reprocess` commands in an ocean outage | One supplementary batch with every alert |
+| The summit is destroyed at the saved reply, in an ocean outage | One batch, and all four sites end with the files. The next image is on time. |
+| Abandoned and missing files arrive after the summit has lost all disks | Each detector has its alerts once, and the image is not saved while a file is missing. |
+| A rival reaches an emptied summit, connected or isolated | It gets a conflict, or only "held" while isolated. `fetch` returns the winner at every site. |
+| A whole image is resubmitted without its journal to an emptied, isolated summit | No second batch |
+| A dead host at each site, and then a restart of every other node | Batches after 2.9 s and 7.3 s |
+| One file of an unsealed image reaches an emptied summit, with the camera's journal | Not saved until the camera has sent the others |
+| The same, from another host with `--resubmit` | **Fails**, as described below |
+
+In the last case the camera declared six files and uploaded two. The summit was cut off and lost all its disks, and another host sent one declared file
+with `--resubmit --wait saved`. When the link returned, the reply was "held, saved (1 file)", the image was not partial, and its batch had one detector and no problem.
+The camera then sent all six files with its journal, and got exit status 1: "already exists with other files". Five detectors had neither an archive copy nor alerts under that ID.
+
+Only the camera's journal still had the declaration, so the summit could not know better at the first reply. The refusal is avoidable: `check_repetition` rejects any new file name,
+also when the camera repeats an older declaration whose fingerprints include the stored file.
+
+One wrong guess: the driver first reported the winner's files as missing after a rival. It had indexed copies by file name, and so read the rival's. A second run by content found both at every site.
+
+b96eddf fixes the refusal. On b31a3bd the same driver's six files were saved, and the five detectors had their alerts once, in a supplementary image. The first reply is still "saved" for one file.
+
+## Results
+
+**With three ledgers a site, all seven seeds with random faults fail on 8 cores.** The five phases and all runs with one ledger pass. No run had a false saved or
+held reply, a second version of a batch, wrong, missing or repeated alerts, a wrong late flag, a wrong reference or a crash.
+
+Each run started once, on afd3b95, alone on a virtual machine with 8 cores. It had network namespaces with an MTU of 1500 (TCP proxies with `--object-store`), `tiny` frames
+with occasional stand-in frames, and ext4 images on a RAM disk. The options were `--drain-timeout-s 150 --image-count 200 --fault-count 88`, except that phases had
+`--image-count 0` and the 500-image run had the defaults. The wait is the longest with a path up. Idle CPU time is from `/proc/stat`, as the mean until the final comparison and the lowest minute.
+
+| Seed | Ledgers | Option | Result | Wait (s) | Idle (%) |
+| --- | --- | --- | --- | --- | --- |
+| 904 | 3 | | **Fails** P4 (33 late) | 85 | 24, 8 |
+| 921 | 3 | `--host-replacement-s 30` | **Fails** P4 (71 late) and Recovery | 95 | 21, 2 |
+| 922 | 3 | The same | **Fails** P4 (90 late), P2 (43 images) and Recovery | 99 | 12, 1 |
+| 923 | 3 | The same | **Fails** P2 (160 violations) and Recovery | 65 | 12, 0 |
+| 7411 | 3 | `--loss-after-death` | **Fails** P4 (63 late), P2 (1 image) and Recovery | 108 | 17, 0 |
+| 7412 | 3 | The same | **Fails** P4 (80 late), P2 (50 images) and Recovery | 122 | 15, 0 |
+| 7413 | 3 | The same | **Fails** P4 (121 late), P2 (8 images) and Recovery | 132 | 16, 0 |
+| 7422 | 3 | `host-losses` | Passes | 2 | 44, 38 |
+| 7423 | 3 | `host-losses-in-outage` | Passes | 2 | 59, 46 |
+| 7424 | 3 | `subsets` | Passes | 15 | 43, 42 |
+| 7425 | 3 | `renamed-files` | Passes | 17 | 39, 39 |
+| 7426 | 3 | `backlog` | Passes | 40 | 18, 9 |
+| 7431 | 1 | `--object-store` | Passes | 26 | 53, 23 |
+| 7432 | 1 | | Passes | 30 | 37, 15 |
+| 7433 | 1 | 500 images | Passes | 19 | 43, 17 |
+
+### Likely causes
+
+- **P4.** The backlog after an outage drains too slowly on a saturated machine, as in [backlog-overload.md](backlog-overload.md). Six of the seven runs had under 5% of idle time for 135 to 205 s.
+- **Saturation explains seed 904 least.** It had passed in eight of nine earlier runs, and here had under 5% of idle time for only 35 s, though mostly under 15% while it drained. One late image was
+  at `base` from 180 s and at `main` from 237 s, and was processed at 265 s. The last fault at `base` ended at 217 s. We did not find out why it waited, so a fault in the scheduling of tasks is not excluded.
+- **P2 and Recovery.** Each disk loss waits for the recovery from the one before, so the last began at 301 to 343 s, and the timeout came at about 360 s. In 922, 7411, 7412 and 7413 every
+  image was intact at two sites or more, and in 923 the listed gaps are at the archive, which had lost a disk last. This looks like an unfinished refill, but these runs do not show that it would have ended.
+
+### A control on 32 cores
+
+The new seed 7414, with three ledgers and `--loss-after-death`, ran once on afd3b95 on a shared machine with 32 cores. It passed all 11 checks, with a longest wait of 18 s and
+63% of idle time (44% in the lowest minute). That supports CPU time as the cause, but it is one run of another seed. None of the seven failed seeds was repeated.
