@@ -18,7 +18,7 @@ from polaris_relay.deployment.topology import STANDARD_SITES
 from polaris_relay.model.config import Settings
 
 DEADLINE_S = Settings().deadline_s
-TARGET_P99_S = 5.0
+TARGET_P99_S = 4.0
 RELAY_MEMORY_MIB, CORE_MEMORY_MIB = 1024, 64
 """A relay with its child processes may use the first value, plus the second for each core of its host."""
 WINDOWS = {"first": slice(100), "last": slice(-100, None)}
