@@ -101,3 +101,8 @@ with occasional stand-in frames, and ext4 images on a RAM disk. The options were
 
 The new seed 7414, with three ledgers and `--loss-after-death`, ran once on afd3b95 on a shared machine with 32 cores. It passed all 11 checks, with a longest wait of 18 s and
 63% of idle time (44% in the lowest minute). That supports CPU time as the cause, but it is one run of another seed. None of the seven failed seeds was repeated.
+
+### Later code
+
+Fixes to sealing, eviction and the transport landed after afd3b95, and the table above does not cover them. On b31a3bd, with three ledgers on 8 cores, `subsets` (seed 7444), `renamed-files` (7445)
+and `backlog` (7446) passed, with longest waits of 17, 17 and 39 s, and 32, 29 and 20% of idle time including the start. Seed 7448, with one ledger and 200 images, had no verdict yet when this was written.
