@@ -1,9 +1,39 @@
 # A whole night on separate machines
 
 Default settings, driven by `benchmarks/whole_night.py` and judged by `whole_night_report.py`. The plot is the night of release
-0.4. The sections from [Method](#method) on describe the six nights of release 0.3, which had the same images.
+0.5. The sections from [Method](#method) on describe the six nights of release 0.3, which had the same images.
 
 ![Alert latency and backlog through the night](../docs/night.png)
+
+## Release 0.5: nothing lost, and one stuck connection
+
+One run at ~2e23cdc on 49 machines, with the images and the kinds of fault of the next section. The faults came at other times, and no host died during
+the outage. Other clusters of 8-core machines ran audits meanwhile. The figures are in `docs/benchmarks.md`: the p99 fell from 10.6 to 5.05 s, and the
+last subscriber now follows the first by 0.5 s at the median. The tail is ingest in the 40 s after the ocean outage: the slowest image was uploaded only
+after 5.0 s. That is when `main` pulls its backlog and the summit still makes second copies, but neither was shown to be the cause.
+
+The four destroyed hosts again shared four files of each image. For 256 images those files survived only as second copies at `archive`, so this night
+would have lost data in release 0.4.
+
+**Their repair then crawled, at one image in ten seconds.** The wrong guesses, in order:
+
+| Guess | Why not |
+| --- | --- |
+| The archive has no space | It had 4 GB a relay, above every limit. |
+| Requests go to the dead relay, because the inventory lacks `absent_relays` | 23 of its 27 files of each image had arrived. |
+| The archive defers archiving, or the link is paused for bulk | Other pairs of relays moved data on that link. |
+
+The four files all belonged to one pair of relays. Their channel had 49.7 MB pending, a limit of one stream, and a first data stream on which `ss` showed
+11 kB unsent, a BBR bandwidth of 0, no smoothed round trip and a last transmission 6 s earlier. Heartbeats use the control streams, so the channel
+looked healthy. Why the kernel lost its round-trip estimate is unknown; the restarts of BBR and the throttle's very low pacing limit are the suspects.
+After a restart of that relay, 180 images were repaired in a minute. The fix does not depend on the cause: a session ends when a written transfer
+stays unacknowledged for 60 s. It is tested with streams that discard their frames, and has not run in a night.
+
+Also seen, and not investigated:
+
+- At 300 Mb/s, `main` completed almost no image for six minutes, although the link could carry 70% of them. Afterwards its backlog fell by only 100 images in six minutes.
+- Fetching batch records from the gateways ran at about one a second, so neither the scoring nor the subscribers' comparison of contents finished.
+- The galaxy-profile warning appeared for 280 of 189,000 detectors of a synthetic sky.
 
 ## Release 0.4: three ledgers a site, and hosts that die for good
 
