@@ -105,4 +105,4 @@ The new seed 7414, with three ledgers and `--loss-after-death`, ran once on afd3
 ### Later code
 
 Fixes to sealing, eviction and the transport landed after afd3b95, and the table above does not cover them. On b31a3bd, with three ledgers on 8 cores, `subsets` (seed 7444), `renamed-files` (7445)
-and `backlog` (7446) passed, with longest waits of 17, 17 and 39 s, and 32, 29 and 20% of idle time including the start. Seed 7448, with one ledger and 200 images, had no verdict yet when this was written.
+and `backlog` (7446) passed, with longest waits of 17, 17 and 39 s, and 32, 29 and 20% of idle time including the start. Seed 7448, with one ledger and 200 images, was stopped during its final comparison, and has no verdict.

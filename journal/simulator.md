@@ -47,3 +47,12 @@ conflict, and the image never got a batch. It now seals the image again.
 
 The first run also had 18 failures in 300 schedules that were the simulator's own: its relay driver ignored a new field of
 an instruction. The drivers are written twice, so they can diverge.
+
+## Campaigns of release 0.5
+
+| Commit | Schedules | Result |
+| --- | --- | --- |
+| a03c7ba | 10,000 whole-system, a quarter with an extra fault | 13 missed P4: see [reference-resolution.md](reference-resolution.md) |
+| b134e79 | 100,000 commit | No violation |
+| b134e79 | 10,000 whole-system | 4 missed P4, from two faults of the product and one of the simulated camera |
+| b31a3bd | 10,000 whole-system, and 10,000 commit | No violation |

@@ -7,7 +7,7 @@ Default settings, driven by `benchmarks/whole_night.py` and judged by `whole_nig
 
 ## Release 0.5: nothing lost, and one stuck connection
 
-One run at ~2e23cdc on 49 machines, with the images and the kinds of fault of the next section. The faults came at other times, and no host died during
+One run at ~d69205f on 49 machines, with the images and the kinds of fault of the next section. The faults came at other times, and no host died during
 the outage. Other clusters of 8-core machines ran audits meanwhile. The figures are in `docs/benchmarks.md`: the p99 fell from 10.6 to 5.05 s, and the
 last subscriber now follows the first by 0.5 s at the median. The tail is ingest in the 40 s after the ocean outage: the slowest image was uploaded only
 after 5.0 s. That is when `main` pulls its backlog and the summit still makes second copies, but neither was shown to be the cause.
