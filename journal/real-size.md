@@ -189,3 +189,22 @@ The roofline is 2.4 GB through eight machines at 1.2 Gb/s, or 2.0 s, and 99% of 
 after 1.8 s. The tail looks like retransmission timeouts: over this run and the night's rehearsal, one gateway's
 interface dropped 752,000 packets and its kernel counted 56,000 timeouts. These machines use BBR for all sockets by
 default. Runs 2 and 3 above and the [whole night](whole-night.md) set the gateway hosts to CUBIC, the usual default.
+
+## Release 0.5: second copies compete with the next image
+
+The first run, at 7696fd4, needed 14 to 18 s to `base` for three of four images, against 5.5 to 6.8 s for plain TCP. One host of `base` had lost 328 s to its hypervisor, and we blamed it.
+That was at most a part of the cause: after its replacement, 0.4.0 needed 7.2 to 8.3 s and 9cf0656 needed 8.5 to 20.3 s on the same machines.
+
+Sampling each host's network and disk every 3 s showed why. The archive gets an image only after 25 to 60 s here, so the summit starts its own second copy 25 s after
+"saved", and `base` 10 s later. With 9 s to "saved", that is the next readout. That image took 20.3 s, while each summit host also received 50 to 200 MB/s from its siblings. The
+image after it fell between two copies, and took 8.5 s.
+
+| Option | Verdict |
+| --- | --- |
+| Copy at once after the commit | Every image would then be copied at the summit, also when the archive keeps up. |
+| Pause all bulk while any fresh chunk is pending | At a short cadence, or on a slow link, second copies and repairs would never run. |
+| **Pause only copies to siblings, until a time after readout that grows with the file's size** | Built. It is 13 s for real detectors, and nothing for stand-ins. |
+
+**Its gain has not been shown.** The only run with it, at 6c2a492, had four other machines after a night had destroyed some, and plain TCP from one summit host had slowed to 10 to 12 s.
+The images took 20 to 38 s to `base`, which outlasts the pause, and 8 to 23 s to the summit alone, against 2 to 5 s before. Between the two commits the workers also lost their lower priority.
+The next step is an alternating series on screened machines, with second copies off as a third variant.
