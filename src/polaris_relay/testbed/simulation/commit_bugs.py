@@ -41,10 +41,10 @@ Original = Callable[..., Any]
 
 
 def take_new_token(
-    original: Original, camera: SimulatedCamera, ledger: object, submission: Submission
+    original: Original, camera: SimulatedCamera, ledger: object, submission: Submission, *arguments: Any
 ) -> None:
     submission.is_first |= bool(submission.sent_tokens)
-    original(camera, ledger, submission)
+    original(camera, ledger, submission, *arguments)
 
 
 def inherit_any_partner(original: Original, index: ManifestIndex, manifest: Manifest) -> Any:
