@@ -106,3 +106,10 @@ The new seed 7414, with three ledgers and `--loss-after-death`, ran once on afd3
 
 Fixes to sealing, eviction and the transport landed after afd3b95, and the table above does not cover them. On b31a3bd, with three ledgers on 8 cores, `subsets` (seed 7444), `renamed-files` (7445)
 and `backlog` (7446) passed, with longest waits of 17, 17 and 39 s, and 32, 29 and 20% of idle time including the start. Seed 7448, with one ledger and 200 images, was stopped during its final comparison, and has no verdict.
+
+### Two seeds on 32 cores, at 6c2a492
+
+Seeds 904 and 921 ran once, at the same time, on an otherwise idle machine with 59% of idle time. Both met P4, with longest waits of 24 and 44 s, which supports CPU time as the
+cause of the late batches above. **Each failed one other check:** 904 "Recovery without an operator", and 921 "Alerts of each detector exactly once" with one violation. The messages and
+logs were not kept, so both causes are unknown. None of the runs in the table above had an alert violation. The suspects are the two latest changes to what a batch covers: publishing
+without a file whose summit host is dead, and letting a superset join a sealed image.

@@ -207,4 +207,5 @@ image after it fell between two copies, and took 8.5 s.
 
 **Its gain has not been shown.** The only run with it, at 6c2a492, had four other machines after a night had destroyed some, and plain TCP from one summit host had slowed to 10 to 12 s.
 The images took 20 to 38 s to `base`, which outlasts the pause, and 8 to 23 s to the summit alone, against 2 to 5 s before. Between the two commits the workers also lost their lower priority.
+Release 0.4.0 then took 20 to 22 s to `base` and 9 s to the summit on the same machines. So the machines explain the first image, and the later ones are still slower than in 0.4.0.
 The next step is an alternating series on screened machines, with second copies off as a third variant.
