@@ -32,7 +32,6 @@ from polaris_relay.model.stream import BATCH_PATH
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from polaris_relay.testbed.sky.scoring import score_results
 
-FRAME_POOL_SIZE = 3
 MIN_SCORE = 0.99
 REFERENCE_TIME = 1.7e9
 """The hosts of one camera must send identical declarations, or the summit treats them as rivals."""
@@ -47,14 +46,14 @@ def list_host_detectors(detector_count, host_index, host_count):
     return [index for index, owner in enumerate(owners) if owner == host_index]
 
 
-def load_frames(directory, sky, detectors):
+def load_frames(directory, sky, detectors, frame_count):
     """Return the reference's paths and the exposures, which are generated only if `directory` lacks them."""
-    cache_path = directory / "frames.pickle"
+    cache_path = directory / f"{frame_count}-frames.pickle"
     if not cache_path.exists():
         options = {"detectors": detectors, "thread_count": os.cpu_count()}
         reference_paths = sky.write_reference(directory / "reference", **options)
         frames = [
-            sky.write_exposure(directory / str(index), index, **options) for index in range(FRAME_POOL_SIZE)
+            sky.write_exposure(directory / str(index), index, **options) for index in range(frame_count)
         ]
         cache_path.write_bytes(pickle.dumps((reference_paths, frames)))
     return pickle.loads(cache_path.read_bytes())
@@ -90,6 +89,7 @@ def run_camera(
     host_count: int = 1,
     detector_count: int = 189,
     image_count: int = 10,
+    frame_count: Annotated[int, typer.Option(help="Distinct exposures, which the images use in turn.")] = 3,
     cadence_s: float = 35.0,
     profile: str = "full",
     seed: int = 0,
@@ -99,7 +99,7 @@ def run_camera(
     sky = SyntheticSky(PROFILES[profile], seed)
     detectors = list_host_detectors(detector_count, host_index, host_count)
     frame_directory = directory / f"{profile}-{seed}-{detector_count}-{host_index}-of-{host_count}"
-    reference_paths, frames = load_frames(frame_directory, sky, detectors)
+    reference_paths, frames = load_frames(frame_directory, sky, detectors, frame_count)
     files = [DeclaredFile(f"D{index:03}.fits.fz", True, f"D{index:03}") for index in range(detector_count)]
     reference_id = f"sky-{seed}-{detector_count}"
 
@@ -108,9 +108,12 @@ def run_camera(
         await asyncio.sleep(readout_time - time.time())
         key = ObjectKey(ObjectKind.IMAGE, f"{prefix}-{index:03}")
         declaration = Declaration(key, Exposure(readout_time), files, reference_id)
-        paths = frames[index % FRAME_POOL_SIZE].paths
+        paths = frames[index % frame_count].paths
         await client.submit_object(declaration, paths, Milestone.SAVED, timeout_s=math.inf)
-        return round(time.time() - readout_time, 2)
+        print(
+            json.dumps({"image_id": key.object_id, "saved_s": round(time.time() - readout_time, 2)}),
+            flush=True,
+        )
 
     async def run_night():
         async with AsyncIngestClient(cluster, directory / "journal") as client:
@@ -120,14 +123,13 @@ def run_camera(
             await client.submit_object(
                 declaration, reference_paths, Milestone.DISTRIBUTED, timeout_s=math.inf
             )
-            margin_s = round(start_time - time.time(), 1)
-            saved_s = await asyncio.gather(*(submit_image(client, index) for index in range(image_count)))
-        print(json.dumps({"ready_before_start_s": margin_s, "saved_s": saved_s}), flush=True)
+            print(json.dumps({"ready_before_start_s": round(start_time - time.time(), 1)}), flush=True)
+            await asyncio.gather(*(submit_image(client, index) for index in range(image_count)))
         gateways = GatewayPool(*get_gateway_access(cluster))
         batches = [await fetch_batch(gateways, f"{prefix}-{index:03}") for index in range(image_count)]
         await gateways.close()
         return [
-            score_results(batch.results, frames[index % FRAME_POOL_SIZE].truth)
+            score_results(batch.results, frames[index % frame_count].truth)
             for index, batch in enumerate(batches)
         ]
 
