@@ -2,7 +2,7 @@
 
 import pytest
 
-from polaris_relay.client.gateways import _race_requests
+from polaris_relay.client.gateways import _race_urls
 from polaris_relay.client.selection_uploads import SelectionUploader
 from polaris_relay.model.errors import (
     InvalidInputError,
@@ -33,7 +33,7 @@ async def race_gateways(urls):
 
     uploader = SelectionUploader(SELECTIONS, upload_selection)
     url, _ = await uploader.race_with_uploads(
-        urls, lambda urls: _race_requests(urls, lambda url: uploader.check_request(url, send_request(url)))
+        urls, lambda urls: _race_urls(urls, lambda url: uploader.check_request(url, send_request(url)))
     )
     return url, uploads
 

@@ -17,6 +17,7 @@ import msgspec
 from yarl import URL
 
 from polaris_relay.client.gateway_ranking import GatewayRanking
+from polaris_relay.client.racing import race_requests
 from polaris_relay.client.selection_uploads import SelectionUploader
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
 from polaris_relay.client.tls_sessions import TlsContexts, TlsPeer, is_handshake_refused
@@ -251,7 +252,7 @@ class GatewayPool:
 
         return await self._uploader.race_with_uploads(
             urls or self.ranking.list_urls(),
-            lambda urls: _race_requests(urls, send_checked_request, discard_result, stagger_s),
+            lambda urls: _race_urls(urls, send_checked_request, discard_result, stagger_s),
         )
 
     async def _upload_selection(self, url: str, selection: SkySelection) -> None:
@@ -336,7 +337,7 @@ class GatewayPool:
         return result
 
 
-async def _race_requests(
+async def _race_urls(
     urls: Sequence[str],
     send_request: Callable[[str], Coroutine[Any, Any, T]],
     discard_result: Callable[[T], None] = lambda result: None,
@@ -346,27 +347,14 @@ async def _race_requests(
 
     Only an invalid request fails at once, because another gateway may have what one gateway lacks.
     """
-    untried_urls = list(reversed(urls))
-    urls_by_task: dict[asyncio.Task[T], str] = {}
     errors: list[PolarisError] = []
-    try:
-        while untried_urls or urls_by_task:
-            if untried_urls:
-                url = untried_urls.pop()
-                urls_by_task[asyncio.create_task(send_request(url))] = url
-            with contextlib.suppress(TimeoutError):
-                async with StallTolerantTimeout(stagger_s if untried_urls else None):
-                    await asyncio.wait(urls_by_task, return_when=asyncio.FIRST_COMPLETED)
-            for task in [task for task in urls_by_task if task.done()]:
-                try:
-                    return urls_by_task.pop(task), task.result()
-                except InvalidInputError:
-                    raise
-                except PolarisError as error:
-                    errors.append(error)
-    finally:
-        for task in urls_by_task:
-            if not task.cancel() and not task.cancelled() and task.exception() is None:
-                discard_result(task.result())
+
+    def record_error(error: PolarisError) -> None:
+        if isinstance(error, InvalidInputError):
+            raise error
+        errors.append(error)
+
+    if winner := await race_requests(urls, send_request, stagger_s, record_error, discard_result):
+        return winner
     permanent_errors = (error for error in errors if not isinstance(error, RetryableError))
     raise next(permanent_errors, RetryableError(f"no gateway is available: {'; '.join(map(str, errors))}"))

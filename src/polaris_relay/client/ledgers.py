@@ -4,12 +4,12 @@ A dead replica refuses the connection, and an emptied one answers with an error,
 A paused replica says nothing, so the next is asked after a short delay, while the first request stays open.
 """
 
-import asyncio
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+from polaris_relay.client.racing import race_requests
 from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.errors import NotFoundError, RetryableError
+from polaris_relay.model.errors import NotFoundError, PolarisError, RetryableError
 
 HEDGE_DELAY_S = 0.3
 """Time without a reply after which the request also goes to the next replica."""
@@ -37,33 +37,22 @@ class LedgerSelector:
         majority of the replicas does, and otherwise RetryableError if all fail. Any other error is final.
         """
         ledgers = self._ledgers[site]
-        unasked = sorted(ledgers, key=lambda ledger: ledger != first_ledger)
-        requests: dict[asyncio.Future[T], str] = {}
         not_found_errors: list[NotFoundError] = []
         retryable_errors: list[RetryableError] = []
-        try:
-            while unasked or requests:
-                if unasked:
-                    name = unasked.pop(0)
-                    requests[asyncio.ensure_future(send_request(name))] = name
-                finished, _ = await asyncio.wait(
-                    requests, timeout=hedge_delay_s if unasked else None, return_when=asyncio.FIRST_COMPLETED
-                )
-                for request in finished:
-                    name = requests.pop(request)
-                    try:
-                        result = request.result()
-                    except NotFoundError as error:
-                        not_found_errors.append(error)
-                    except RetryableError as error:
-                        retryable_errors.append(error)
-                    else:
-                        self._ledgers[site] = sorted(ledgers, key=lambda ledger: ledger != name)
-                        return result
-                if 2 * len(not_found_errors) > len(ledgers):
-                    raise not_found_errors[0]
-        finally:
-            for request in requests:
-                request.cancel()
-            await asyncio.gather(*requests, return_exceptions=True)
-        raise type(retryable_errors[0])("; ".join(map(str, [*retryable_errors, *not_found_errors])))
+
+        def record_error(error: PolarisError) -> None:
+            if isinstance(error, NotFoundError):
+                not_found_errors.append(error)
+            elif isinstance(error, RetryableError):
+                retryable_errors.append(error)
+            else:
+                raise error
+            if 2 * len(not_found_errors) > len(ledgers):
+                raise not_found_errors[0]
+
+        ordered_ledgers = sorted(ledgers, key=lambda ledger: ledger != first_ledger)
+        winner = await race_requests(ordered_ledgers, send_request, hedge_delay_s, record_error)
+        if winner is None:
+            raise type(retryable_errors[0])("; ".join(map(str, [*retryable_errors, *not_found_errors])))
+        self._ledgers[site] = sorted(ledgers, key=lambda ledger: ledger != winner[0])
+        return winner[1]

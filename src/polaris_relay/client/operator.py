@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from polaris_relay.client.blocking import AsyncClient
 from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.client.ledgers import LedgerSelector
+from polaris_relay.client.racing import race_requests
 from polaris_relay.model.api import (
     Milestone,
     ObjectStatus,
@@ -111,19 +112,11 @@ class AsyncOperatorClient(AsyncClient):
             return ledgers[0]
         timeout_s = self.config.cluster.link_timeout_s
 
-        async def probe_ledger(ledger: str, path: str) -> str | PolarisError:
-            try:
-                await self.connections.send_request(ledger, Request("GET", path, timeout_s=timeout_s))
-            except PolarisError as error:
-                return error
-            return ledger
-
         for path in ("/readyz", "/healthz"):
-            errors = []
-            for probe in asyncio.as_completed([probe_ledger(ledger, path) for ledger in ledgers]):
-                if isinstance(result := await probe, str):
-                    return result
-                errors.append(result)
+            errors: list[PolarisError] = []
+            probe = partial(self.connections.send_request, request=Request("GET", path, timeout_s=timeout_s))
+            if winner := await race_requests(ledgers, probe, 0.0, errors.append):
+                return winner[0]
         raise type(errors[0])("; ".join(map(str, errors)))
 
     async def get_object_status(
