@@ -149,3 +149,7 @@ Faster ingest widened a gap: a relay that has taken its share still needs the li
 saved, and uploads a silent relay's share again. A command that exits cannot do that, so closing a client waits until 0.7 s after the upload.
 Waiting for `saved` in every call was rejected, because ingest must return during an outage. In `benchmarks/summit_failure.py`, a killed
 host now costs at most 0.1 s, and a paused one 0.2 to 0.6 s.
+
+A 6 GB image needs seconds to leave the summit, so 0.7 s covered little of it. No promise was broken: the image was not reported as saved, and
+its batch names the [unreachable files](unreachable-files.md) within the deadline. But a pause then cost 40 s instead of 1 s. The closing watch now
+adds the image's time at 500 MB/s, and only while the summit reaches another site, so an outage still does not delay the command.

@@ -17,6 +17,7 @@ from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient, IngestClient
 from polaris_relay.client.journal import get_journal_path
 from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY
+from polaris_relay.client.upload_guard import CLOSING_WATCH_DURATION_S, WATCH_DURATION_S
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.model import api
 from polaris_relay.model.config import Settings
@@ -45,6 +46,7 @@ class ScriptedSummit:
         self.contents: dict[str, bytes] = {}
         self.before_status = lambda: None
         self.is_full = False
+        self.copies = {}
         self.waiting_reason = "no link is up"
         self.rank_relays = lambda name: RELAYS
         self.routes = [
@@ -89,7 +91,7 @@ class ScriptedSummit:
         manifest = ImageManifest(
             sequence=SequenceNumber(1, 0), object_key=KEY, exposure=exposure, entries=entries
         )
-        summary = api.ObjectSummary(KEY, exposure, manifest.total_bytes, {}, False, None)
+        summary = api.ObjectSummary(KEY, exposure, manifest.total_bytes, self.copies, False, None)
         status = api.ObjectStatus(
             "summit", summary, [api.Milestone.HELD], [manifest], [], self.waiting_reason
         )
@@ -351,6 +353,30 @@ async def test_files_of_a_relay_that_falls_silent_after_the_call_are_uploaded_ag
     has_returned = True
     assert len(accepted_names) == len(paths) and not summit.contents
     await wait_until(lambda: summit.contents == read_contents(paths))
+
+
+@pytest.mark.parametrize("is_base_reachable", [True, False])
+async def test_closing_client_watches_a_large_image_only_while_it_can_leave_the_summit(
+    client, summit, serve_relay, paths, monkeypatch, is_base_reachable
+):
+    is_silent = False
+
+    async def check_health(request):
+        if is_silent:
+            await asyncio.Event().wait()
+        return web.Response(status=204)
+
+    monkeypatch.setattr("polaris_relay.client.upload_guard._MIN_FORWARDING_BYTES_PER_S", 1.0)
+    base_state = api.CopyState.MISSING if is_base_reachable else api.CopyState.UNKNOWN
+    summit.copies = {"summit": api.CopyState.HELD, "base": base_state}
+    await serve_relay(RELAYS[0], summit.store_file, check_health)
+    await client.ingest_image(paths, "image-1")
+    closing = asyncio.create_task(client.finish_background_work())
+    if is_base_reachable:
+        await asyncio.sleep(2 * CLOSING_WATCH_DURATION_S)
+        is_silent, summit.contents = True, {}
+        await wait_until(lambda: summit.contents == read_contents(paths))
+    await asyncio.wait_for(closing, WATCH_DURATION_S / 2)
 
 
 async def test_poll_interval_grows_with_the_files_of_all_waiting_images(client, summit, paths, monkeypatch):

@@ -126,7 +126,9 @@ class AsyncIngestClient(AsyncClient):
         self._wait_start_times: FIFOCache[ObjectKey, float] = FIFOCache(_MAX_WAITING_OBJECTS)
         self._settings = config.cluster
         self._scheduler = UploadScheduler()
-        self._guard = UploadGuard(self._connections, lambda key: self._poll_milestone(key, Milestone.SAVED))
+        self._guard = UploadGuard(
+            self._connections, lambda key: self._poll_milestone(key, Milestone.SAVED), self.get_object_status
+        )
         self._declarations: FIFOCache[ObjectKey, Declaration] = FIFOCache(_MAX_REMEMBERED_DECLARATIONS)
         """The results of `declare_object`, which `wait_for_milestone` repeats."""
 

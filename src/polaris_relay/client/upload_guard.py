@@ -6,6 +6,7 @@ The watch is best effort and runs in the background, so it neither delays nor fa
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import time
 from collections.abc import Awaitable, Callable
@@ -13,6 +14,7 @@ from dataclasses import dataclass, field
 
 from polaris_relay.client.connections import ConnectionPool, UnreachableError
 from polaris_relay.client.upload import HEALTH_CHECK_INTERVAL_S, FileUploader
+from polaris_relay.model.api import CopyState, ObjectStatus
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.runtime.tasks import TaskSet
@@ -23,23 +25,29 @@ WATCH_DURATION_S = 20.0
 """Longer than a real-size image needs to reach the next site, and shorter than the camera's cadence."""
 CLOSING_WATCH_DURATION_S = 0.7
 """Replaces WATCH_DURATION_S when the client closes, and so limits the delay of a command's exit."""
+_MIN_FORWARDING_BYTES_PER_S = 500e6
+"""While another site is reachable, a closing client adds the image's transfer time at this rate."""
 _CLOSING_TIMEOUT_S = 10.0
 
 
 @dataclass
 class _Watch:
     upload_end_time: float = 0.0
+    duration_s: float = WATCH_DURATION_S
     uploaders: set[FileUploader] = field(default_factory=set)
 
 
 class UploadGuard:
     def __init__(
-        self, connections: ConnectionPool, poll_saved: Callable[[ObjectKey], Awaitable[object]]
+        self,
+        connections: ConnectionPool,
+        poll_saved: Callable[[ObjectKey], Awaitable[object]],
+        get_status: Callable[[ObjectKey], Awaitable[ObjectStatus]],
     ) -> None:
         """`poll_saved` returns when the image is saved, or raises PolarisError after a while."""
         self._connections = connections
         self._poll_saved = poll_saved
-        self._duration_s = WATCH_DURATION_S
+        self._get_status = get_status
         self._watches: dict[ObjectKey, _Watch] = {}
         self._tasks = TaskSet()
 
@@ -51,9 +59,19 @@ class UploadGuard:
         self._watches[key].uploaders.add(uploader)
 
     async def close(self) -> None:
-        self._duration_s = CLOSING_WATCH_DURATION_S
-        await self._tasks.wait_for_tasks(_CLOSING_TIMEOUT_S)
+        await asyncio.gather(*itertools.starmap(self._shorten_watch, list(self._watches.items())))
+        duration_s = max((watch.duration_s for watch in self._watches.values()), default=0.0)
+        await self._tasks.wait_for_tasks(duration_s + _CLOSING_TIMEOUT_S)
         await self._tasks.close()
+
+    async def _shorten_watch(self, key: ObjectKey, watch: _Watch) -> None:
+        duration_s = CLOSING_WATCH_DURATION_S
+        with contextlib.suppress(PolarisError, TimeoutError):
+            status = await asyncio.wait_for(self._get_status(key), CLOSING_WATCH_DURATION_S)
+            copies = status.summary.copies
+            if any(site != status.site and copies[site] is not CopyState.UNKNOWN for site in copies):
+                duration_s += status.summary.total_bytes / _MIN_FORWARDING_BYTES_PER_S
+        watch.duration_s = min(duration_s, WATCH_DURATION_S)
 
     async def _run_watch(self, key: ObjectKey, watch: _Watch) -> None:
         tasks = [
@@ -76,7 +94,7 @@ class UploadGuard:
                 return
 
     async def _replace_relays(self, key: ObjectKey, watch: _Watch) -> None:
-        while time.monotonic() < watch.upload_end_time + self._duration_s:
+        while time.monotonic() < watch.upload_end_time + watch.duration_s:
             substitutes = {
                 name: other for item in watch.uploaders for name, other in item.list_holders().items()
             }
