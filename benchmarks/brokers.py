@@ -17,7 +17,7 @@ from pathlib import Path
 
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.subscriber import GatewayAccess
-from polaris_relay.model.stream import PACKET_STREAM_PATH
+from polaris_relay.gateway_api.stream import PACKET_STREAM_PATH
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky

@@ -13,17 +13,17 @@ from pathlib import Path
 
 from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import DETECTION_BYTES, Batch, CommittedBatch, DetectorResult, DetectorStatus
-from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, ImageManifest
-from polaris_relay.model.network import Envelope, LinkEstimate, NetworkView, Outbox
 from polaris_relay.model.partner import Partner
-from polaris_relay.model.publication_messages import Ballot, BatchHeader, BatchTransfer, Register
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
-from polaris_relay.model.wire import decode_message, encode_message
+from polaris_relay.protocol.network import Envelope, LinkEstimate, NetworkView, Outbox
+from polaris_relay.protocol.publication_messages import Ballot, BatchHeader, BatchTransfer, Register
+from polaris_relay.protocol.wire import decode_message, encode_message
 from polaris_relay.publication.publisher import Publisher
+from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.register_store import FileRegisterStore
 from polaris_relay.testbed.simulation.cluster import (

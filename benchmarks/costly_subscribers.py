@@ -21,7 +21,7 @@ import uvloop
 from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.model.alert_values import list_alerts
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.model.tokens import issue_token
+from polaris_relay.security.tokens import issue_token
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
 from polaris_relay.testbed.gateway_harness import GatewayHarness
 

@@ -20,7 +20,7 @@ from ingest import check_stored_files, write_frame
 from polaris_relay.cli.signals import run_until_signal
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.model.api import Milestone
-from polaris_relay.model.config import NodeRole
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
 

@@ -16,9 +16,9 @@ import uvloop
 from blake3 import blake3
 from cpu_time import read_cpu_time
 
-from polaris_relay.model.block_digests import compute_block_digests
-from polaris_relay.model.custody_messages import Chunk, ChunkData, Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
+from polaris_relay.protocol.block_digests import compute_block_digests
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData, Urgency
 from polaris_relay.runtime.buffers import allocate_buffer
 from polaris_relay.storage.file_store import FileStore
 

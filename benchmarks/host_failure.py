@@ -33,10 +33,9 @@ from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
+from polaris_relay.gateway_api.stream import BATCH_PATH
 from polaris_relay.model.api import Milestone
-from polaris_relay.model.config import NodeRole
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.stream import BATCH_PATH
+from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions

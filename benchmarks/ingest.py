@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 from polaris_relay.client.ingest import AsyncIngestClient
-from polaris_relay.model.fits_header import format_hdu
+from polaris_relay.fits.header import format_hdu
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.network.conditions import LinkChange

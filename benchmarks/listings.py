@@ -24,8 +24,8 @@ import msgspec
 
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.subscriber import AsyncSubscriber
-from polaris_relay.model.tokens import issue_token
 from polaris_relay.runtime.query_process import lower_cpu_priority
+from polaris_relay.security.tokens import issue_token
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.listing_history import format_image_id, write_listing_history

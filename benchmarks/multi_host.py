@@ -20,15 +20,15 @@ from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import get_gateway_access
+from polaris_relay.config.file import load_config
 from polaris_relay.custody.placement import interleave_index, rank_positions
+from polaris_relay.gateway_api.stream import BATCH_PATH
 from polaris_relay.model.api import Declaration, DeclaredFile, Milestone, ObjectStatus
 from polaris_relay.model.batch import Batch
-from polaris_relay.model.config_file import load_config
 from polaris_relay.model.errors import NotFoundError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.records import decode_record
-from polaris_relay.model.stream import BATCH_PATH
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from polaris_relay.testbed.sky.scoring import score_results
 

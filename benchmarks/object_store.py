@@ -25,12 +25,12 @@ from polaris_relay.client.download import download_object
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import AsyncSubscriber
-from polaris_relay.model.config import ObjectStoreConfig
+from polaris_relay.config.cluster import ObjectStoreConfig
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest
-from polaris_relay.model.object_store_messages import RecordKind
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.protocol.object_store_messages import RecordKind
 from polaris_relay.storage.bucket import Bucket
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
@@ -64,7 +64,7 @@ async def run_cluster(directory, minio, sites, profile="tiny"):
         return replace(
             config,
             sites={name: replace(site, object_store=stores.get(name)) for name, site in config.sites.items()},
-            cluster=replace(config.cluster, scrub_mb_per_s=1e-6),
+            settings=replace(config.settings, scrub_mb_per_s=1e-6),
         )
 
     options = ClusterOptions(

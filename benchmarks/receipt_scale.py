@@ -14,14 +14,14 @@ from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.camera_clock import CameraClock
-from polaris_relay.model.custody_messages import RelayReport, ReportRequest
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest
-from polaris_relay.model.network import NetworkView, Outbox
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.shares import ShareClaims
-from polaris_relay.model.wire import decode_message, encode_message
+from polaris_relay.protocol.custody_messages import RelayReport, ReportRequest
+from polaris_relay.protocol.network import NetworkView, Outbox
+from polaris_relay.protocol.wire import decode_message, encode_message
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions, create_config
 from polaris_relay.testbed.simulation.ledger_stores import LedgerDisk, MemoryCatalog

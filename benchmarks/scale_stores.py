@@ -19,17 +19,17 @@ from itertools import islice
 from pathlib import Path
 
 from polaris_relay.client.local_files import compute_file_key
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.custody.placement import Placement
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.model.batch import Batch, CommittedBatch
-from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest
-from polaris_relay.model.publication_messages import BatchHeader
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet, create_epoch
 from polaris_relay.model.shares import ShareClaims
+from polaris_relay.protocol.publication_messages import BatchHeader
 from polaris_relay.storage.batch_store import FileBatchStore, get_batch_path
 from polaris_relay.storage.catalog import SqliteCatalog
 from polaris_relay.storage.files.file_index import FileIndex, IndexEntry, ObjectRow, Summary

@@ -7,7 +7,7 @@ import time
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
-from polaris_relay.model.config import NodeRole
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.network.conditions import DIRECTIONS
 

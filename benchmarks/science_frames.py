@@ -23,7 +23,7 @@ from ingest import check_stored_files
 from polaris_relay.cli.signals import run_until_signal
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
-from polaris_relay.model.config import NodeRole
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky

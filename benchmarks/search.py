@@ -30,12 +30,12 @@ from msgspec.structs import replace
 
 from polaris_relay.client import read_watchlist
 from polaris_relay.client.subscriber import AsyncSubscriber
-from polaris_relay.model.alert_search import MAX_LIMIT
+from polaris_relay.gateway_api.alert_search import MAX_LIMIT
 from polaris_relay.model.alert_values import concatenate_detections
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.model.tokens import issue_token
 from polaris_relay.search.index import DIRECTORY_NAME, MIN_BATCHES_PER_FILE, AlertIndex
+from polaris_relay.security.tokens import issue_token
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
 from polaris_relay.testbed.gateway_harness import GatewayHarness

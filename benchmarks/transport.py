@@ -25,11 +25,11 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import Settings
+from polaris_relay.config.file import write_config
 from polaris_relay.deployment.certificates import create_credentials
-from polaris_relay.model.config import Settings
-from polaris_relay.model.config_file import write_config
-from polaris_relay.model.custody_messages import Urgency
-from polaris_relay.model.network import Priority
+from polaris_relay.protocol.custody_messages import Urgency
+from polaris_relay.protocol.network import Priority
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.network.addresses import reserve_address_block
 from polaris_relay.testbed.network.conditions import LinkChange, LinkConditions
@@ -165,7 +165,7 @@ async def start_benchmark(options: argparse.Namespace) -> AsyncIterator[Benchmar
         directory = stack.enter_context(tempfile.TemporaryDirectory())
         addresses = stack.enter_context(contextlib.closing(reserve_address_block(directory)))
         settings = Settings(credentials_directory=directory, link_probe_mb=options.probe_mb)
-        network = NetnsEmulator(replace(plan.config, cluster=settings), addresses)
+        network = NetnsEmulator(replace(plan.config, settings=settings), addresses)
         stack.push_async_callback(network.close)
         await network.start(conditions)
         create_credentials(network.config)

@@ -16,12 +16,19 @@ from typing import Any
 import msgspec
 import uvloop
 
-from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.config_file import load_config
-from polaris_relay.model.custody_messages import Chunk, ChunkData, Inventory, InventoryUpdate, Urgency
-from polaris_relay.model.identifiers import BLOCK_BYTES, BLOCK_DIGEST_BYTES, FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.network import Envelope, Priority
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.config.file import load_config
+from polaris_relay.model.identifiers import (
+    BLOCK_BYTES,
+    BLOCK_DIGEST_BYTES,
+    FileKey,
+    NodeRole,
+    ObjectKey,
+    ObjectKind,
+)
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData, Inventory, InventoryUpdate, Urgency
+from polaris_relay.protocol.network import Envelope, Priority
 from polaris_relay.transport.mesh import Mesh
 
 CONTENT = random.Random(1).randbytes(80 * 1024**2)

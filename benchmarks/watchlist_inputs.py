@@ -22,8 +22,8 @@ from cdshealpix import healpix_to_skycoord
 
 from polaris_relay.client import AlertBatch, Subscriber, load_config, read_region, read_watchlist
 from polaris_relay.client.subscriber import get_gateway_access
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.tokens import issue_token
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.security.tokens import issue_token
 
 
 def write_inputs(directory: Path, batch: AlertBatch) -> list[tuple[str, Path, int]]:

@@ -21,13 +21,13 @@ import uvloop
 from fanout import measure_process_group
 from scipy.spatial import KDTree
 
+from polaris_relay.gateway_api.stream import BINARY_QUERY, SCHEMA_VERSION_HEADER, STREAM_PATH, BatchDelivery
+from polaris_relay.gateway_api.stream_codec import StreamDecoder
 from polaris_relay.model.alert_fields import SCHEMA_VERSION
 from polaris_relay.model.alert_values import list_alerts
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.model.stream import BINARY_QUERY, SCHEMA_VERSION_HEADER, STREAM_PATH, BatchDelivery
-from polaris_relay.model.stream_codec import StreamDecoder
-from polaris_relay.model.tokens import issue_token
 from polaris_relay.runtime.host import raise_open_file_limit
+from polaris_relay.security.tokens import issue_token
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
 from polaris_relay.testbed.gateway_harness import GatewayHarness
 from polaris_relay.testbed.subscriber_load.mix import FIELD_CENTER, FIELD_SIDE_DEGREES

@@ -25,9 +25,9 @@ from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import get_gateway_access
+from polaris_relay.config.file import load_config
 from polaris_relay.model.api import Milestone, SiteStatus
 from polaris_relay.model.batch import DetectorStatus
-from polaris_relay.model.config_file import load_config
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from polaris_relay.testbed.sky.scoring import score_results

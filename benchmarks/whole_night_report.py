@@ -14,8 +14,8 @@ from typing import Annotated, NamedTuple
 import numpy as np
 import typer
 
+from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment.topology import STANDARD_SITES
-from polaris_relay.model.config import Settings
 
 DEADLINE_S = Settings().deadline_s
 TARGET_P99_S = 4.0

@@ -20,10 +20,10 @@ from movers.common import PreparedTransfer, Workload
 from polaris_relay.client.connections import Request
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.api import Milestone
-from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.errors import NotFoundError
-from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.model.identifiers import NodeRole, ObjectKey
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.network.conditions import LinkChange

@@ -7,13 +7,14 @@ from pathlib import Path
 import pytest
 from aiohttp import web
 
+from polaris_relay.config.cluster import ClusterConfig, NodeConfig, Settings
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.deployment.topology import STANDARD_LINKS, STANDARD_SITES
-from polaris_relay.model.config import ClusterConfig, NodeConfig, NodeRole, Settings
-from polaris_relay.model.credentials import create_server_context
-from polaris_relay.model.upload_messages import UPLOAD_STREAM_PATH
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.node.upload_stream import UploadStreamServer
+from polaris_relay.protocol.upload_messages import UPLOAD_STREAM_PATH
 from polaris_relay.runtime.memory_budget import MemoryBudget
+from polaris_relay.security.credentials import create_server_context
 
 NODE_NAMES = ["summit-ledger", "summit-relay-0", "summit-relay-1", "base-gateway-0", "main-gateway-0"]
 

@@ -9,8 +9,8 @@ from polaris_relay.client import standby
 from polaris_relay.client.gateway_ranking import GatewayRanking
 from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.tls_sessions import TlsContexts
+from polaris_relay.gateway_api.stream import Heartbeat
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.stream import Heartbeat
 from tests.polling import wait_until
 
 MAIN_URLS, BASE_URLS = (

@@ -4,7 +4,7 @@ import pytest
 
 from polaris_relay.client import gateway_clock
 from polaris_relay.client.gateway_clock import GatewayClock
-from polaris_relay.model.stream import BatchDelivery, BatchEnvelope
+from polaris_relay.gateway_api.stream import BatchDelivery, BatchEnvelope
 
 ENVELOPE = BatchEnvelope("image", "00", "t0", "t1", False, "main", 0, 0, "00", [], None)
 

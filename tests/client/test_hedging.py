@@ -1,7 +1,7 @@
 import time
 
 from polaris_relay.client.hedging import HedgePolicy
-from polaris_relay.model.stream import BatchDelivery, BatchEnvelope
+from polaris_relay.gateway_api.stream import BatchDelivery, BatchEnvelope
 
 BATCH_BYTES = 400_000
 

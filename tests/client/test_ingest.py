@@ -18,9 +18,9 @@ from polaris_relay.client.ingest import AsyncIngestClient, IngestClient
 from polaris_relay.client.journal import get_journal_path
 from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY
 from polaris_relay.client.upload_guard import CLOSING_WATCH_DURATION_S, WATCH_DURATION_S
+from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.model import api
-from polaris_relay.model.config import Settings
 from polaris_relay.model.errors import (
     AuthenticationError,
     ConflictError,
@@ -242,7 +242,7 @@ def test_corrupt_journal_is_reported_and_not_replaced(config, tmp_path):
 
 async def test_summit_with_a_certificate_of_another_authority_is_refused(config, summit, paths, tmp_path):
     other_config = msgspec.structs.replace(
-        config, cluster=Settings(credentials_directory=str(tmp_path / "other"))
+        config, settings=Settings(credentials_directory=str(tmp_path / "other"))
     )
     create_credentials(other_config)
     async with AsyncIngestClient(other_config, tmp_path) as other_client:

@@ -2,9 +2,9 @@ import pytest
 
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.fits_files import is_truncated
+from polaris_relay.fits.keywords import KeywordMap, validate_keyword_map
 from polaris_relay.model.errors import ConfigError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.keywords import KeywordMap, validate_keyword_map
 from tests.client.fits_files import write_fits
 
 KEY = ObjectKey(ObjectKind.IMAGE, "image-1")

@@ -8,10 +8,10 @@ from polaris_relay.model.api import BatchSummary, CopyState, ObjectSummary
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
-from polaris_relay.model.network import LinkEstimate, NetworkView
 from polaris_relay.model.outages import LinkOutage
-from polaris_relay.model.publication_messages import AcceptReply
 from polaris_relay.model.times import format_time, parse_time
+from polaris_relay.protocol.network import LinkEstimate, NetworkView
+from polaris_relay.protocol.publication_messages import AcceptReply
 from polaris_relay.storage.catalog import SqliteCatalog
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN, Scope
 from tests.publication.recording import RecordingCluster

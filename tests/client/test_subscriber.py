@@ -13,14 +13,14 @@ from blake3 import blake3
 from polaris_relay.client import event_stream
 from polaris_relay.client.subscriber import AsyncSubscriber, Subscriber, read_token_file
 from polaris_relay.deployment.certificates import create_credentials
-from polaris_relay.model import stream
+from polaris_relay.gateway_api import stream
+from polaris_relay.gateway_api.stream_codec import encode_batch, encode_event, encode_header, encode_packet
 from polaris_relay.model.alert_values import encode_alerts, list_alerts
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult, DetectorStatus
-from polaris_relay.model.credentials import get_ca_path
 from polaris_relay.model.errors import AuthenticationError, InvalidInputError
-from polaris_relay.model.stream_codec import encode_batch, encode_event, encode_header, encode_packet
 from polaris_relay.runtime.http import create_json_response
+from polaris_relay.security.credentials import get_ca_path
 from tests.polling import wait_until
 
 CODEC = Codec.ZSTANDARD
@@ -317,7 +317,7 @@ async def test_running_subscriber_trusts_the_authority_that_its_file_names_now(c
         asyncio.timeout(60),
     ):
         assert (await anext(batches)).image_id == "image-0"
-        shutil.rmtree(config.cluster.credentials_directory)
+        shutil.rmtree(config.settings.credentials_directory)
         create_credentials(config)
         await serve_node("base-gateway-0", [web.get(stream.STREAM_PATH, second.stream_batches)])
         for transport in first.transports:

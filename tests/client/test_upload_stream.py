@@ -14,9 +14,9 @@ from blake3 import blake3
 from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.client.local_files import LocalFile
 from polaris_relay.model.errors import ConflictError, InvalidInputError, RetryableError
-from polaris_relay.model.upload_messages import UPLOAD_PART_BYTES, UPLOAD_STREAM_PATH, FilePart, FileStart
 from polaris_relay.node import upload_stream
 from polaris_relay.node.upload_stream import UploadStreamServer
+from polaris_relay.protocol.upload_messages import UPLOAD_PART_BYTES, UPLOAD_STREAM_PATH, FilePart, FileStart
 from polaris_relay.runtime import framing
 from polaris_relay.runtime.framing import RawFrame
 from polaris_relay.runtime.http import create_error_middleware

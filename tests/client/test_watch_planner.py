@@ -18,7 +18,7 @@ from polaris_relay.client.watch.identity import read_pixel_identity
 from polaris_relay.client.watch.journal import WatchJournal
 from polaris_relay.client.watch.planner import QUIET_PERIOD_S, ImagePlanner, WatchOptions
 from polaris_relay.client.watch.scanner import TRUNCATION_TIMEOUT_S
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig
 from tests.client.fits_files import PIXELS, write_fits
 
 

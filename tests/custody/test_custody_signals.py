@@ -4,9 +4,9 @@ from types import SimpleNamespace
 import pytest
 
 from polaris_relay.custody.relay.core import RelayCore
-from polaris_relay.model.custody_messages import CustodyQuery, CustodySignal, FileCustody, Refusal
-from polaris_relay.model.network import Envelope, Outbox
 from polaris_relay.model.ranges import EMPTY_RANGES
+from polaris_relay.protocol.custody_messages import CustodyQuery, CustodySignal, FileCustody, Refusal
+from polaris_relay.protocol.network import Envelope, Outbox
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from tests.storage.samples import SampleFile
 

@@ -6,7 +6,10 @@ from types import SimpleNamespace
 import pytest
 
 from polaris_relay.custody.relay.core import RelayCore
-from polaris_relay.model.custody_messages import (
+from polaris_relay.model.ranges import EMPTY_RANGES
+from polaris_relay.model.sequence import EMPTY_SEQUENCES
+from polaris_relay.model.shares import NO_CLAIMS
+from polaris_relay.protocol.custody_messages import (
     CustodyQuery,
     CustodySignal,
     FileCustody,
@@ -14,10 +17,7 @@ from polaris_relay.model.custody_messages import (
     ProcessRequest,
     Urgency,
 )
-from polaris_relay.model.network import Envelope, NetworkView, Outbox
-from polaris_relay.model.ranges import EMPTY_RANGES
-from polaris_relay.model.sequence import EMPTY_SEQUENCES
-from polaris_relay.model.shares import NO_CLAIMS
+from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from tests.storage.samples import SampleFile
 

@@ -11,7 +11,10 @@ from msgspec.structs import replace
 from polaris_relay.custody.placement import Placement
 from polaris_relay.custody.relay.core import RelayCore
 from polaris_relay.custody.relay.sender import RECONNECTION_GRACE_S, RESUMPTION_TIMEOUT_S
-from polaris_relay.model.custody_messages import (
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import DetectorTask, Exposure
+from polaris_relay.model.ranges import EMPTY_RANGES
+from polaris_relay.protocol.custody_messages import (
     CustodyQuery,
     CustodySignal,
     FileCustody,
@@ -20,10 +23,7 @@ from polaris_relay.model.custody_messages import (
     ImageResolved,
     Urgency,
 )
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import DetectorTask, Exposure
-from polaris_relay.model.network import Envelope, LinkEstimate, NetworkView, Outbox, Priority
-from polaris_relay.model.ranges import EMPTY_RANGES
+from polaris_relay.protocol.network import Envelope, LinkEstimate, NetworkView, Outbox, Priority
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.simulation.relay_store import MemoryFileStore, RelayDisk
 from tests.storage.samples import SampleFile
@@ -91,7 +91,7 @@ def test_reference_that_a_fresh_image_waits_for_is_sent_as_fresh():
 
 
 @pytest.mark.parametrize(
-    ("urgency", "now"), [(Urgency.FRESH, CONFIG.cluster.deadline_s), (Urgency.BACKLOG, 0.0)]
+    ("urgency", "now"), [(Urgency.FRESH, CONFIG.settings.deadline_s), (Urgency.BACKLOG, 0.0)]
 )
 def test_archive_relay_references_a_stored_file_only_while_it_is_fresh(urgency, now):
     core, outbox = create_core("archive-relay-0")

@@ -7,13 +7,13 @@ from polaris_relay.custody.relay.transfer_queue import (
     QUERY_TIMEOUT_S,
     QUERY_WINDOW_FILES,
     SIGNAL_TIMEOUT_S,
-    Transfer,
+    FileTransfer,
     TransferQueue,
 )
-from polaris_relay.model.custody_messages import FileCustody, Refusal, Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
-from polaris_relay.model.scheduling import SchedulingKey
+from polaris_relay.protocol.custody_messages import FileCustody, Refusal, Urgency
+from polaris_relay.protocol.scheduling import SchedulingKey
 
 
 @pytest.fixture
@@ -24,7 +24,7 @@ def queue():
 def add_file(queue, image_id, urgency=Urgency.FRESH, readout=0.0, block_count=1):
     file = FileKey(ObjectKey(ObjectKind.IMAGE, image_id), "a.fits", block_count * BLOCK_BYTES, bytes(32))
     queue.add_transfer(
-        Transfer(file, SchedulingKey(urgency, readout), file.all_blocks, acknowledged=EMPTY_RANGES)
+        FileTransfer(file, SchedulingKey(urgency, readout), file.all_blocks, acknowledged=EMPTY_RANGES)
     )
     return file
 
@@ -98,7 +98,7 @@ def test_answer_to_a_query_from_before_a_lost_chunk_is_ignored(queue):
 def test_backlog_that_precedes_a_sendable_file_is_queried_one_window_at_a_time(queue):
     def add_unqueried_file(image_id, urgency):
         file = FileKey(ObjectKey(ObjectKind.IMAGE, image_id), "a.fits", 1, bytes(32))
-        queue.add_transfer(Transfer(file, SchedulingKey(urgency, 0.0), file.all_blocks))
+        queue.add_transfer(FileTransfer(file, SchedulingKey(urgency, 0.0), file.all_blocks))
         return file
 
     add_file(queue, "newest", Urgency.BACKLOG, readout=1)

@@ -4,7 +4,7 @@ import pytest
 
 from polaris_relay.dashboard import estimates
 from polaris_relay.model.api import LinkStatus, NodeStatus
-from polaris_relay.model.config import NodeRole
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.manifest import Exposure
 
 

@@ -8,8 +8,8 @@ import pytest
 from yarl import URL
 
 from polaris_relay.dashboard.server import serve_dashboard
-from polaris_relay.model.credentials import get_ca_path, get_certificate_path, get_key_path
 from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.security.credentials import get_ca_path, get_certificate_path, get_key_path
 from tests.deployment.loopback import POLARIS_COMMAND
 from tests.deployment.servers import fetch_text
 

@@ -1,7 +1,7 @@
 import pytest
 
+from polaris_relay.config.file import load_config
 from polaris_relay.deployment.certificates import create_credentials
-from polaris_relay.model.config_file import load_config
 from tests.deployment.loopback import write_loopback_config
 from tests.deployment.releases import RELEASE_0_4_COMMIT, extract_release
 

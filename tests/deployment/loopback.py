@@ -15,12 +15,12 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.config.file import load_config, write_config
 from polaris_relay.deployment.doctor.network_checks import find_bind_error, probe_node
 from polaris_relay.deployment.layout import HostLayout, create_config
 from polaris_relay.deployment.topology import STANDARD_SITES
-from polaris_relay.model.config_file import load_config, write_config
-from polaris_relay.model.credentials import create_client_context
 from polaris_relay.model.errors import RetryableError
+from polaris_relay.security.credentials import create_client_context
 from polaris_relay.testbed.cluster_processes import SupervisedProcess, run_reaper
 
 POLARIS_COMMAND = [sys.executable, "-m", "polaris_relay"]

@@ -6,9 +6,9 @@ import aiohttp
 from aiohttp import web
 
 from polaris_relay.model.api import NodeStatus
-from polaris_relay.model.config import NodeRole
-from polaris_relay.model.credentials import create_server_context, get_peer_identity
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.node.monitoring import add_monitoring_routes
+from polaris_relay.security.credentials import create_server_context, get_peer_identity
 
 
 @contextlib.asynccontextmanager

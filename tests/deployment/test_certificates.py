@@ -6,13 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.deployment import certificates
-from polaris_relay.model.credentials import create_client_context, get_ca_path
 from polaris_relay.model.errors import ConflictError, InvalidInputError
+from polaris_relay.security.credentials import create_client_context, get_ca_path
 from tests.deployment.servers import fetch_text, serve_monitoring
 
 
 def read_credentials(config):
-    return {path.name: path.read_bytes() for path in Path(config.cluster.credentials_directory).glob("*.*")}
+    return {path.name: path.read_bytes() for path in Path(config.settings.credentials_directory).glob("*.*")}
 
 
 @pytest.mark.parametrize(("name", "role"), [("ingest", "ingest"), ("base-relay-0", "relay")])
@@ -26,7 +26,7 @@ async def test_server_learns_the_name_and_role_of_the_peer(config, name, role):
 
 async def test_server_refuses_anonymous_foreign_and_tls_1_2_clients(config, tmp_path):
     other_config = replace(
-        config, cluster=replace(config.cluster, credentials_directory=str(tmp_path / "other"))
+        config, settings=replace(config.settings, credentials_directory=str(tmp_path / "other"))
     )
     certificates.create_credentials(other_config)
     foreign = create_client_context(other_config, "admin")

@@ -10,10 +10,9 @@ from polaris_relay.client.download import download_object
 from polaris_relay.client.journal import get_journal_path
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
-from polaris_relay.model.config import NodeRole
-from polaris_relay.model.config_file import load_config
+from polaris_relay.config.file import load_config
 from polaris_relay.model.errors import AuthenticationError
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from tests.deployment.observatory import run_observatory
 
 pytestmark = pytest.mark.slow

@@ -8,13 +8,13 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.config.file import load_config
 from polaris_relay.deployment import authority
 from polaris_relay.deployment.certificates import issue_certificates
 from polaris_relay.deployment.doctor import host_checks
 from polaris_relay.deployment.doctor.runner import run_checks
-from polaris_relay.model.config_file import load_config
-from polaris_relay.model.credentials import get_key_path
-from polaris_relay.model.generations import GenerationTable
+from polaris_relay.security.credentials import get_key_path
+from polaris_relay.security.generations import GenerationTable
 from tests.deployment.loopback import run_polaris, write_loopback_config
 from tests.deployment.servers import serve_monitoring
 

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from polaris_relay.client.connections import UnreachableError
 from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.config.file import load_config, write_config
 from polaris_relay.deployment.bundles import group_nodes_by_host
-from polaris_relay.model.config_file import load_config, write_config
 from polaris_relay.model.errors import RetryableError
 from tests.deployment.loopback import TIMEOUT_S, run_polaris, write_loopback_config
 from tests.deployment.observatory import run_observatory

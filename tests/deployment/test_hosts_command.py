@@ -1,7 +1,7 @@
 import pytest
 
+from polaris_relay.config.file import load_config
 from polaris_relay.deployment.certificates import list_outdated_names
-from polaris_relay.model.config_file import load_config
 from tests.deployment.loopback import run_polaris
 
 HOST_OPTIONS = [

@@ -9,9 +9,9 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.config.file import get_link_address, load_config
 from polaris_relay.deployment.bundles import write_bundles
 from polaris_relay.deployment.systemd import EXECUTABLE_PATH, WATCHER_UNIT_NAME, format_unit
-from polaris_relay.model.config_file import get_link_address, load_config
 from tests.deployment.loopback import run_polaris
 
 HOST_OPTIONS = [

@@ -10,7 +10,7 @@ import aiohttp
 import pytest
 
 from polaris_relay.deployment.prometheus import read_alert_rules
-from polaris_relay.model.credentials import create_client_context, get_ca_path
+from polaris_relay.security.credentials import create_client_context, get_ca_path
 from tests.deployment.loopback import run_deployment
 from tests.deployment.servers import fetch_text, serve_monitoring
 

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
+from polaris_relay.config.file import load_config
 from polaris_relay.deployment.certificates import read_certificates
-from polaris_relay.model.config_file import load_config
 from tests.deployment.loopback import TIMEOUT_S, assert_no_crash, run_deployment
 from tests.deployment.observatory import run_observatory
 from tests.polling import wait_until

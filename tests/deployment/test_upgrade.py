@@ -14,10 +14,9 @@ import pytest
 
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
-from polaris_relay.model.config import NodeRole
-from polaris_relay.model.credentials import get_ca_path, get_credential_path
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.partner import Partner
+from polaris_relay.security.credentials import get_ca_path, get_credential_path
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from tests.deployment.loopback import TIMEOUT_S, assert_no_crash, run_deployment, write_loopback_config
 from tests.polling import wait_until

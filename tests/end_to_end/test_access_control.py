@@ -9,9 +9,9 @@ from pathlib import Path
 import pytest
 from blake3 import blake3
 
+from polaris_relay.config.file import load_config
 from polaris_relay.model.api import DIGEST_HEADER, TICKET_HEADER
-from polaris_relay.model.config_file import load_config
-from polaris_relay.model.credentials import create_client_context, get_ca_path
+from polaris_relay.security.credentials import create_client_context, get_ca_path
 
 
 @pytest.fixture

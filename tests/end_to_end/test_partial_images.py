@@ -7,8 +7,8 @@ import pytest
 
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import IngestClient
+from polaris_relay.config.file import load_config
 from polaris_relay.model.api import Milestone
-from polaris_relay.model.config_file import load_config
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 

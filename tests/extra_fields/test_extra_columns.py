@@ -16,13 +16,13 @@ from polaris_relay.gateway.scheduler import run_steps
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.model.alert_values import pack_column
 from polaris_relay.model.batch import Batch, Column, DetectorStatus
-from polaris_relay.model.custody_messages import ProcessResults
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.extra_fields import AVRO_FIELD
 from polaris_relay.pipeline import extra_columns
 from polaris_relay.pipeline.detection import run_pipeline
 from polaris_relay.pipeline.inputs import open_file_pair
 from polaris_relay.pipeline.plugin import declare_extra_fields
+from polaris_relay.protocol.custody_messages import ProcessResults
 from polaris_relay.publication import assembly
 from tests.extra_fields.extra_plugin import EXPECTED, EXTRAS, TYPES, create_detections
 from tests.pipeline.frames import create_task, write_pair

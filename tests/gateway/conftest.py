@@ -1,6 +1,6 @@
 import pytest_asyncio
 
-from polaris_relay.model.config import Settings
+from polaris_relay.config.cluster import Settings
 from polaris_relay.testbed.gateway_harness import GatewayHarness
 from tests.gateway.session import GatewaySession
 

@@ -11,8 +11,8 @@ import time
 import aiohttp
 from prometheus_client.parser import text_string_to_metric_families
 
-from polaris_relay.model.credentials import create_client_context
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.security.credentials import create_client_context
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
 
 TIMEOUT_S = 60

@@ -8,7 +8,7 @@ import pytest
 from typer.testing import CliRunner
 
 from polaris_relay.cli.token import app
-from polaris_relay.model.tokens import issue_token, read_revocations
+from polaris_relay.security.tokens import issue_token, read_revocations
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -78,7 +78,7 @@ async def test_revocation_ends_streams_and_survives_a_wiped_gateway(gateway):
         await asyncio.sleep(0.02)
     await gateway.process.kill()
     shutil.rmtree(config.nodes[gateway.name].data_directory)
-    shutil.rmtree(Path(config.cluster.credentials_directory, "tokens"))
+    shutil.rmtree(Path(config.settings.credentials_directory, "tokens"))
     await gateway.process.start()
     await gateway.harness.wait_until_ready()
     await gateway.wait_for_status(200, "/v1/status")

@@ -15,6 +15,8 @@ from polaris_relay.cli.batch_formats import format_batch_table
 from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.kafka_messages import MessageFormat
 from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.gateway_api.stream import BINARY_QUERY
+from polaris_relay.gateway_api.stream_codec import StreamDecoder
 from polaris_relay.model.alert_values import encode_alerts, pack_column
 from polaris_relay.model.alerts import ALERT_SCHEMA
 from polaris_relay.model.avro import BlockSplitter
@@ -30,8 +32,6 @@ from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import Exposure, FileEntry
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.model.stream import BINARY_QUERY
-from polaris_relay.model.stream_codec import StreamDecoder
 from polaris_relay.testbed.gateway_batches import create_committed_batch
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")

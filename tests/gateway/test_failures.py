@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from polaris_relay.model.tokens import issue_token
+from polaris_relay.security.tokens import issue_token
 from polaris_relay.storage.batch_store import get_batch_path
 from tests.gateway.session import list_processes
 from tests.polling import wait_until

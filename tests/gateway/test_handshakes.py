@@ -17,8 +17,8 @@ from polaris_relay.deployment import authority
 from polaris_relay.deployment.certificates import issue_certificates
 from polaris_relay.gateway import handshakes
 from polaris_relay.gateway.handshakes import HandshakeQueue
-from polaris_relay.model.credentials import create_client_context, create_server_context
-from polaris_relay.model.stream import STATUS_PATH
+from polaris_relay.gateway_api.stream import STATUS_PATH
+from polaris_relay.security.credentials import create_client_context, create_server_context
 from tests.gateway.session import list_processes
 from tests.polling import wait_until
 

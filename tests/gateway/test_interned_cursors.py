@@ -1,6 +1,6 @@
 from polaris_relay.gateway.interned_cursors import CursorTable
 from polaris_relay.gateway.state import GatewayState
-from polaris_relay.model.cursor import Cursor
+from polaris_relay.gateway_api.cursor import Cursor
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 
 

@@ -15,9 +15,9 @@ import pytest
 
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
-from polaris_relay.model.config import NodeRole
-from polaris_relay.model.image_selection import ImageSelection
-from polaris_relay.model.tokens import issue_token
+from polaris_relay.gateway_api.image_selection import ImageSelection
+from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.security.tokens import issue_token
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.listing_history import format_image_id, write_listing_history

@@ -10,6 +10,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.gateway import packets
 from polaris_relay.gateway import subscription as subscription_module
@@ -21,14 +22,13 @@ from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import GatewayState, ServedBatch
 from polaris_relay.gateway.subscription import Subscription
 from polaris_relay.gateway.tls_transport import TlsTransport
+from polaris_relay.gateway_api.cursor import Cursor
+from polaris_relay.gateway_api.stream import BatchDelivery, Heartbeat
+from polaris_relay.gateway_api.stream_codec import LATEST_SCHEMA, StreamDecoder
 from polaris_relay.model.avro import Codec
-from polaris_relay.model.config import Settings
-from polaris_relay.model.cursor import Cursor
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
-from polaris_relay.model.stream import BatchDelivery, Heartbeat
-from polaris_relay.model.stream_codec import LATEST_SCHEMA, StreamDecoder
-from polaris_relay.model.tokens import TokenClaims
+from polaris_relay.security.tokens import TokenClaims
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
 from tests.polling import wait_until
@@ -111,7 +111,7 @@ class Worker:
 @pytest.fixture
 async def worker(tmp_path):
     settings = Settings(credentials_directory=str(tmp_path))
-    config = replace(plan_cluster(ClusterOptions()).config, cluster=settings)
+    config = replace(plan_cluster(ClusterOptions()).config, settings=settings)
     create_credentials(config)
     worker = Worker(config)
     worker.tasks.append(asyncio.create_task(worker.feed.scheduler.run_jobs()))

@@ -9,7 +9,7 @@ from polaris_relay.gateway import limits, scheduler
 from polaris_relay.gateway.limits import TokenLimiter
 from polaris_relay.gateway.scheduler import Computation, WorkScheduler
 from polaris_relay.model.errors import InvalidInputError, LimitExceededError
-from polaris_relay.model.tokens import TokenClaims
+from polaris_relay.security.tokens import TokenClaims
 from tests.polling import wait_until
 
 STEP_S = 0.006

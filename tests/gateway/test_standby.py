@@ -16,11 +16,11 @@ from polaris_relay.client import event_stream
 from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.gateway import announcer
 from polaris_relay.gateway.peer_gateways import PeerGateways
-from polaris_relay.model.cursor import Cursor
-from polaris_relay.model.gateway_messages import GatewayStatus, RevocationQuery
-from polaris_relay.model.network import Envelope
+from polaris_relay.gateway_api.cursor import Cursor
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.model.tokens import issue_token
+from polaris_relay.protocol.gateway_messages import GatewayStatus, RevocationQuery
+from polaris_relay.protocol.network import Envelope
+from polaris_relay.security.tokens import issue_token
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
 from polaris_relay.testbed.gateway_harness import GatewayHarness

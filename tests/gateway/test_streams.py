@@ -10,8 +10,8 @@ from blake3 import blake3
 
 from polaris_relay.model.alert_values import list_alerts
 from polaris_relay.model.batch import Batch, DetectorResult, DetectorStatus
-from polaris_relay.model.credentials import create_client_context
 from polaris_relay.model.times import format_time
+from polaris_relay.security.credentials import create_client_context
 from polaris_relay.testbed.subscriber_load import SubscriberLoad
 from polaris_relay.testbed.subscriber_load.mix import LoadFilter, create_standard_mix
 

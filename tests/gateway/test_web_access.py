@@ -14,7 +14,7 @@ import pytest
 from playwright.async_api import async_playwright
 
 from polaris_relay.gateway import browser_access
-from polaris_relay.model.tokens import TOKEN_AUDIENCE, issue_token, read_public_keys, verify_claims
+from polaris_relay.security.tokens import TOKEN_AUDIENCE, issue_token, read_public_keys, verify_claims
 from tests.gateway.session import TIMEOUT_S, EventReader
 from tests.polling import wait_until
 

@@ -5,8 +5,8 @@ import json
 import re
 import time
 
-from polaris_relay.model.config import NodeRole
-from polaris_relay.model.credentials import create_client_context
+from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.security.credentials import create_client_context
 from tests.deployment.servers import fetch_text
 from tests.end_to_end.cli_cluster import POLARIS
 

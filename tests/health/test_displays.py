@@ -44,7 +44,7 @@ async def shared_observatory(tmp_path_factory):
         network="proxy",
         relays_per_site=1,
         environments={"*": environment},
-        edit_config=lambda config: replace(config, cluster=replace(config.cluster, deadline_s=DEADLINE_S)),
+        edit_config=lambda config: replace(config, settings=replace(config.settings, deadline_s=DEADLINE_S)),
     )
     async with run_observatory(directory, options) as observatory:
         yield observatory

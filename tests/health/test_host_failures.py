@@ -16,7 +16,7 @@ from playwright.async_api import expect
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.dashboard.server import serve_dashboard
 from polaris_relay.model.api import Milestone
-from polaris_relay.model.config import NodeRole
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.network.conditions import LinkChange
 from tests.dashboard.browser import open_dashboard

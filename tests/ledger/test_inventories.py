@@ -3,10 +3,10 @@ import random
 import pytest
 
 from polaris_relay.ledger.inventories import InventoryExchange
-from polaris_relay.model.custody_messages import Inventory
-from polaris_relay.model.network import Outbox
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
-from polaris_relay.model.wire import decode_message, encode_message
+from polaris_relay.protocol.custody_messages import Inventory
+from polaris_relay.protocol.network import Outbox
+from polaris_relay.protocol.wire import decode_message, encode_message
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 
 CONFIG = plan_cluster(ClusterOptions()).config

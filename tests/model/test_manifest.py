@@ -3,7 +3,6 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from polaris_relay.model.custody_messages import ManifestDelivery
 from polaris_relay.model.errors import CorruptDataError, InvalidInputError
 from polaris_relay.model.identifiers import MAX_FILE_BYTES, FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import (
@@ -18,7 +17,8 @@ from polaris_relay.model.manifest import (
 )
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.model.wire import decode_message, encode_message
+from polaris_relay.protocol.custody_messages import ManifestDelivery
+from polaris_relay.protocol.wire import decode_message, encode_message
 
 IMAGE = ObjectKey(ObjectKind.IMAGE, "image-1")
 names = st.text("abcé .-_", min_size=3, max_size=20)

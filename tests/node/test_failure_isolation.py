@@ -9,15 +9,15 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.gateway.handshakes import HandshakeQueue
-from polaris_relay.model.config import Settings
 from polaris_relay.model.errors import InvariantError, RetryableError
-from polaris_relay.model.generations import GenerationTable
 from polaris_relay.node.ledger_driver import LedgerDriver, open_ledger_stores
 from polaris_relay.node.relay import run_relay
 from polaris_relay.runtime.rpc import RpcChannel
 from polaris_relay.runtime.tasks import FATAL_CONTEXT_KEY, TaskSet
+from polaris_relay.security.generations import GenerationTable
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.network.addresses import reserve_address_block
 from polaris_relay.testbed.network.proxy import ProxyEmulator
@@ -49,7 +49,7 @@ async def test_failed_loop_of_a_relay_is_fatal(function_name, error_contexts, tm
 
     monkeypatch.setattr(f"polaris_relay.{function_name}", raise_error)
     monkeypatch.chdir(tmp_path)  # The data directories of CONFIG are relative.
-    config = replace(CONFIG, cluster=Settings(credentials_directory=str(tmp_path / "credentials")))
+    config = replace(CONFIG, settings=Settings(credentials_directory=str(tmp_path / "credentials")))
     with contextlib.closing(reserve_address_block(str(tmp_path))) as addresses:
         create_credentials(config := ProxyEmulator(config, addresses).config)
         (tasks := TaskSet()).start_task(run_relay(config, "base-relay-0"))

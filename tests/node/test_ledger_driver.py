@@ -3,8 +3,8 @@ import time
 
 from msgspec.structs import replace
 
-from polaris_relay.model.generations import GenerationTable
 from polaris_relay.node.ledger_driver import LedgerDriver, open_ledger_stores
+from polaris_relay.security.generations import GenerationTable
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 
 WAITER_COUNT = 20
@@ -14,7 +14,7 @@ STEP_COUNT = 50
 async def test_many_waiting_clients_are_not_evaluated_in_every_step(tmp_path):
     config = plan_cluster(ClusterOptions()).config
     config = replace(
-        config, cluster=replace(config.cluster, credentials_directory=str(tmp_path / "credentials"))
+        config, settings=replace(config.settings, credentials_directory=str(tmp_path / "credentials"))
     )
     stores = await open_ledger_stores(tmp_path / "data")
     driver = LedgerDriver(config, "archive-ledger", GenerationTable(config), stores, lambda messages: None)

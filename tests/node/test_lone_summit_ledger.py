@@ -6,10 +6,9 @@ import shutil
 import pytest
 
 from polaris_relay.client.operator import AsyncOperatorClient
-from polaris_relay.model.config import NodeRole
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.generations import MembershipRecords
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
+from polaris_relay.security.generations import MembershipRecords
 from tests.node.test_replicated_ledgers import OCEAN_LINKS, change_links
 from tests.node.test_site_faults import TIMEOUT_S, run_survey
 from tests.polling import wait_until

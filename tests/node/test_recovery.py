@@ -16,9 +16,8 @@ from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.watch import planner, scanner, watcher
 from polaris_relay.model.api import CopyState
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
-from polaris_relay.model.config import NodeRole
 from polaris_relay.model.errors import PolarisError
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.records import decode_record
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.files.chunk_cache import BLOCK_TIMEOUT_S
@@ -104,7 +103,7 @@ async def start_observatory(start_cluster, tmp_path):
                     for name, node in config.nodes.items()
                 }
                 return msgspec.structs.replace(
-                    config, nodes=nodes, cluster=msgspec.structs.replace(config.cluster, **settings)
+                    config, nodes=nodes, settings=msgspec.structs.replace(config.settings, **settings)
                 )
 
             cluster = await start_cluster(edit_config=edit_config)

@@ -4,12 +4,12 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from polaris_relay.model.custody_messages import Chunk, ChunkData, FileRequest, ProcessRequest, Urgency
 from polaris_relay.model.errors import InvariantError, RetryableError
-from polaris_relay.model.gateway_messages import CutoutRequest
 from polaris_relay.model.manifest import DetectorTask, Exposure
-from polaris_relay.model.network import Envelope
 from polaris_relay.node import relay_driver
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData, FileRequest, ProcessRequest, Urgency
+from polaris_relay.protocol.gateway_messages import CutoutRequest
+from polaris_relay.protocol.network import Envelope
 from polaris_relay.runtime.tasks import FATAL_CONTEXT_KEY, TaskSet
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from tests.polling import wait_until

@@ -7,7 +7,7 @@ import pytest
 
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.model.api import Milestone
-from polaris_relay.model.config import NodeRole
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.testbed.network.conditions import LinkChange
 from tests.node.test_site_faults import TIMEOUT_S, run_survey
 

@@ -15,8 +15,8 @@ from msgspec.structs import replace
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
+from polaris_relay.config.cluster import LinkConfig
 from polaris_relay.model.api import Milestone
-from polaris_relay.model.config import LinkConfig
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.partner import Partner, decode_partner
 from polaris_relay.testbed.audit.copies import CopyInspector
@@ -85,7 +85,7 @@ async def run_survey(cluster):
 
 
 def set_seal_timeout(config):
-    return replace(config, cluster=replace(config.cluster, seal_timeout_s=SEAL_TIMEOUT_S))
+    return replace(config, settings=replace(config.settings, seal_timeout_s=SEAL_TIMEOUT_S))
 
 
 @pytest.fixture
@@ -148,7 +148,7 @@ async def test_clock_step_at_the_summit_changes_neither_late_flags_nor_the_newes
     survey, hosts = survey_and_hosts
     hosts["summit-ledger"].set_process_faults(clock_offset_s=86_400)
     batch = await survey.observe_image()
-    assert batch.late == (batch.lag_s > survey.cluster.config.cluster.deadline_s)
+    assert batch.late == (batch.lag_s > survey.cluster.config.settings.deadline_s)
 
     hosts["summit-ledger"].set_process_faults(clock_offset_s=-86_400)
     assert (await survey.observe_image(readout_time=time.time() - 3600)).late
@@ -174,7 +174,7 @@ async def test_restarted_nodes_with_wrong_clocks_learn_the_age_of_an_image_from_
     await cluster.wait_until_ready("main")
     await asyncio.gather(*map(cluster.start_nodes, names))
     batch = await survey.receive_batch(status)
-    assert batch.late == (batch.lag_s > cluster.config.cluster.deadline_s)
+    assert batch.late == (batch.lag_s > cluster.config.settings.deadline_s)
 
 
 async def test_images_and_alerts_go_around_a_dead_processing_site(start_cluster):

@@ -61,8 +61,8 @@ class Site:
 async def site(tmp_path):
     def edit_config(config):
         relay = replace(config.nodes["archive-relay-0"], capacity_gb=ARCHIVE_CAPACITY_BYTES / 1e9)
-        settings = replace(config.cluster, deadline_s=4.0)
-        return replace(config, nodes=config.nodes | {"archive-relay-0": relay}, cluster=settings)
+        settings = replace(config.settings, deadline_s=4.0)
+        return replace(config, nodes=config.nodes | {"archive-relay-0": relay}, settings=settings)
 
     options = ClusterOptions(profile="tiny", relays_per_site=1, worker_count=1, edit_config=edit_config)
     async with contextlib.AsyncExitStack() as stack:

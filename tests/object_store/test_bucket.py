@@ -5,11 +5,11 @@ import random
 import pytest
 from blake3 import blake3
 
-from polaris_relay.model.config import ObjectStoreConfig
+from polaris_relay.config.cluster import ObjectStoreConfig
 from polaris_relay.model.errors import CorruptDataError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.object_store_messages import RecordKind
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.protocol.object_store_messages import RecordKind
 from polaris_relay.storage.bucket import READ_BYTES, UPLOAD_PART_BYTES, Bucket
 
 

@@ -1,10 +1,10 @@
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import ObjectStoreConfig
+from polaris_relay.config.file import load_config, write_config
 from polaris_relay.deployment.layout import HostLayout, create_config
 from polaris_relay.deployment.topology import STANDARD_SITES
-from polaris_relay.model.config import ObjectStoreConfig
-from polaris_relay.model.config_file import load_config, write_config
 from polaris_relay.model.errors import ConfigError
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 from astropy.io import fits
 
-from polaris_relay.model.keywords import COMMON_KEYWORDS
+from polaris_relay.fits.keywords import COMMON_KEYWORDS
 from polaris_relay.pipeline.fits.reader import FitsFile
 
 

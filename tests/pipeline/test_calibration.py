@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from polaris_relay.model.fits_header import CardError
-from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
+from polaris_relay.fits.header import CardError
+from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.pipeline.fits.calibration import calibrate_sources
 from polaris_relay.pipeline.fits.zero_points import read_zero_point
 from tests.pipeline.frames import TANGENT_WCS

@@ -8,8 +8,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from polaris_relay.model.fits_header import CARD_BYTES, format_hdu
-from polaris_relay.model.keywords import COMMON_KEYWORDS, find_band
+from polaris_relay.fits.header import CARD_BYTES, format_hdu
+from polaris_relay.fits.keywords import COMMON_KEYWORDS, find_band
 from polaris_relay.pipeline.fits.calibration import calibrate_sources
 from polaris_relay.pipeline.fits.exposure_time import read_exposure_time
 from polaris_relay.pipeline.fits.reader import FitsFile

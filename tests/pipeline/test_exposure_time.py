@@ -4,8 +4,8 @@ from astropy import units
 from astropy.io import fits
 from astropy.time import Time
 
+from polaris_relay.fits.keywords import DurationUnit, ExposurePhase, KeywordMap, TimeScale
 from polaris_relay.model.batch import TimeSource
-from polaris_relay.model.keywords import DurationUnit, ExposurePhase, KeywordMap, TimeScale
 from polaris_relay.pipeline.fits.exposure_time import read_exposure_time
 from tests.pipeline.frames import process_files
 from tests.pipeline.headers import Verbatim, read_header

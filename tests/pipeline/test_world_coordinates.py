@@ -4,7 +4,7 @@ from astropy.coordinates import SkyCoord
 from astropy.io import fits
 from astropy.wcs import WCS, DistortionLookupTable
 
-from polaris_relay.model.fits_header import CardError
+from polaris_relay.fits.header import CardError
 from tests.pipeline.headers import Verbatim, create_header, open_hdus, open_image
 
 pytestmark = pytest.mark.filterwarnings("ignore::astropy.utils.exceptions.AstropyWarning")

@@ -1,9 +1,9 @@
 """A simulated cluster of publishers and gateways that records its messages. All times are virtual."""
 
+from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment.topology import STANDARD_SITES
-from polaris_relay.model.config import Settings
-from polaris_relay.model.custody_messages import ProcessResults
-from polaris_relay.model.publication_messages import AcceptRequest, BatchTransfer, Candidate, RegisterReply
+from polaris_relay.protocol.custody_messages import ProcessResults
+from polaris_relay.protocol.publication_messages import AcceptRequest, BatchTransfer, Candidate, RegisterReply
 from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 

@@ -1,9 +1,9 @@
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
-from polaris_relay.model.network import Priority
-from polaris_relay.model.publication_messages import (
+from polaris_relay.protocol.custody_messages import ManifestDelivery, ProcessResults
+from polaris_relay.protocol.network import Priority
+from polaris_relay.protocol.publication_messages import (
     AcceptReply,
     AcceptRequest,
     BatchTransfer,

@@ -1,9 +1,9 @@
 import pytest
 
-from polaris_relay.model.config import Settings
-from polaris_relay.model.custody_messages import ProcessResults
-from polaris_relay.model.network import LinkEstimate, NetworkView, Outbox
-from polaris_relay.model.publication_messages import AcceptRequest, ResultProgress
+from polaris_relay.config.cluster import Settings
+from polaris_relay.protocol.custody_messages import ProcessResults
+from polaris_relay.protocol.network import LinkEstimate, NetworkView, Outbox
+from polaris_relay.protocol.publication_messages import AcceptRequest, ResultProgress
 from polaris_relay.publication.failover import FailoverPolicy, FailoverReason
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, Scope, SimulationOptions, create_config

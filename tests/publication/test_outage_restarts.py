@@ -4,10 +4,10 @@ import msgspec
 import pytest
 
 from polaris_relay.ledger.status import get_object_status, get_site_status
-from polaris_relay.model.custody_messages import ProcessResults
 from polaris_relay.model.partner import Partner, decode_partner, encode_token
-from polaris_relay.model.publication_messages import AcceptRequest, Ballot, BatchTransfer, Register
 from polaris_relay.model.records import decode_record, encode_record
+from polaris_relay.protocol.custody_messages import ProcessResults
+from polaris_relay.protocol.publication_messages import AcceptRequest, Ballot, BatchTransfer, Register
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope
 from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
 

@@ -1,7 +1,7 @@
 from collections import Counter
 
 from polaris_relay.model import manifest
-from polaris_relay.model.custody_messages import ProcessRequest, ProcessResults
+from polaris_relay.protocol.custody_messages import ProcessRequest, ProcessResults
 from polaris_relay.testbed.simulation.cluster import Scope
 from tests.publication.recording import RecordingCluster
 

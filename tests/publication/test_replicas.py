@@ -2,8 +2,8 @@
 
 import pytest
 
-from polaris_relay.model.custody_messages import ProcessResults
-from polaris_relay.model.publication_messages import (
+from polaris_relay.protocol.custody_messages import ProcessResults
+from polaris_relay.protocol.publication_messages import (
     AcceptReply,
     AcceptRequest,
     BatchAdvertisement,

@@ -1,7 +1,7 @@
 import pytest
 
-from polaris_relay.model.network import Envelope
-from polaris_relay.model.publication_messages import BatchAdvertisement, BatchRequest, BatchTransfer
+from polaris_relay.protocol.network import Envelope
+from polaris_relay.protocol.publication_messages import BatchAdvertisement, BatchRequest, BatchTransfer
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN
 from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
 from tests.publication.samples import create_batch

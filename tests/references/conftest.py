@@ -17,7 +17,7 @@ async def start_survey(start_cluster, tmp_path):
         async def start(ledgers_per_site=1, relays_per_site=2, cluster_options=None, **settings):
             def edit_config(config):
                 return msgspec.structs.replace(
-                    config, cluster=msgspec.structs.replace(config.cluster, **settings)
+                    config, settings=msgspec.structs.replace(config.settings, **settings)
                 )
 
             cluster = await start_cluster(

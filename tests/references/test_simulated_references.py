@@ -4,9 +4,9 @@ import pytest
 
 from polaris_relay.ledger.references import resolution
 from polaris_relay.model.api import Declaration, DeclaredFile
-from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults, RelayReport
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import Exposure
+from polaris_relay.protocol.custody_messages import ManifestDelivery, ProcessResults, RelayReport
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN, SUMMIT, Scope
 from tests.publication.recording import OCEAN_LINKS, RecordingCluster
 
@@ -234,7 +234,7 @@ def test_main_fetches_a_reference_from_an_outage_before_the_backlog():
     backlog = [seal_image(cluster) for _ in range(6)]
     add_reference(cluster)
     reference, disk = cluster.camera.submissions[-1], cluster.relays["main-relay-0"].disk
-    cluster.scheduler.advance_clock(cluster.config.cluster.deadline_s)
+    cluster.scheduler.advance_clock(cluster.config.settings.deadline_s)
     cluster.cut_links("base-main-primary", "base-archive")
     cluster.wait_until(lambda: all(map(disk.holds_file, reference.files.values())), "the reference")
     assert sum(all(disk.holds_file(entry.file) for entry in image.entries) for image in backlog) <= 1

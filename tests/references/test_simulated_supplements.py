@@ -7,12 +7,12 @@ import random
 import pytest
 
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
-from polaris_relay.model.custody_messages import ManifestDelivery
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import ImageManifest
-from polaris_relay.model.publication_messages import BatchTransfer
 from polaris_relay.model.supplements import ReprocessRequest, ReprocessState
+from polaris_relay.protocol.custody_messages import ManifestDelivery
+from polaris_relay.protocol.publication_messages import BatchTransfer
 from polaris_relay.testbed.simulation import relay_process
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope

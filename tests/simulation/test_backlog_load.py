@@ -6,7 +6,13 @@ import pytest
 
 from polaris_relay.ledger.acquisition import PIPELINED_OBJECTS
 from polaris_relay.ledger.share_queries import MAX_RUNNING_QUERIES, MAX_RUNNING_QUERIES_WITHOUT_ALERTS
-from polaris_relay.model.custody_messages import FileRequest, ProcessResults, ShareQuery, ShareReply, Urgency
+from polaris_relay.protocol.custody_messages import (
+    FileRequest,
+    ProcessResults,
+    ShareQuery,
+    ShareReply,
+    Urgency,
+)
 from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.network import MessageFilter
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
@@ -26,7 +32,7 @@ def create_backlog():
     cluster.wait_until(
         lambda: len(summit.holdings.receipts & summit.manifests.images) == BACKLOG_COUNT, "ingest"
     )
-    cluster.scheduler.advance_clock(cluster.config.cluster.deadline_s)
+    cluster.scheduler.advance_clock(cluster.config.settings.deadline_s)
     return cluster
 
 

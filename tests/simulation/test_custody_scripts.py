@@ -2,12 +2,12 @@
 
 import pytest
 
+from polaris_relay.config.cluster import Settings
 from polaris_relay.model.batch import DetectorStatus
-from polaris_relay.model.config import Settings
-from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults, VerificationRequest
 from polaris_relay.model.errors import StorageFullError
 from polaris_relay.model.manifest import LateFilesManifest
-from polaris_relay.model.publication_messages import AcceptRequest
+from polaris_relay.protocol.custody_messages import ManifestDelivery, ProcessResults, VerificationRequest
+from polaris_relay.protocol.publication_messages import AcceptRequest
 from polaris_relay.testbed.simulation import camera
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.checker import PromiseViolationError

@@ -2,9 +2,9 @@
 
 import pytest
 
-from polaris_relay.model.config import Settings
-from polaris_relay.model.custody_messages import ProcessResults
+from polaris_relay.config.cluster import Settings
 from polaris_relay.model.supplements import LOST_FILE_REASON
+from polaris_relay.protocol.custody_messages import ProcessResults
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.publication.recording import OCEAN_LINKS

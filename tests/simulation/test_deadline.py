@@ -2,7 +2,7 @@
 
 import pytest
 
-from polaris_relay.model.publication_messages import AcceptRequest
+from polaris_relay.protocol.publication_messages import AcceptRequest
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
 from polaris_relay.testbed.simulation.cluster import BASE, SUMMIT, Scope
 from polaris_relay.testbed.simulation.deadline import check_deadline, is_reference_missing_at_base

@@ -1,7 +1,7 @@
 """A file counts as lost only if no site may have it."""
 
 from polaris_relay.model.batch import DetectorStatus
-from polaris_relay.model.custody_messages import ProcessResults
+from polaris_relay.protocol.custody_messages import ProcessResults
 from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.network import MessageFilter
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster

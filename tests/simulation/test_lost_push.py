@@ -1,7 +1,7 @@
 """A relay that restarts between storing and forwarding a fresh file no longer pushes it."""
 
 from polaris_relay.ledger.acquisition import FRESH_RETRY_S
-from polaris_relay.model.custody_messages import FileRequest, ProcessResults, ShareQuery
+from polaris_relay.protocol.custody_messages import FileRequest, ProcessResults, ShareQuery
 from polaris_relay.testbed.simulation.cluster import MAIN, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 

@@ -9,7 +9,8 @@ import pytest
 from polaris_relay.custody.relay.instructions import ConfirmShare, DeleteFiles
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.verification import Scrubber
-from polaris_relay.model.custody_messages import (
+from polaris_relay.model.shares import NO_CLAIMS
+from polaris_relay.protocol.custody_messages import (
     FileRequest,
     RelayReport,
     ReleaseFiles,
@@ -17,7 +18,6 @@ from polaris_relay.model.custody_messages import (
     ShareReply,
     VerificationReply,
 )
-from polaris_relay.model.shares import NO_CLAIMS
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster

@@ -9,8 +9,8 @@ from polaris_relay.deployment.topology import STANDARD_SITES
 from polaris_relay.ledger import acquisition, second_copies
 from polaris_relay.ledger.status import get_site_status, has_reached
 from polaris_relay.model.api import Milestone
-from polaris_relay.model.custody_messages import FileRequest, Urgency
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.protocol.custody_messages import FileRequest, Urgency
 from polaris_relay.testbed.simulation import cluster as simulation
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions

@@ -4,10 +4,11 @@ from collections import Counter
 
 import pytest
 
+from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment.topology import STANDARD_SITES
 from polaris_relay.ledger import eviction
-from polaris_relay.model.config import Settings
-from polaris_relay.model.custody_messages import (
+from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.protocol.custody_messages import (
     FileRequest,
     InventoryUpdate,
     ManifestDelivery,
@@ -15,7 +16,6 @@ from polaris_relay.model.custody_messages import (
     ShareQuery,
     VerificationReply,
 )
-from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, SUMMIT, Scope, SimulationOptions
@@ -99,7 +99,7 @@ def test_sibling_takes_over_a_repair_and_the_site_stays_reachable(fault):
     relay = cluster.relays["archive-relay-0"]
     getattr(cluster.ledgers[ARCHIVE], fault)()
     # A simulated node takes up to `link_timeout_s` to notice a silent peer.
-    deadline = cluster.scheduler.now + cluster.config.cluster.link_timeout_s + 0.3
+    deadline = cluster.scheduler.now + cluster.config.settings.link_timeout_s + 0.3
     relay.corrupt_file(files[1])
     relay._store.verify_file(files[1])
     requests = cluster.network.add_filter(FileRequest, source="archive-ledger-1")

@@ -1,7 +1,7 @@
 """The scrubber reads every file, also when a relay is absent."""
 
+from polaris_relay.config.cluster import Settings
 from polaris_relay.ledger.verification import SCRUB_PASS_INTERVAL_S
-from polaris_relay.model.config import Settings
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 

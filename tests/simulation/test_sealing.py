@@ -3,16 +3,16 @@
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import Settings
 from polaris_relay.ledger import status
 from polaris_relay.ledger.ingest.pipelines import PipelineSelector
 from polaris_relay.ledger.ingest.tickets import decode_ticket
 from polaris_relay.model.api import Abandonment, Declaration, DeclaredFile, Milestone, VerifyRequest
-from polaris_relay.model.config import Settings
-from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults, Urgency
 from polaris_relay.model.errors import ConflictError, InvalidInputError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.ingest_messages import SubmissionUpdate, UploadReport
 from polaris_relay.model.manifest import Exposure
+from polaris_relay.protocol.custody_messages import ManifestDelivery, ProcessResults, Urgency
+from polaris_relay.protocol.ingest_messages import SubmissionUpdate, UploadReport
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES, Submission
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.network import MessageFilter
@@ -30,7 +30,7 @@ def create_cluster(ledger_count=1, **settings):
         Scope.SYSTEM, ledger_counts={"summit": ledger_count}, settings=Settings(**settings)
     )
     cluster = ScriptedCluster(options)
-    cluster.scheduler.advance_clock(2 * cluster.config.cluster.link_timeout_s)
+    cluster.scheduler.advance_clock(2 * cluster.config.settings.link_timeout_s)
     return cluster
 
 
@@ -128,7 +128,7 @@ def test_most_files_are_published_in_time_and_the_image_is_saved_only_with_the_r
         assert (problem.problem, problem.file_names) == ("partial", ["D1.fits"])
         assert status.get_site_status(core, 0.0).partial_count == 1
 
-    cluster.scheduler.advance_clock(2 * cluster.config.cluster.seal_timeout_s)
+    cluster.scheduler.advance_clock(2 * cluster.config.settings.seal_timeout_s)
     cluster.camera.restart_client()
     upload_once(cluster, submission)
     wait_until_saved(cluster, submission)

@@ -2,8 +2,8 @@
 
 import pytest
 
-from polaris_relay.model.custody_messages import FileRequest, Inventory, InventoryUpdate, Urgency
-from polaris_relay.model.network import Envelope
+from polaris_relay.protocol.custody_messages import FileRequest, Inventory, InventoryUpdate, Urgency
+from polaris_relay.protocol.network import Envelope
 from polaris_relay.testbed.simulation.cluster import BASE, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 

@@ -14,7 +14,7 @@ from polaris_relay.gateway.scheduler import run_steps
 from polaris_relay.gateway.sky_selections.matching import match_region, match_watchlist
 from polaris_relay.gateway.sky_selections.segments import RegionSegment, WatchlistSegment, encode_segment
 from polaris_relay.gateway.sky_selections.sky_index import MAX_RADII, ORDERS, SkyIndex, compute_cells
-from polaris_relay.model.sky_selections import MAX_MATCHES_PER_ALERT, MAX_RADIUS_DEGREES, SelectionKind
+from polaris_relay.gateway_api.sky_selections import MAX_MATCHES_PER_ALERT, MAX_RADIUS_DEGREES, SelectionKind
 
 CENTERS = [(150, -30), (0, 0), (359.9999, 12), (0, 90), (77, -90), (90, 41.8103149), (45, 0), (180, 80)]
 """An ordinary field, the RA wrap, the poles, and corners and edges of HEALPix's base cells."""

@@ -22,10 +22,10 @@ from astropy.table import Table
 from mocpy import MOC
 
 from polaris_relay.client import AsyncSubscriber, InvalidInputError, read_watchlist
+from polaris_relay.config.cluster import Settings
 from polaris_relay.model.alert_values import list_alerts
-from polaris_relay.model.config import Settings
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.model.tokens import issue_token
+from polaris_relay.security.tokens import issue_token
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
 from polaris_relay.testbed.gateway_harness import GatewayHarness
 from tests.polling import wait_until

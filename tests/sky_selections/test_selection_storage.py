@@ -7,7 +7,7 @@ import pytest
 
 from polaris_relay.gateway.sky_selections import files
 from polaris_relay.model.errors import LimitExceededError, StorageFullError
-from polaris_relay.model.tokens import DEFAULT_MAX_STREAMS, TokenClaims
+from polaris_relay.security.tokens import DEFAULT_MAX_STREAMS, TokenClaims
 
 ALICE, BOB = (TokenClaims(letter * 16, letter, 2**40, DEFAULT_MAX_STREAMS, 50, False) for letter in "ab")
 
@@ -75,7 +75,7 @@ def test_corrupt_file_is_deleted(directory, tmp_path, corrupt):
 
 @pytest.mark.parametrize("accepted_count", range(3))
 def test_upload_continues_in_memory_when_the_disk_fills(directory, tmp_path, monkeypatch, accepted_count):
-    write_bytes, write_counts = files.PartialFile._write_bytes, itertools.count()
+    write_bytes, write_counts = files.PartialSelection._write_bytes, itertools.count()
 
     def write_until_full(file, data):
         if file.path.is_relative_to(tmp_path) and next(write_counts) >= accepted_count:
@@ -83,7 +83,7 @@ def test_upload_continues_in_memory_when_the_disk_fills(directory, tmp_path, mon
             raise OSError(errno.ENOSPC, "no space")
         write_bytes(file, data)
 
-    monkeypatch.setattr(files.PartialFile, "_write_bytes", write_until_full)
+    monkeypatch.setattr(files.PartialSelection, "_write_bytes", write_until_full)
     memory = files.MemoryDirectory(tmp_path)
     with contextlib.closing(files.SelectionWriter(ALICE, directory, memory)) as writer:
         for segment in (b"first", b"second"):

@@ -4,13 +4,13 @@ import pytest
 
 from polaris_relay.client.gateways import _race_urls
 from polaris_relay.client.selection_uploads import SelectionUploader
+from polaris_relay.gateway_api.sky_selections import SelectionKind, SkySelection
 from polaris_relay.model.errors import (
     InvalidInputError,
     LimitExceededError,
     MissingSelectionError,
     RetryableError,
 )
-from polaris_relay.model.sky_selections import SelectionKind, SkySelection
 
 SELECTIONS = [SkySelection(kind, kind.encode()) for kind in SelectionKind]
 

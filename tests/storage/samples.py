@@ -7,11 +7,11 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from polaris_relay.model.block_digests import compute_block_digests
-from polaris_relay.model.custody_messages import Chunk, ChunkData, Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.protocol.block_digests import compute_block_digests
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData, Urgency
 from polaris_relay.storage.file_store import FileStore
 
 IMAGE_KEY = ObjectKey(ObjectKind.IMAGE, "image-1")

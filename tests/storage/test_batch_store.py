@@ -4,7 +4,7 @@ import sqlite3
 
 import pytest
 
-from polaris_relay.model.publication_messages import BatchHeader
+from polaris_relay.protocol.publication_messages import BatchHeader
 from polaris_relay.storage import batch_store
 from polaris_relay.storage.batch_store import FileBatchStore, get_batch_path
 from polaris_relay.storage.database import DatabaseLostError

@@ -8,9 +8,9 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model.custody_messages import Refusal, Urgency
 from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.identifiers import BLOCK_BYTES
+from polaris_relay.protocol.custody_messages import Refusal, Urgency
 from polaris_relay.storage.files import digests, maintenance
 from polaris_relay.storage.files.complete_files import CompleteFiles
 from polaris_relay.storage.files.layout import StoreLayout

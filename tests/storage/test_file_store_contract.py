@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model.custody_messages import ChunkData, FileCustody, Refusal, Urgency
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.model.shares import Share, ShareClaims, ShareRule
+from polaris_relay.protocol.custody_messages import ChunkData, FileCustody, Refusal, Urgency
 from polaris_relay.storage.files.digests import is_chunk_valid
 from polaris_relay.testbed.simulation.relay_store import MemoryFileStore, RelayDisk
 from tests.storage.samples import SampleFile, create_manifest, flip_bit

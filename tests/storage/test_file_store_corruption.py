@@ -6,10 +6,10 @@ import threading
 
 import pytest
 
-from polaris_relay.model import durable
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import BLOCK_BYTES
 from polaris_relay.model.shares import Share
+from polaris_relay.runtime import durable
 from polaris_relay.storage.database import Database
 from polaris_relay.storage.files.digests import is_chunk_valid
 from polaris_relay.storage.files.layout import StoreLayout

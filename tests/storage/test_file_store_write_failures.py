@@ -7,9 +7,9 @@ import subprocess
 
 import pytest
 
-from polaris_relay.model.custody_messages import Refusal, Urgency
 from polaris_relay.model.errors import RetryableError, StorageFullError
 from polaris_relay.model.identifiers import BLOCK_BYTES
+from polaris_relay.protocol.custody_messages import Refusal, Urgency
 from polaris_relay.runtime import memory_budget
 from polaris_relay.storage.catalog import SqliteCatalog
 from polaris_relay.storage.files import transit_cache

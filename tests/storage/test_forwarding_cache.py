@@ -5,8 +5,8 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model.custody_messages import Forwarding
 from polaris_relay.model.identifiers import BLOCK_BYTES
+from polaris_relay.protocol.custody_messages import Forwarding
 from polaris_relay.storage.files import chunk_cache
 from tests.polling import wait_until
 from tests.storage.samples import SampleFile

@@ -11,9 +11,9 @@ import pytest
 from blake3 import blake3
 from msgspec.structs import replace
 
-from polaris_relay.model.custody_messages import Forwarding, Refusal, Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, BLOCK_DIGEST_BYTES
 from polaris_relay.model.manifest import DetectorTask, Exposure
+from polaris_relay.protocol.custody_messages import Forwarding, Refusal, Urgency
 from polaris_relay.runtime import memory_budget
 from polaris_relay.runtime.buffers import allocate_buffer
 from polaris_relay.storage.files import chunk_cache

@@ -6,12 +6,12 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model import durable
 from polaris_relay.model.errors import RetryableError, StorageFullError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
-from polaris_relay.model.publication_messages import Ballot, BatchHeader, Register
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.protocol.publication_messages import Ballot, BatchHeader, Register
+from polaris_relay.runtime import durable
 from polaris_relay.storage import batch_store
 from polaris_relay.storage.batch_store import FileBatchStore, get_batch_path
 from polaris_relay.storage.catalog import SqliteCatalog

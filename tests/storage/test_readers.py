@@ -9,7 +9,6 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.model.batch import Batch, CommittedBatch, DetectorResult, DetectorStatus
-from polaris_relay.model.batch_listing import create_listed_header
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest, SupplementaryManifest
@@ -17,6 +16,7 @@ from polaris_relay.model.records import encode_record
 from polaris_relay.model.repairs import find_repaired_statuses
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.supplements import format_supplement_id
+from polaris_relay.protocol.batch_listing import create_listed_header
 from polaris_relay.storage import batch_store, database
 from polaris_relay.storage.batch_store import INDEX_FILE_NAME, FileBatchStore
 from polaris_relay.storage.readers import BatchReader

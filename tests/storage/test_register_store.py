@@ -6,9 +6,9 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model import durable
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.publication_messages import Ballot, BatchHeader, Proposal, Register
+from polaris_relay.protocol.publication_messages import Ballot, BatchHeader, Proposal, Register
+from polaris_relay.runtime import durable
 from polaris_relay.storage.database import DatabaseLostError
 from polaris_relay.storage.register_store import REGISTER_FILE_NAME, FileRegisterStore
 from tests.publication.samples import create_batch

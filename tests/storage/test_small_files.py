@@ -3,9 +3,9 @@ from unittest.mock import Mock
 
 import pytest
 
-from polaris_relay.model import durable
-from polaris_relay.model.custody_messages import Refusal
 from polaris_relay.model.errors import CorruptDataError, RetryableError
+from polaris_relay.protocol.custody_messages import Refusal
+from polaris_relay.runtime import durable
 from tests.storage.samples import SampleFile, read_content
 from tests.storage.test_file_store_write_failures import fail_system_calls
 

@@ -1,6 +1,6 @@
 """Look-ups that queue in a busy relay."""
 
-from polaris_relay.model.custody_messages import Urgency
+from polaris_relay.protocol.custody_messages import Urgency
 from polaris_relay.storage.thread_pools import THREAD_COUNTS, PoolName
 from tests.storage.samples import SampleFile, store_image
 

@@ -7,8 +7,8 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model.custody_messages import Urgency
 from polaris_relay.model.identifiers import BLOCK_BYTES, ObjectKey, ObjectKind
+from polaris_relay.protocol.custody_messages import Urgency
 from polaris_relay.storage.thread_pools import THREAD_COUNTS, PoolName
 from tests.storage.samples import SampleFile, store_image
 

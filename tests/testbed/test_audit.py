@@ -9,11 +9,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.gateway_api.stream import BatchEnvelope, DetectorProblem
 from polaris_relay.model.batch import Batch, CommittedBatch, DetectorResult, DetectorStatus
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, ImageManifest
 from polaris_relay.model.records import encode_record
-from polaris_relay.model.stream import BatchEnvelope, DetectorProblem
 from polaris_relay.testbed.audit.alerts import create_batch_records
 from polaris_relay.testbed.audit.checks import CHECKS
 from polaris_relay.testbed.audit.copies import CopyInspector

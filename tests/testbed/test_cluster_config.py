@@ -3,9 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model.config import LinkConfig, NodeRole, SiteRole
-from polaris_relay.model.config_file import format_config
+from polaris_relay.config.cluster import LinkConfig, SiteRole
+from polaris_relay.config.file import format_config
 from polaris_relay.model.errors import PolarisError
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.network.conditions import LinkConditions
 
@@ -38,7 +39,7 @@ def test_topology_file_adds_to_the_standard_topology(tmp_path):
         links.base-main-backup.rate_mbps = 50
     """
     config, conditions = plan_topology(tmp_path, text, profile="full", rate_scale=2)
-    assert (config.cluster.deadline_s, config.cluster.failover_threshold_s) == (30, 1)
+    assert (config.settings.deadline_s, config.settings.failover_threshold_s) == (30, 1)
     assert config.sites["mirror"].role is SiteRole.ARCHIVE
     assert len(config.list_nodes("mirror", NodeRole.RELAY)) == 3
     assert config.links["main-mirror"] == LinkConfig(("main", "mirror"), cost=5)

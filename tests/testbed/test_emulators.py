@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from polaris_relay.model.config_file import get_link_address
+from polaris_relay.config.file import get_link_address
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.testbed.network.addresses import reserve_address_block
 from polaris_relay.testbed.network.conditions import LinkChange, LinkConditions

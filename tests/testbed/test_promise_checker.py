@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import ClusterConfig, NodeConfig
 from polaris_relay.deployment.topology import STANDARD_SITES
-from polaris_relay.model.config import ClusterConfig, NodeConfig, NodeRole
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.testbed.scenario.camera import get_image_key
 from polaris_relay.testbed.scenario.definition import Bounds

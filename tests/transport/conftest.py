@@ -5,9 +5,9 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment.certificates import create_credentials
-from polaris_relay.model.config import Settings
-from polaris_relay.model.network import Priority
+from polaris_relay.protocol.network import Priority
 from polaris_relay.testbed.network.addresses import reserve_address_block
 from polaris_relay.testbed.network.conditions import LinkConditions
 from polaris_relay.testbed.network.proxy import ProxyEmulator
@@ -22,7 +22,7 @@ async def stopped_cluster(tmp_path: Path) -> AsyncIterator[MeshCluster]:
         credentials_directory=str(tmp_path / "credentials"), link_timeout_s=1.5, link_probe_mb=0
     )
     with contextlib.closing(reserve_address_block(str(tmp_path))) as addresses:
-        network = ProxyEmulator(replace(CONFIG, cluster=settings), addresses)
+        network = ProxyEmulator(replace(CONFIG, settings=settings), addresses)
         create_credentials(network.config)
         cluster = MeshCluster(network)
         try:

@@ -6,10 +6,10 @@ from collections import deque
 
 from msgspec.structs import replace
 
-from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.custody_messages import Chunk, ChunkData, Inventory, InventoryUpdate, Urgency
-from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.network import Envelope, Message, NetworkView, Priority
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, NodeRole, ObjectKey, ObjectKind
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData, Inventory, InventoryUpdate, Urgency
+from polaris_relay.protocol.network import Envelope, Message, NetworkView, Priority
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.network.emulator import NetworkEmulator
 from polaris_relay.transport.mesh import Mesh

@@ -1,6 +1,6 @@
 import pytest
 
-from polaris_relay.model.custody_messages import Urgency
+from polaris_relay.protocol.custody_messages import Urgency
 from tests.transport.harness import create_chunk
 from tests.transport.virtual_node import VirtualNode
 

@@ -10,9 +10,9 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.deployment.certificates import create_credentials
-from polaris_relay.model.credentials import create_client_context, get_ca_path
 from polaris_relay.runtime.blocking_sockets import detach_tls
 from polaris_relay.runtime.encryption import create_codecs, create_stream_secret
+from polaris_relay.security.credentials import create_client_context, get_ca_path
 from polaris_relay.transport.connector import ALPN_PROTOCOL
 from polaris_relay.transport.frames import ChunkHeader, Frame, Hello, LinkReport, Padding, encode_frame
 from tests.transport.harness import MeshCluster, create_chunk, create_payload
@@ -95,7 +95,7 @@ async def test_client_without_a_certificate_gets_nothing(stopped_cluster: MeshCl
 async def test_node_of_another_cluster_gets_nothing(stopped_cluster: MeshCluster, tmp_path: Path) -> None:
     config = stopped_cluster.config
     other_config = replace(
-        config, cluster=replace(config.cluster, credentials_directory=str(tmp_path / "other"))
+        config, settings=replace(config.settings, credentials_directory=str(tmp_path / "other"))
     )
     create_credentials(other_config)
     context = create_client_context(other_config, "base-ledger")

@@ -3,8 +3,8 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model.custody_messages import Urgency
-from polaris_relay.model.network import Priority
+from polaris_relay.protocol.custody_messages import Urgency
+from polaris_relay.protocol.network import Priority
 from polaris_relay.transport.bulk_policy import MAX_ARRIVAL_PAUSE_S
 from polaris_relay.transport.frames import Fragment
 from tests.transport.harness import BACKUP, PRIMARY, create_chunk, create_message

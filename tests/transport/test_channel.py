@@ -1,7 +1,7 @@
 import pytest
 
-from polaris_relay.model.custody_messages import Urgency
-from polaris_relay.model.network import Priority
+from polaris_relay.protocol.custody_messages import Urgency
+from polaris_relay.protocol.network import Priority
 from polaris_relay.transport.capacity import FAST_CHANNEL_STREAM_COUNT
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.congestion import TcpStatistics

@@ -1,8 +1,8 @@
 import pytest
 
-from polaris_relay.model.custody_messages import ChunkData, Urgency
 from polaris_relay.model.errors import ProtocolError
-from polaris_relay.model.network import Priority
+from polaris_relay.protocol.custody_messages import ChunkData, Urgency
+from polaris_relay.protocol.network import Priority
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport.chunk_receiver import FRESH_LIMIT_BYTES, OVERSHOOT_BYTES, ChunkReceiver
 from tests.polling import wait_until

@@ -6,10 +6,10 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from polaris_relay.model.custody_messages import Chunk, ChunkData, InventoryUpdate, Urgency
 from polaris_relay.model.errors import ConfigError, InvalidInputError
-from polaris_relay.model.network import Priority
-from polaris_relay.model.wire import MAX_MESSAGE_BYTES, encode_message
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData, InventoryUpdate, Urgency
+from polaris_relay.protocol.network import Priority
+from polaris_relay.protocol.wire import MAX_MESSAGE_BYTES, encode_message
 from polaris_relay.runtime.encryption import create_codecs
 from polaris_relay.testbed.network.conditions import LinkChange
 from polaris_relay.transport.encrypted_stream import EncryptedStream

@@ -10,10 +10,10 @@ import zstandard
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from polaris_relay.model.custody_messages import CustodySignal, FileCustody
 from polaris_relay.model.errors import ProtocolError
-from polaris_relay.model.network import LinkEstimate, Message, Priority
-from polaris_relay.model.wire import MAX_MESSAGE_BYTES, decode_message, encode_message
+from polaris_relay.protocol.custody_messages import CustodySignal, FileCustody
+from polaris_relay.protocol.network import LinkEstimate, Message, Priority
+from polaris_relay.protocol.wire import MAX_MESSAGE_BYTES, decode_message, encode_message
 from polaris_relay.runtime.framing import MAX_PAYLOAD_BYTES, FrameDecoder
 from polaris_relay.transport import fragments, frames
 from polaris_relay.transport.frames import Fragment, Frame, consume_bytes, encode_frame

@@ -6,10 +6,10 @@ import contextlib
 import pytest
 from aiohttp import ClientSession, web
 
-from polaris_relay.model.credentials import create_client_context
 from polaris_relay.model.errors import ConfigError
-from polaris_relay.model.generations import GenerationTable
 from polaris_relay.node.http_server import create_application, serve_application
+from polaris_relay.security.credentials import create_client_context
+from polaris_relay.security.generations import GenerationTable
 from polaris_relay.transport.connector import ALPN_PROTOCOL
 from polaris_relay.transport.frames import Frame, ReplacementNotice, encode_frame
 from tests.polling import wait_until

@@ -1,9 +1,9 @@
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model.custody_messages import InventoryAcknowledgement
 from polaris_relay.model.errors import ProtocolError
-from polaris_relay.model.network import Message, Priority
+from polaris_relay.protocol.custody_messages import InventoryAcknowledgement
+from polaris_relay.protocol.network import Message, Priority
 from polaris_relay.transport.frames import Fragment, Frame
 from polaris_relay.transport.transfer import MAX_QUEUED_BYTES, FragmentQueue
 from tests.transport.harness import BACKUP, PRIMARY, create_message

@@ -6,8 +6,8 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from polaris_relay.custody.placement import Placement
-from polaris_relay.model.config import NodeRole
-from polaris_relay.model.network import LinkEstimate, NetworkView
+from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.protocol.network import LinkEstimate, NetworkView
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.transport.link_state import LinkStateTable
 from polaris_relay.transport.peering import list_channel_specs

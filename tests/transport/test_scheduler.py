@@ -2,8 +2,8 @@ import math
 
 import pytest
 
-from polaris_relay.model.custody_messages import Chunk, Urgency
-from polaris_relay.model.network import Priority
+from polaris_relay.protocol.custody_messages import Chunk, Urgency
+from polaris_relay.protocol.network import Priority
 from polaris_relay.transport.congestion import TcpStatistics
 from polaris_relay.transport.frames import ChunkHeader, Frame, Padding
 from polaris_relay.transport.transfer import Transfer

@@ -2,7 +2,7 @@
 
 import pytest
 
-from polaris_relay.model.network import LinkEstimate, Priority
+from polaris_relay.protocol.network import LinkEstimate, Priority
 from polaris_relay.transport.frames import LinkReport, LinkRoute
 from tests.polling import wait_until
 from tests.transport.harness import BACKUP, PRIMARY, create_message

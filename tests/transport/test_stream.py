@@ -9,12 +9,12 @@ from unittest import mock
 import pytest
 import uvloop
 
-from polaris_relay.model.credentials import create_client_context, create_server_context
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.runtime.blocking_sockets import detach_tls
 from polaris_relay.runtime.buffers import is_page_aligned
 from polaris_relay.runtime.encryption import create_codecs, create_stream_secret
 from polaris_relay.runtime.framing import MAX_PAYLOAD_BYTES
+from polaris_relay.security.credentials import create_client_context, create_server_context
 from polaris_relay.transport import encrypted_stream, sockets
 from polaris_relay.transport.encrypted_stream import EncryptedStream, StreamCallbacks
 from polaris_relay.transport.frames import Frame, Padding, encode_frame

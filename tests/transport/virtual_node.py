@@ -5,8 +5,8 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from polaris_relay.model.custody_messages import Chunk, ChunkData
-from polaris_relay.model.network import LinkEstimate, Priority
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData
+from polaris_relay.protocol.network import LinkEstimate, Priority
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelTable
 from polaris_relay.transport.congestion import TcpStatistics
@@ -58,7 +58,7 @@ class VirtualNode:
         self, name: str, link_probe_mb: float = 0, data_stream_count: int = 2, *, rate_control: bool = True
     ) -> None:
         config = replace(
-            CONFIG, cluster=replace(CONFIG.cluster, link_probe_mb=link_probe_mb, rate_control=rate_control)
+            CONFIG, settings=replace(CONFIG.settings, link_probe_mb=link_probe_mb, rate_control=rate_control)
         )
         self.now = 0.0
         self.handler = MemoryChunkHandler()

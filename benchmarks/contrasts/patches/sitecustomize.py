@@ -11,7 +11,7 @@ def apply_fifo_at_main() -> None:
     """Send images in order of readout in one priority class, and never process at base."""
     from polaris_relay.custody.relay.sender import FileSender
     from polaris_relay.custody.relay.urgency import UrgencyTracker
-    from polaris_relay.model.custody_messages import Urgency
+    from polaris_relay.protocol.custody_messages import Urgency
     from polaris_relay.publication.failover import FailoverPolicy
 
     rank_object = UrgencyTracker.rank_object

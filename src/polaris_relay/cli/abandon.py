@@ -7,8 +7,8 @@ import typer
 from polaris_relay.cli.ingest import JournalDirectoryOption, TimeoutOption, WaitOption, print_submission
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.client.ingest import IngestClient
+from polaris_relay.config.file import load_config
 from polaris_relay.model.api import Milestone
-from polaris_relay.model.config_file import load_config
 from polaris_relay.model.errors import ConflictError
 
 app = create_app()

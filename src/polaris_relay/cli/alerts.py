@@ -13,12 +13,12 @@ from polaris_relay.cli.batch_formats import open_stdout
 from polaris_relay.cli.options import JsonOption, OptionalConfigOption, create_app
 from polaris_relay.cli.output import print_table
 from polaris_relay.cli.time_range import SinceOption, UntilOption, parse_time_range
+from polaris_relay.gateway_api.alert_search import MAX_LIMIT, ResultFormat
 from polaris_relay.model.alert_fields import ALERT_FIELDS
-from polaris_relay.model.alert_search import MAX_LIMIT, ResultFormat
-from polaris_relay.model.durable import write_atomically
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.extra_fields import PREFIX
 from polaris_relay.model.times import format_time
+from polaris_relay.runtime.durable import write_atomically
 
 if TYPE_CHECKING:
     from polaris_relay.client.search_results import SearchResult

@@ -11,13 +11,13 @@ from typing import TYPE_CHECKING, BinaryIO
 import msgspec
 
 from polaris_relay.cli.output import format_cell, format_table
+from polaris_relay.gateway_api.stream import DetectorProblem
 from polaris_relay.model.alert_fields import ALERT_FIELDS, EXTRAS_SCHEMA_VERSION, SCHEMA_VERSION, Alert
 from polaris_relay.model.batch import DetectorStatus
-from polaris_relay.model.durable import write_atomically
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.extra_fields import PREFIX
 from polaris_relay.model.identifiers import validate_identifier
-from polaris_relay.model.stream import DetectorProblem
+from polaris_relay.runtime.durable import write_atomically
 
 if TYPE_CHECKING:
     from polaris_relay.client.alert_batch import AlertBatch

@@ -7,10 +7,11 @@ import typer
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import print_json, print_table
 from polaris_relay.cli.token import publish_revocation, update_bundles
+from polaris_relay.config.cluster import CA_NAME
+from polaris_relay.config.file import load_config
 from polaris_relay.deployment import certificates
 from polaris_relay.deployment.bundles import write_bundles
-from polaris_relay.model.config_file import load_config
-from polaris_relay.model.credentials import CA_NAME, READER_PREFIX
+from polaris_relay.security.credentials import READER_PREFIX
 
 app = create_app("List, issue and rotate certificates. A node loads its certificate when it starts.")
 

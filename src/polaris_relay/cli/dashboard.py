@@ -9,8 +9,8 @@ import typer
 
 from polaris_relay.cli.options import ConfigOption, create_app
 from polaris_relay.cli.signals import run_until_signal
+from polaris_relay.config.file import load_config
 from polaris_relay.dashboard.server import serve_dashboard
-from polaris_relay.model.config_file import load_config
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.node.logs import handle_loop_exception
 

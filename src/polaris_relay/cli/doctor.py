@@ -8,9 +8,9 @@ import typer
 
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import print_json, print_table
+from polaris_relay.config.file import get_node, load_config
 from polaris_relay.deployment.doctor.results import Severity
 from polaris_relay.deployment.doctor.runner import list_local_nodes, run_checks
-from polaris_relay.model.config_file import get_node, load_config
 
 app = create_app()
 

@@ -15,12 +15,12 @@ from polaris_relay.cli.options import JsonOption, OptionalConfigOption, create_a
 from polaris_relay.cli.output import format_bytes, print_json, show_progress
 from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption
 from polaris_relay.client.download import download_object
-from polaris_relay.model.config_file import load_config
-from polaris_relay.model.durable import write_atomically
+from polaris_relay.config.file import load_config
+from polaris_relay.gateway_api.image_selection import ImageSelection
 from polaris_relay.model.errors import InvalidInputError, NotFoundError, PolarisError
-from polaris_relay.model.gateway_messages import CUTOUT_KINDS
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.image_selection import ImageSelection
+from polaris_relay.protocol.gateway_messages import CUTOUT_KINDS
+from polaris_relay.runtime.durable import write_atomically
 
 if TYPE_CHECKING:
     from polaris_relay.client.subscriber import Subscriber

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from polaris_relay.model.config_file import load_config
+from polaris_relay.config.file import load_config
 from polaris_relay.model.errors import InvalidInputError
 
 if TYPE_CHECKING:

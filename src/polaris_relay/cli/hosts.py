@@ -6,11 +6,11 @@ from typing import Annotated
 import typer
 
 from polaris_relay.cli.options import ConfigOption, create_app
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.config.file import load_config
 from polaris_relay.deployment.bundles import group_nodes_by_host, write_bundles
 from polaris_relay.deployment.certificates import create_credentials, read_authority
 from polaris_relay.deployment.membership import grow_site, replace_hosts, update_node_tables
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.config_file import load_config
 
 app = create_app(
     "Replace hosts and add ledgers. Each command updates polaris.toml, certificates and bundles."

@@ -5,8 +5,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from polaris_relay.cli.time_range import parse_time_range
-from polaris_relay.model.image_selection import ImageSelection, ProblemKind
-from polaris_relay.model.stream import FrameType, ImageListing
+from polaris_relay.gateway_api.image_selection import ImageSelection, ProblemKind
+from polaris_relay.gateway_api.stream import FrameType, ImageListing
 from polaris_relay.model.supplements import is_supplement_id
 from polaris_relay.model.times import format_time
 

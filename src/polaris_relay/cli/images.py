@@ -9,10 +9,10 @@ from polaris_relay.cli import image_selection
 from polaris_relay.cli.options import JsonOption, OptionalConfigOption, create_app
 from polaris_relay.cli.output import print_json, print_table
 from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption
+from polaris_relay.gateway_api.image_selection import ImageSelection
+from polaris_relay.gateway_api.stream import ImageListing
 from polaris_relay.health.notes import format_image_note
-from polaris_relay.model.image_selection import ImageSelection
 from polaris_relay.model.repairs import is_repaired
-from polaris_relay.model.stream import ImageListing
 from polaris_relay.model.times import parse_time
 
 app = create_app()

@@ -17,9 +17,9 @@ from polaris_relay.client.watch.journal import PendingFile, PendingImage
 from polaris_relay.client.watch.planner import WatchOptions
 from polaris_relay.client.watch.saved_notices import SavedNotices
 from polaris_relay.client.watch.watcher import DirectoryWatcher
+from polaris_relay.config.file import load_config
 from polaris_relay.health.problems import format_count
 from polaris_relay.model.api import Milestone, ObjectStatus
-from polaris_relay.model.config_file import load_config
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import ImageManifest
 from polaris_relay.model.times import parse_time

@@ -7,12 +7,12 @@ import typer
 
 from polaris_relay.cli.options import create_app
 from polaris_relay.cli.output import print_table
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.config.file import load_config, write_config
 from polaris_relay.deployment.bundles import CONFIG_FILE_NAME, group_nodes_by_host, write_bundles
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.deployment.layout import DEFAULT_DATA_ROOT, LOOPBACK_HOST, HostLayout, create_config
 from polaris_relay.deployment.topology import STANDARD_SITES
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.config_file import load_config, write_config
 from polaris_relay.model.errors import ConflictError, InvalidInputError
 
 app = create_app()

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from polaris_relay.cli.options import ConfigOption, create_app
-from polaris_relay.model.config_file import load_config
+from polaris_relay.config.file import load_config
 
 app = create_app()
 

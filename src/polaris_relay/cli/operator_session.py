@@ -7,7 +7,7 @@ from typing import TypeVar
 import typer
 
 from polaris_relay.client.operator import AsyncOperatorClient
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig
 
 T = TypeVar("T")
 

@@ -8,8 +8,8 @@ from polaris_relay.cli.operator_session import run_operator_query, warn_of_unrea
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import format_cell, print_json, print_table
 from polaris_relay.client.operator import AsyncOperatorClient, list_unreachable_sites, select_replies
-from polaris_relay.model.config import SiteRole
-from polaris_relay.model.config_file import load_config
+from polaris_relay.config.cluster import SiteRole
+from polaris_relay.config.file import load_config
 from polaris_relay.model.errors import ConflictError
 
 app = create_app("List and activate pipeline versions.")

@@ -20,9 +20,9 @@ from polaris_relay.cli.output import format_bytes, print_json, print_table, show
 from polaris_relay.client import reprocessing
 from polaris_relay.client.ingest import IngestClient
 from polaris_relay.client.listing import list_cluster_objects
+from polaris_relay.config.cluster import SiteRole
+from polaris_relay.config.file import load_config
 from polaris_relay.model.api import CopyState, Milestone
-from polaris_relay.model.config import SiteRole
-from polaris_relay.model.config_file import load_config
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.times import format_time
 

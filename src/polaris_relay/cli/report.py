@@ -10,10 +10,10 @@ from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import format_bytes, format_cell, format_names, print_json, print_table
 from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption, parse_time_range
 from polaris_relay.client.report import NightReport, fetch_report
+from polaris_relay.config.file import load_config
 from polaris_relay.health.publishing import describe_failover
 from polaris_relay.health.timeliness import describe_detectors, describe_timeliness
 from polaris_relay.model.api import CopyState
-from polaris_relay.model.config_file import load_config
 from polaris_relay.model.times import format_time
 
 app = create_app()

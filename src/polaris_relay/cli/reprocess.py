@@ -12,12 +12,12 @@ from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption
 from polaris_relay.client import reprocessing
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import get_gateway_access
+from polaris_relay.config.file import load_config
+from polaris_relay.gateway_api.image_selection import ImageSelection
+from polaris_relay.gateway_api.stream import FrameType
 from polaris_relay.health.problems import format_count
 from polaris_relay.model.batch_outcome import format_problem_counts
-from polaris_relay.model.config_file import load_config
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError
-from polaris_relay.model.image_selection import ImageSelection
-from polaris_relay.model.stream import FrameType
 
 app = create_app()
 

@@ -10,14 +10,15 @@ import typer
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import print_json, print_table
 from polaris_relay.client.connections import ConnectionPool, Request
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.config.file import load_config
 from polaris_relay.deployment import token_keys
 from polaris_relay.deployment.bundles import write_bundles
-from polaris_relay.model import tokens
-from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.config_file import load_config
+from polaris_relay.gateway_api.stream import REVOCATIONS_PATH
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.stream import REVOCATIONS_PATH
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.times import format_time
+from polaris_relay.security import tokens
 
 app = create_app("Issue, list and revoke subscriber tokens, and rotate the key that signs them.")
 

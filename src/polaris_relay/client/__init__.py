@@ -15,13 +15,14 @@ if TYPE_CHECKING:
     from polaris_relay.client.sky_selections import read_watchlist as read_watchlist
     from polaris_relay.client.subscriber import AsyncSubscriber as AsyncSubscriber
     from polaris_relay.client.subscriber import Subscriber as Subscriber
+    from polaris_relay.config.file import load_config as load_config
+    from polaris_relay.gateway_api.image_selection import ImageSelection as ImageSelection
     from polaris_relay.model.alerts import ALERT_SCHEMA as ALERT_SCHEMA
     from polaris_relay.model.alerts import Alert as Alert
     from polaris_relay.model.alerts import Packet as Packet
     from polaris_relay.model.api import Declaration as Declaration
     from polaris_relay.model.api import DeclaredFile as DeclaredFile
     from polaris_relay.model.api import Milestone as Milestone
-    from polaris_relay.model.config_file import load_config as load_config
     from polaris_relay.model.errors import AuthenticationError as AuthenticationError
     from polaris_relay.model.errors import ConflictError as ConflictError
     from polaris_relay.model.errors import InvalidInputError as InvalidInputError
@@ -30,7 +31,6 @@ if TYPE_CHECKING:
     from polaris_relay.model.errors import RetryableError as RetryableError
     from polaris_relay.model.identifiers import ObjectKey as ObjectKey
     from polaris_relay.model.identifiers import ObjectKind as ObjectKind
-    from polaris_relay.model.image_selection import ImageSelection as ImageSelection
     from polaris_relay.model.manifest import Exposure as Exposure
 
 _NAMES_BY_MODULE = {
@@ -41,7 +41,7 @@ _NAMES_BY_MODULE = {
     "client.subscriber": ("AsyncSubscriber", "Subscriber"),
     "model.alerts": ("ALERT_SCHEMA", "Alert", "Packet"),
     "model.api": ("Declaration", "DeclaredFile", "Milestone"),
-    "model.config_file": ("load_config",),
+    "config.file": ("load_config",),
     "model.errors": (
         "AuthenticationError",
         "ConflictError",
@@ -51,7 +51,7 @@ _NAMES_BY_MODULE = {
         "RetryableError",
     ),
     "model.identifiers": ("ObjectKey", "ObjectKind"),
-    "model.image_selection": ("ImageSelection",),
+    "gateway_api.image_selection": ("ImageSelection",),
     "model.manifest": ("Exposure",),
 }
 

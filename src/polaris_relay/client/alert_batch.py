@@ -7,11 +7,11 @@ from typing import TYPE_CHECKING, Any, Self
 
 import msgspec
 
+from polaris_relay.gateway_api.sky_selections import WatchlistMatch
+from polaris_relay.gateway_api.stream import BatchDelivery, BatchEnvelope
 from polaris_relay.model.alert_fields import ALERT_FIELDS, DTYPES, SCHEMA_VERSION
 from polaris_relay.model.alerts import Alert, ExtendedAlert, decode_alerts, split_records
 from polaris_relay.model.extra_fields import PREFIX, convert_to_json
-from polaris_relay.model.sky_selections import WatchlistMatch
-from polaris_relay.model.stream import BatchDelivery, BatchEnvelope
 from polaris_relay.model.times import parse_time
 
 if TYPE_CHECKING:

@@ -18,12 +18,12 @@ from urllib.parse import urlencode
 import msgspec
 
 from polaris_relay.client.node_connection import Connection, TicketedFile
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.api import Milestone, ObjectStatus
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.credentials import ReloadingClientContext
 from polaris_relay.model.errors import AuthenticationError, PolarisError, ProtocolError, RetryableError
-from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.security.credentials import ReloadingClientContext
+from polaris_relay.security.generations import GenerationTable
 
 DEFAULT_TIMEOUT_S = 5.0
 _SUBSTITUTION_DELAY_S = 0.5
@@ -102,7 +102,7 @@ class ConnectionPool:
 
     async def open_upload_stream(self, node_name: str) -> None:
         """Leave an upload stream to the relay in the pool. Concurrent calls leave one each."""
-        timeout_s = self._config.cluster.link_timeout_s
+        timeout_s = self._config.settings.link_timeout_s
         await self._use_connection(
             node_name, lambda connection: connection.open_upload_stream(timeout_s), is_upload=True
         )
@@ -135,12 +135,12 @@ class ConnectionPool:
     ) -> ObjectStatus:
         """Return the ledger's view of `object_key` once it reaches `wait`, or after `wait_s`."""
         query = {"wait": wait, "timeout_s": wait_s} if wait else {}
-        timeout_s = wait_s + self._config.cluster.link_timeout_s
+        timeout_s = wait_s + self._config.settings.link_timeout_s
         request = Request("GET", f"/v1/objects/{object_key}", query, timeout_s=timeout_s)
         return await self.request_json(ledger_name, request, ObjectStatus)
 
     async def check_health(self, node_name: str) -> None:
-        timeout_s = self._config.cluster.link_timeout_s
+        timeout_s = self._config.settings.link_timeout_s
         await self.send_request(node_name, Request("GET", "/healthz", timeout_s=timeout_s))
 
     async def wait_while_healthy(

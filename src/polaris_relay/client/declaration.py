@@ -12,11 +12,8 @@ import msgspec
 
 from polaris_relay.client.fits_files import read_extension_headers, read_fits_header
 from polaris_relay.client.local_files import read_fingerprint
-from polaris_relay.model.api import Declaration, DeclaredFile
-from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.model.fits_header import Header
-from polaris_relay.model.identifiers import MAX_FILE_BYTES, ObjectKey, validate_identifier
-from polaris_relay.model.keywords import (
+from polaris_relay.fits.header import Header
+from polaris_relay.fits.keywords import (
     COMMON_KEYWORDS,
     DETECTOR_RANGE_SEPARATOR,
     HeaderLabel,
@@ -26,6 +23,9 @@ from polaris_relay.model.keywords import (
     list_detector_names,
     shorten_label,
 )
+from polaris_relay.model.api import Declaration, DeclaredFile
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.identifiers import MAX_FILE_BYTES, ObjectKey, validate_identifier
 from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure, HeaderNames
 
 logger = logging.getLogger(__name__)

@@ -17,9 +17,8 @@ from polaris_relay.client.connections import Request
 from polaris_relay.client.local_files import READ_BYTES, compute_file_key
 from polaris_relay.client.operator import AsyncOperatorClient, select_replies
 from polaris_relay.client.progress import ProgressCallback, run_with_progress
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.model.api import CopyState, ObjectStatus
-from polaris_relay.model.config import NodeRole, SiteRole
-from polaris_relay.model.durable import TEMPORARY_SUFFIX, write_at_offset
 from polaris_relay.model.errors import (
     ConflictError,
     CorruptDataError,
@@ -27,7 +26,8 @@ from polaris_relay.model.errors import (
     PolarisError,
     RetryableError,
 )
-from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
+from polaris_relay.runtime.durable import TEMPORARY_SUFFIX, write_at_offset
 
 logger = logging.getLogger(__name__)
 

@@ -26,6 +26,16 @@ from polaris_relay.client.gateways import GatewayPool, StreamRequest
 from polaris_relay.client.hedging import HedgePolicy
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
 from polaris_relay.client.standby import Socket, Standby
+from polaris_relay.gateway_api.stream import (
+    CURSOR_HEADER,
+    OVERLOAD_DELAY_S,
+    PACKET_STREAM_PATH,
+    SILENCE_TIMEOUT_S,
+    BatchDelivery,
+    Heartbeat,
+    StreamFailure,
+)
+from polaris_relay.gateway_api.stream_codec import StreamDecoder
 from polaris_relay.model.alerts import Packet
 from polaris_relay.model.errors import (
     AuthenticationError,
@@ -35,16 +45,6 @@ from polaris_relay.model.errors import (
     RetryableError,
 )
 from polaris_relay.model.http_errors import get_error_type
-from polaris_relay.model.stream import (
-    CURSOR_HEADER,
-    OVERLOAD_DELAY_S,
-    PACKET_STREAM_PATH,
-    SILENCE_TIMEOUT_S,
-    BatchDelivery,
-    Heartbeat,
-    StreamFailure,
-)
-from polaris_relay.model.stream_codec import StreamDecoder
 
 logger = logging.getLogger(__name__)
 

@@ -13,15 +13,15 @@ from pathlib import Path
 from blake3 import blake3
 
 from polaris_relay.client.local_files import READ_BYTES
-from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.model.file_compression import is_compressed, open_decompressor
-from polaris_relay.model.fits_header import (
+from polaris_relay.fits.compression import is_compressed, open_decompressor
+from polaris_relay.fits.header import (
     FITS_BLOCK_BYTES,
     MAX_HEADER_BYTES,
     Header,
     parse_header,
     round_up_to_block,
 )
+from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import MAX_FILE_BYTES
 
 FITS_SUFFIX_PATTERN = re.compile(r"(\.(fits|fit|fts)(\.fz)?|\.fz)(\.gz|\.bz2)?$", re.IGNORECASE)

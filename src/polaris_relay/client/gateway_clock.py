@@ -9,7 +9,7 @@ import time
 
 import msgspec
 
-from polaris_relay.model.stream import BatchDelivery
+from polaris_relay.gateway_api.stream import BatchDelivery
 
 _MAX_DRIFT = 1e-4
 """The largest relative rate error between two hosts' clocks that the estimate follows."""

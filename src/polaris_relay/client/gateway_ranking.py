@@ -6,7 +6,7 @@ import statistics
 import time
 from collections.abc import Sequence
 
-from polaris_relay.model.stream import OVERLOAD_DELAY_S, Heartbeat
+from polaris_relay.gateway_api.stream import OVERLOAD_DELAY_S, Heartbeat
 
 _NEGLIGIBLE_LOAD = 10
 """Streams for each worker, which it serves in a few milliseconds."""

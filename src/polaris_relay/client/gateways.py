@@ -21,7 +21,15 @@ from polaris_relay.client.racing import race_requests
 from polaris_relay.client.selection_uploads import SelectionUploader
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
 from polaris_relay.client.tls_sessions import TlsContexts, TlsPeer, is_handshake_refused
-from polaris_relay.model.alert_search import WARNING_HEADER
+from polaris_relay.gateway_api.alert_search import WARNING_HEADER
+from polaris_relay.gateway_api.sky_selections import SkySelection
+from polaris_relay.gateway_api.stream import (
+    SCHEMA_VERSION_HEADER,
+    STANDBY_PATHS,
+    STATUS_PATH,
+    STREAM_VERSION,
+    Heartbeat,
+)
 from polaris_relay.model.errors import (
     AuthenticationError,
     InvalidInputError,
@@ -31,14 +39,6 @@ from polaris_relay.model.errors import (
     RetryableError,
 )
 from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_error, get_error_type
-from polaris_relay.model.sky_selections import SkySelection
-from polaris_relay.model.stream import (
-    SCHEMA_VERSION_HEADER,
-    STANDBY_PATHS,
-    STATUS_PATH,
-    STREAM_VERSION,
-    Heartbeat,
-)
 
 _REQUEST_STAGGER_S = 1.0
 """Time that a gateway has to answer before the next one is tried in parallel (as in RFC 8305)."""

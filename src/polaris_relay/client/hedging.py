@@ -14,9 +14,9 @@ import time
 from collections import deque
 from collections.abc import Iterable, Sequence
 
+from polaris_relay.gateway_api.stream import BatchDelivery
+from polaris_relay.gateway_api.stream_codec import StreamEvent
 from polaris_relay.model.alerts import Packet
-from polaris_relay.model.stream import BatchDelivery
-from polaris_relay.model.stream_codec import StreamEvent
 
 _IDLE_CREDIT_S = 0.03
 """For a stream that has not begun the batch. The gateway has already delayed the announcement."""

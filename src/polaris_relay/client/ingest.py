@@ -32,6 +32,7 @@ from polaris_relay.client.ledgers import LedgerSelector
 from polaris_relay.client.progress import ProgressCallback
 from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY, FileUploader, UploadClass, UploadScheduler
 from polaris_relay.client.upload_guard import UploadGuard
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.api import (
     Abandonment,
     ClockComparison,
@@ -41,12 +42,11 @@ from polaris_relay.model.api import (
     SummitIdentity,
     UploadPlan,
 )
-from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
-from polaris_relay.model.credentials import choose_client_name
 from polaris_relay.model.errors import InvalidInputError, NotFoundError, RetryableError
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import scale_retry_interval
-from polaris_relay.model.scheduling import is_within_deadline
+from polaris_relay.protocol.scheduling import is_within_deadline
+from polaris_relay.security.credentials import choose_client_name
 
 logger = logging.getLogger(__name__)
 
@@ -124,7 +124,7 @@ class AsyncIngestClient(AsyncClient):
         self.config = config
         self._unfinished_file_count = 0
         self._wait_start_times: FIFOCache[ObjectKey, float] = FIFOCache(_MAX_WAITING_OBJECTS)
-        self._settings = config.cluster
+        self._settings = config.settings
         self._scheduler = UploadScheduler()
         self._guard = UploadGuard(
             self._connections, lambda key: self._poll_milestone(key, Milestone.SAVED), self.get_object_status

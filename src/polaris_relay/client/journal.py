@@ -20,11 +20,11 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.api import Declaration
-from polaris_relay.model.config import ClusterConfig, SiteRole
-from polaris_relay.model.credentials import TOKEN_PUBLIC_KEY_FILE, get_credential_path
 from polaris_relay.model.errors import ConfigError, InvalidInputError, PolarisError
 from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.security.credentials import TOKEN_PUBLIC_KEY_FILE, get_credential_path
 
 _LOCK_TIMEOUT_S = 30.0
 _MAX_DECLARATION_COUNT = 8192

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from polaris_relay.client.racing import race_requests
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.errors import NotFoundError, PolarisError, RetryableError
 
 HEDGE_DELAY_S = 0.3

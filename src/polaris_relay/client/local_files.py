@@ -8,10 +8,10 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from polaris_relay.model.durable import open_descriptor
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.runtime.buffers import allocate_buffer
+from polaris_relay.runtime.durable import open_descriptor
 
 READ_BYTES = 1024 * 1024
 _SAMPLE_BYTES = 8192

@@ -9,12 +9,10 @@ from typing import TypeVar, cast
 import msgspec
 
 from polaris_relay.client.local_files import LocalFile
-from polaris_relay.model.config import NodeConfig
-from polaris_relay.model.credentials import get_peer_generation
+from polaris_relay.config.cluster import NodeConfig
 from polaris_relay.model.errors import PolarisError, ProtocolError
-from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_error, get_error_type
-from polaris_relay.model.upload_messages import (
+from polaris_relay.protocol.upload_messages import (
     UPLOAD_PART_BYTES,
     UPLOAD_STREAM_PATH,
     BatchReply,
@@ -23,10 +21,12 @@ from polaris_relay.model.upload_messages import (
     FileStart,
     Reply,
 )
-from polaris_relay.model.wire import decode_untrusted
+from polaris_relay.protocol.wire import decode_untrusted
 from polaris_relay.runtime.blocking_sockets import FrameSocket, detach_tls, interrupt_calls
 from polaris_relay.runtime.buffers import allocate_buffer
 from polaris_relay.runtime.framing import RawFrame
+from polaris_relay.security.credentials import get_peer_generation
+from polaris_relay.security.generations import GenerationTable
 
 _CONNECT_TIMEOUT_S = 3.5
 """Allows two SYN retransmissions. It is short because `abort` cannot interrupt a TCP connect."""

@@ -6,12 +6,12 @@ import msgspec
 
 from polaris_relay.client.listing import merge_summaries
 from polaris_relay.client.operator import AsyncOperatorClient, list_unreachable_sites, select_replies
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.health.notes import describe_outcome
 from polaris_relay.health.publishing import describe_failover
 from polaris_relay.health.timeliness import AlertState, ImageHealth, evaluate_images
 from polaris_relay.model.api import ObjectStatus, ObjectSummary, Stage, StageEvent
 from polaris_relay.model.batch_outcome import get_status_label
-from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest

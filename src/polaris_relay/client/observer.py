@@ -13,9 +13,8 @@ from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.health.cluster import TIMELINESS_RANGE_S, ClusterHealth, evaluate_health
 from polaris_relay.health.sites import Observation, select_ledgers
 from polaris_relay.model.api import ObjectSummary
-from polaris_relay.model.config import NodeRole
 from polaris_relay.model.errors import PolarisError, RetryableError
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.outages import LinkOutage
 
 NEWEST_IMAGE_COUNT = 48

@@ -11,6 +11,8 @@ from polaris_relay.client.blocking import AsyncClient
 from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.client.ledgers import LedgerSelector
 from polaris_relay.client.racing import race_requests
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
+from polaris_relay.config.toml_tables import suggest_choice
 from polaris_relay.model.api import (
     Milestone,
     ObjectStatus,
@@ -21,12 +23,10 @@ from polaris_relay.model.api import (
     VerifyReport,
     VerifyRequest,
 )
-from polaris_relay.model.config import ClusterConfig, SiteRole
-from polaris_relay.model.credentials import choose_client_name
 from polaris_relay.model.errors import InvalidInputError, NotFoundError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.outages import LinkOutage
-from polaris_relay.model.toml_tables import suggest_choice
+from polaris_relay.security.credentials import choose_client_name
 
 MAX_LISTED_OBJECTS = 10_000
 _LISTING_TIMEOUT_S = 60.0
@@ -88,7 +88,7 @@ class AsyncOperatorClient(AsyncClient):
         return await self.call_ledger(site, self.get_ledger_status)
 
     async def get_ledger_status(self, ledger: str) -> SiteStatus:
-        request = Request("GET", "/v1/status", timeout_s=self.config.cluster.link_timeout_s)
+        request = Request("GET", "/v1/status", timeout_s=self.config.settings.link_timeout_s)
         return await self.connections.request_json(ledger, request, SiteStatus)
 
     async def call_ledger(
@@ -110,7 +110,7 @@ class AsyncOperatorClient(AsyncClient):
         ledgers = self._list_ledgers(site)
         if len(ledgers) == 1:
             return ledgers[0]
-        timeout_s = self.config.cluster.link_timeout_s
+        timeout_s = self.config.settings.link_timeout_s
 
         for path in ("/readyz", "/healthz"):
             errors: list[PolarisError] = []

@@ -13,8 +13,8 @@ from cdshealpix import from_ring
 from mocpy import MOC, STMOC, TimeMOC
 from numpy.typing import NDArray
 
+from polaris_relay.gateway_api.sky_selections import MAX_ORDER, MAX_ROW_COUNT
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.model.sky_selections import MAX_ORDER, MAX_ROW_COUNT
 
 logger = logging.getLogger(__name__)
 

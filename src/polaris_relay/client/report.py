@@ -9,10 +9,10 @@ import msgspec
 
 from polaris_relay.client.listing import Listing, list_cluster_objects
 from polaris_relay.client.operator import AsyncOperatorClient, select_replies
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.health.timeliness import AlertState, Timeliness, compute_timeliness, evaluate_images
 from polaris_relay.model.api import CopyState
 from polaris_relay.model.batch_outcome import ProblemCount
-from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.outages import LinkOutage, merge_outages
 from polaris_relay.model.repairs import is_repaired

@@ -10,9 +10,9 @@ from polaris_relay.client.connections import Request
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.download import download_object
 from polaris_relay.client.operator import AsyncOperatorClient, select_replies
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.model.api import BatchSummary, ObjectStatus
 from polaris_relay.model.batch_outcome import ProblemCount
-from polaris_relay.model.config import SiteRole
 from polaris_relay.model.errors import NotFoundError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import LateFilesManifest, SupplementaryManifest

@@ -4,8 +4,8 @@ import logging
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
+from polaris_relay.gateway_api.sky_selections import SkySelection
 from polaris_relay.model.errors import InvalidInputError, MissingSelectionError, RetryableError
-from polaris_relay.model.sky_selections import SkySelection
 
 logger = logging.getLogger(__name__)
 

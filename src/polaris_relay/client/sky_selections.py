@@ -6,8 +6,8 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from polaris_relay.gateway_api.sky_selections import SelectionKind, SkySelection
 from polaris_relay.model.errors import InvalidInputError, PolarisError
-from polaris_relay.model.sky_selections import SelectionKind, SkySelection
 
 if TYPE_CHECKING:
     from astropy.table import Table

@@ -17,8 +17,8 @@ import msgspec
 
 from polaris_relay.client.gateways import GatewayPool, StreamRequest
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
+from polaris_relay.gateway_api.stream import STANDBY_INTERVAL_S, Announcement
 from polaris_relay.model.errors import PolarisError, RetryableError
-from polaris_relay.model.stream import STANDBY_INTERVAL_S, Announcement
 
 _SILENCE_TIMEOUT_S = 2.5 * STANDBY_INTERVAL_S
 _CONNECTION_DELAY_RANGE_S = (0.3, 3.0)

@@ -23,20 +23,20 @@ from polaris_relay.client.gateway_clock import GatewayClock
 from polaris_relay.client.gateways import FileToken, GatewayPool, parse_header_value
 from polaris_relay.client.search_results import SearchResult
 from polaris_relay.client.sky_selections import resolve_selection
-from polaris_relay.model import stream
-from polaris_relay.model.alert_search import ALERT_PATH, ALERTS_PATH, ResultFormat
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
+from polaris_relay.gateway_api import stream
+from polaris_relay.gateway_api.alert_search import ALERT_PATH, ALERTS_PATH, ResultFormat
+from polaris_relay.gateway_api.image_selection import ImageSelection
+from polaris_relay.gateway_api.sky_selections import SelectionKind, SkySelection
+from polaris_relay.gateway_api.stream import BatchDelivery, ImageListing
+from polaris_relay.gateway_api.stream_codec import StreamDecoder
 from polaris_relay.model.alerts import Packet, parse_alert_id
-from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
-from polaris_relay.model.credentials import SUBSCRIBER_TOKEN_FILE, get_ca_path, get_credential_path
-from polaris_relay.model.durable import write_atomically
 from polaris_relay.model.errors import InvalidInputError, ProtocolError
 from polaris_relay.model.extra_fields import parse_field_names
-from polaris_relay.model.identifiers import validate_identifier
-from polaris_relay.model.image_selection import ImageSelection
-from polaris_relay.model.sky_selections import SelectionKind, SkySelection
-from polaris_relay.model.stream import BatchDelivery, ImageListing
-from polaris_relay.model.stream_codec import StreamDecoder
+from polaris_relay.model.identifiers import NodeRole, validate_identifier
 from polaris_relay.model.times import format_time, parse_time
+from polaris_relay.runtime.durable import write_atomically
+from polaris_relay.security.credentials import SUBSCRIBER_TOKEN_FILE, get_ca_path, get_credential_path
 
 if TYPE_CHECKING:
     from astropy.table import Table

@@ -19,8 +19,8 @@ from polaris_relay.client.progress import ProgressCallback, run_with_progress
 from polaris_relay.model.api import Upload
 from polaris_relay.model.errors import ConflictError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.scheduling import StragglerDetector
-from polaris_relay.model.upload_messages import MAX_BATCH_FILES
+from polaris_relay.protocol.scheduling import StragglerDetector
+from polaris_relay.protocol.upload_messages import MAX_BATCH_FILES
 
 logger = logging.getLogger(__name__)
 

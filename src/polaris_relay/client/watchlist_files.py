@@ -25,8 +25,8 @@ from polaris_relay.client.table_positions import (
     read_positions,
     read_texts,
 )
+from polaris_relay.gateway_api.sky_selections import MAX_NAME_BYTES, MAX_RADIUS_DEGREES, MAX_ROW_COUNT
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.model.sky_selections import MAX_NAME_BYTES, MAX_RADIUS_DEGREES, MAX_ROW_COUNT
 
 logger = logging.getLogger(__name__)
 

@@ -9,9 +9,9 @@ from collections.abc import Container, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
-from polaris_relay.model.config_file import LOOPBACK_HOSTS
-from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
+from polaris_relay.config.file import LOOPBACK_HOSTS
+from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import FileEntry, Manifest
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.shares import ShareRule

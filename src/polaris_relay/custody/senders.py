@@ -8,13 +8,14 @@ import enum
 import logging
 from collections.abc import Callable
 
-from polaris_relay.model import custody_messages as custody
-from polaris_relay.model import gateway_messages as gateway
-from polaris_relay.model import ingest_messages as ingest
-from polaris_relay.model import object_store_messages as object_store
-from polaris_relay.model import publication_messages as publication
-from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.network import Envelope, Message
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.protocol import custody_messages as custody
+from polaris_relay.protocol import gateway_messages as gateway
+from polaris_relay.protocol import ingest_messages as ingest
+from polaris_relay.protocol import object_store_messages as object_store
+from polaris_relay.protocol import publication_messages as publication
+from polaris_relay.protocol.network import Envelope, Message
 
 logger = logging.getLogger(__name__)
 

@@ -12,12 +12,12 @@ from cachetools import LRUCache
 from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.search_results import SearchResult
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.dashboard.snapshot import AlertView
-from polaris_relay.model.alert_search import ResultFormat
+from polaris_relay.gateway_api.alert_search import ResultFormat
 from polaris_relay.model.alerts import Alert, parse_alert_id
-from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import PolarisError
-from polaris_relay.model.gateway_messages import CUTOUT_KINDS
+from polaris_relay.protocol.gateway_messages import CUTOUT_KINDS
 
 _SHOWN_BATCH_COUNT = 2
 _SHOWN_ALERT_COUNT = 6

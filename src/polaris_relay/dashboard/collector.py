@@ -8,14 +8,14 @@ from msgspec.structs import replace
 
 from polaris_relay.client.observer import NEWEST_IMAGE_COUNT, HealthObserver
 from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.dashboard import estimates
 from polaris_relay.dashboard.snapshot import Descriptions, HistoryPoint, SiteForecast, Snapshot
 from polaris_relay.health.cluster import ClusterHealth
 from polaris_relay.health.events import Event, EventTracker
 from polaris_relay.health.notes import describe_image
 from polaris_relay.health.timeliness import describe_counts, describe_detectors, format_share
-from polaris_relay.model.config import SiteRole
-from polaris_relay.model.network import Priority
+from polaris_relay.protocol.network import Priority
 
 POLL_INTERVAL_S = 1.0
 _HISTORY_POINT_COUNT = 600

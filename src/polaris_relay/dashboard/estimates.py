@@ -4,7 +4,7 @@ from collections import Counter, deque
 from collections.abc import Sequence
 
 from polaris_relay.model.api import ObjectSummary, SiteStatus
-from polaris_relay.model.config import NodeRole
+from polaris_relay.model.identifiers import NodeRole
 
 RATE_WINDOW_S = 5.0
 OBSERVING_WINDOW_S = 900.0

@@ -15,12 +15,12 @@ from aiohttp.typedefs import Handler, Middleware
 from yarl import URL
 
 from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.config.file import LOOPBACK_HOSTS
 from polaris_relay.dashboard.alert_feed import AlertFeed
 from polaris_relay.dashboard.collector import Collector
 from polaris_relay.dashboard.faults import FaultController
 from polaris_relay.dashboard.routes import DashboardRoutes
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.config_file import LOOPBACK_HOSTS
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.runtime.http import serve_requests
 from polaris_relay.runtime.tasks import TaskSet

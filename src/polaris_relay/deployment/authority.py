@@ -14,8 +14,8 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from polaris_relay.model.config_file import is_ip_address
-from polaris_relay.model.credentials import Identity
+from polaris_relay.config.file import is_ip_address
+from polaris_relay.security.credentials import Identity
 
 AUTHORITY_VALIDITY = timedelta(days=3650)
 CERTIFICATE_VALIDITY = timedelta(days=730)

@@ -8,14 +8,18 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.config.file import write_config
 from polaris_relay.deployment.certificates import list_reader_names
 from polaris_relay.deployment.prometheus import RULES_FILE_NAME, format_scrape_config, read_alert_rules
 from polaris_relay.deployment.systemd import WATCHER_UNIT, WATCHER_UNIT_NAME, format_unit
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.config_file import write_config
-from polaris_relay.model.credentials import SUBSCRIBER_TOKEN_FILE, TOKEN_PUBLIC_KEY_FILE, get_credential_path
-from polaris_relay.model.durable import write_private_file
-from polaris_relay.model.tokens import get_trusted_keys_name, read_revocations
+from polaris_relay.runtime.durable import write_private_file
+from polaris_relay.security.credentials import (
+    SUBSCRIBER_TOKEN_FILE,
+    TOKEN_PUBLIC_KEY_FILE,
+    get_credential_path,
+)
+from polaris_relay.security.tokens import get_trusted_keys_name, read_revocations
 
 CONFIG_FILE_NAME = "polaris.toml"
 
@@ -32,7 +36,7 @@ def write_bundles(config: ClusterConfig, output_directory: Path) -> None:
     # A node may have moved or been removed since the last run. Only generated copies match these patterns.
     for pattern in ("credentials/*.key", "credentials/*.pem", "systemd/polaris-*.service"):
         for path in output_directory.glob(f"hosts/*/{pattern}"):
-            if not path.parent.samefile(config.cluster.credentials_directory):
+            if not path.parent.samefile(config.settings.credentials_directory):
                 path.unlink()
     for host, node_names in group_nodes_by_host(config).items():
         _write_host_bundle(config, output_directory / "hosts" / host, node_names)
@@ -88,5 +92,5 @@ def _write_bundle(config: ClusterConfig, directory: Path, holder_names: list[str
         write_private_file(
             credentials_directory / file_name, get_credential_path(config, file_name).read_bytes()
         )
-    settings = replace(config.cluster, credentials_directory=credentials_directory.name)
-    write_config(replace(config, cluster=settings), directory / CONFIG_FILE_NAME)
+    settings = replace(config.settings, credentials_directory=credentials_directory.name)
+    write_config(replace(config, settings=settings), directory / CONFIG_FILE_NAME)

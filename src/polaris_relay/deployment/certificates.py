@@ -1,4 +1,4 @@
-"""Creates and rotates the files of the credentials directory. model.credentials describes its layout.
+"""Creates and rotates the files of the credentials directory. security.credentials describes its layout.
 
 ca.pem lists every trusted authority. ca.key is the key of the one that signs new certificates.
 """
@@ -10,17 +10,19 @@ from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519
 
+from polaris_relay.config.cluster import CA_NAME, CLIENT_NAMES, ClusterConfig
+from polaris_relay.config.file import LOOPBACK_HOSTS, get_link_address
+from polaris_relay.config.toml_tables import suggest_choice
 from polaris_relay.deployment.authority import (
     CertifiedKey,
     create_authority,
     create_certificate,
     is_certificate_for,
 )
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.config_file import LOOPBACK_HOSTS, get_link_address
-from polaris_relay.model.credentials import (
-    CA_NAME,
-    CLIENT_NAMES,
+from polaris_relay.model.errors import ConfigError, ConflictError, InvalidInputError, NotFoundError
+from polaris_relay.model.identifiers import validate_identifier
+from polaris_relay.runtime.durable import write_atomically, write_private_file
+from polaris_relay.security.credentials import (
     READER_PREFIX,
     SUBSCRIBER_TOKEN_FILE,
     TOKEN_PRIVATE_KEY_FILE,
@@ -32,11 +34,7 @@ from polaris_relay.model.credentials import (
     get_credential_path,
     get_key_path,
 )
-from polaris_relay.model.durable import write_atomically, write_private_file
-from polaris_relay.model.errors import ConfigError, ConflictError, InvalidInputError, NotFoundError
-from polaris_relay.model.identifiers import validate_identifier
-from polaris_relay.model.tokens import compute_holder_id, issue_token, read_revocations, revoke_token
-from polaris_relay.model.toml_tables import suggest_choice
+from polaris_relay.security.tokens import compute_holder_id, issue_token, read_revocations, revoke_token
 
 _PEM = serialization.Encoding.PEM
 _MAX_COMMON_NAME_LENGTH = 64
@@ -45,7 +43,7 @@ _MAX_COMMON_NAME_LENGTH = 64
 
 def create_credentials(config: ClusterConfig) -> None:
     """Create the authority, token-signing key, certificates and token that `config` lacks. Idempotent."""
-    Path(config.cluster.credentials_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
+    Path(config.settings.credentials_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
     if not get_ca_path(config).exists():
         _write_authority(config, create_authority(), [])
     if not get_credential_path(config, TOKEN_PUBLIC_KEY_FILE).exists():

@@ -4,11 +4,12 @@ import math
 from collections import Counter
 from dataclasses import dataclass, field
 
+from polaris_relay.config.cluster import ClusterConfig, NodeConfig
+from polaris_relay.config.file import validate_config, validate_ledger_count
+from polaris_relay.config.toml_tables import suggest_choice
 from polaris_relay.deployment.topology import STANDARD_LINKS, STANDARD_SITES, PlannedNode, plan_nodes
-from polaris_relay.model.config import ClusterConfig, NodeConfig, NodeRole
-from polaris_relay.model.config_file import validate_config, validate_ledger_count
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.model.toml_tables import suggest_choice
+from polaris_relay.model.identifiers import NodeRole
 
 FIRST_PORT = 7400
 FIRST_HTTP_PORT = 8400

@@ -8,14 +8,15 @@ import msgspec
 import tomlkit
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import ClusterConfig, NodeConfig
+from polaris_relay.config.file import load_config, validate_config
+from polaris_relay.config.toml_tables import suggest_choice
 from polaris_relay.deployment.bundles import group_nodes_by_host
 from polaris_relay.deployment.layout import FIRST_HTTP_PORT, FIRST_PORT, select_listen_host
 from polaris_relay.deployment.topology import plan_site_nodes
-from polaris_relay.model.config import ClusterConfig, NodeConfig, NodeRole
-from polaris_relay.model.config_file import load_config, validate_config
-from polaris_relay.model.durable import write_atomically
 from polaris_relay.model.errors import ConflictError, InvalidInputError
-from polaris_relay.model.toml_tables import suggest_choice
+from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.runtime.durable import write_atomically
 
 
 def replace_hosts(config: ClusterConfig, new_hosts: Mapping[str, str]) -> ClusterConfig:

@@ -3,8 +3,8 @@
 import json
 from importlib.resources import files
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.health.problems import PROBLEM_DEFINITIONS, ProblemKind
-from polaris_relay.model.config import ClusterConfig
 
 RULES_FILE_NAME = "alerts.yml"
 

@@ -1,8 +1,8 @@
 """The systemd units of a node and of the camera's watcher."""
 
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.generations import MEMBERSHIP_DIRECTORY_NAME
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.runtime.host import OPEN_FILE_LIMIT
+from polaris_relay.security.generations import MEMBERSHIP_DIRECTORY_NAME
 
 EXECUTABLE_PATH = "/opt/polaris/bin/polaris"
 INSTALLED_CONFIG_PATH = "/etc/polaris/polaris.toml"
@@ -57,7 +57,7 @@ ExecStart={EXECUTABLE_PATH} node {node_name} --config {INSTALLED_CONFIG_PATH}
 Restart=always
 RestartSec=1
 # Twice cluster.watchdog_timeout_s, so that the node's own watchdog can name the hung thread first.
-WatchdogSec={2 * config.cluster.watchdog_timeout_s:.1f}
+WatchdogSec={2 * config.settings.watchdog_timeout_s:.1f}
 # The node replaces a worker process that the kernel kills for lack of memory.
 OOMPolicy=continue
 KillMode=mixed

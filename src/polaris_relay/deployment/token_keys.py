@@ -3,16 +3,16 @@
 Invariant: if the nodes are restarted after each step, every node trusts the signing key at all times.
 """
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.deployment import certificates
-from polaris_relay.model import tokens
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.credentials import (
+from polaris_relay.model.errors import ConflictError
+from polaris_relay.runtime.durable import write_private_file
+from polaris_relay.security import tokens
+from polaris_relay.security.credentials import (
     TOKEN_PRIVATE_KEY_FILE,
     TRUSTED_TOKEN_KEYS_FILE,
     get_credential_path,
 )
-from polaris_relay.model.durable import write_private_file
-from polaris_relay.model.errors import ConflictError
 
 _NEXT_KEY_FILE = "token-signing-next.private"
 

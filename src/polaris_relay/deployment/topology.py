@@ -3,7 +3,8 @@
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from polaris_relay.model.config import LinkConfig, NodeRole, SiteConfig, SiteRole
+from polaris_relay.config.cluster import LinkConfig, SiteConfig, SiteRole
+from polaris_relay.model.identifiers import NodeRole
 
 STANDARD_SITES = {
     "summit": SiteConfig(SiteRole.SOURCE),

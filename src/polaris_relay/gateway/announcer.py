@@ -23,11 +23,11 @@ from polaris_relay.gateway.encoding import EncodedBatch
 from polaris_relay.gateway.framing import encode_text_frame
 from polaris_relay.gateway.scheduler import WorkScheduler
 from polaris_relay.gateway.tls_transport import TlsTransport
-from polaris_relay.model.cursor import Cursor
+from polaris_relay.gateway_api.cursor import Cursor
+from polaris_relay.gateway_api.stream import STANDBY_INTERVAL_S, Announcement
 from polaris_relay.model.errors import AuthenticationError, LimitExceededError
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.model.stream import STANDBY_INTERVAL_S, Announcement
-from polaris_relay.model.tokens import TokenClaims
+from polaris_relay.security.tokens import TokenClaims
 
 ANNOUNCEMENT_DELAY_S = 0.3
 """Exceeds the fan-out of a healthy gateway (journal/standby-announcements.md)."""

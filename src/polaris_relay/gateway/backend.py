@@ -8,22 +8,22 @@ from functools import partial
 
 from prometheus_client.core import Metric
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.cutouts import CutoutFetcher, CutoutSpans
 from polaris_relay.gateway.limits import TokenLimiter
 from polaris_relay.gateway.peer_gateways import PeerGateways
 from polaris_relay.gateway.process_metrics import ProcessTotals
 from polaris_relay.gateway.replica import BatchReplica
-from polaris_relay.gateway.revocations import RevocationSet
 from polaris_relay.gateway.state import Advertisement, GatewayState, ServedBatch, StoreSnapshot
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import NotFoundError, RetryableError
-from polaris_relay.model.gateway_messages import AlertPosition, GatewayStatus
 from polaris_relay.model.manifest import DetectorTask
-from polaris_relay.model.network import Envelope, Message, NetworkView, Priority
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
-from polaris_relay.model.tokens import TokenClaims
+from polaris_relay.protocol.gateway_messages import AlertPosition, GatewayStatus
+from polaris_relay.protocol.network import Envelope, Message, NetworkView, Priority
+from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.runtime.query_process import QueryAddress, QueryProcess, send_query
+from polaris_relay.security.tokens import TokenClaims
 from polaris_relay.storage.batch_store import FileBatchStore
 
 COUNTER_NAMES = (

@@ -12,11 +12,11 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from blake3 import blake3
 
-from polaris_relay.model import stream
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.credentials import get_key_path
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.gateway_api import stream
 from polaris_relay.model.errors import AuthenticationError
-from polaris_relay.model.tokens import TokenClaims
+from polaris_relay.security.credentials import get_key_path
+from polaris_relay.security.tokens import TokenClaims
 
 TICKET_LIFETIME_S = 60
 _ALGORITHM = "HS256"

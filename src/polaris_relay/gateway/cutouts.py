@@ -9,13 +9,14 @@ import secrets
 from collections.abc import Callable
 from functools import partial
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.cache import LoadingCache
 from polaris_relay.gateway.shared_ring import RingSpan, SharedRing
-from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.errors import NotFoundError, RetryableError
-from polaris_relay.model.gateway_messages import AlertPosition, CutoutFiles, CutoutReply, CutoutRequest
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.manifest import DetectorTask
-from polaris_relay.model.network import Envelope, Message, Priority
+from polaris_relay.protocol.gateway_messages import AlertPosition, CutoutFiles, CutoutReply, CutoutRequest
+from polaris_relay.protocol.network import Envelope, Message, Priority
 from polaris_relay.runtime.shared_memory import create_memory_file
 
 _INDEX_BYTES = 16 * 1024**2

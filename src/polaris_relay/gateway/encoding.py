@@ -17,14 +17,20 @@ from polaris_relay.gateway.extras import encode_avro_maps, encode_json_objects
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.selector import SelectedAlerts
 from polaris_relay.gateway.state import ServedBatch
-from polaris_relay.model import stream_codec
+from polaris_relay.gateway_api import stream_codec
+from polaris_relay.gateway_api.stream import (
+    BatchEnvelope,
+    Checkpoint,
+    DetectorProblem,
+    Heartbeat,
+    StreamFailure,
+)
+from polaris_relay.gateway_api.stream_codec import StreamSchema
 from polaris_relay.model.alert_fields import EXTRAS_SCHEMA_VERSION, LEGACY_SCHEMA_VERSION, SCHEMA_VERSION
 from polaris_relay.model.alert_values import create_alerts, encode_records
 from polaris_relay.model.avro import Codec, encode_block, frame_block
 from polaris_relay.model.batch import Batch, DetectorStatus, TimeSource
 from polaris_relay.model.records import decode_record
-from polaris_relay.model.stream import BatchEnvelope, Checkpoint, DetectorProblem, Heartbeat, StreamFailure
-from polaris_relay.model.stream_codec import StreamSchema
 from polaris_relay.model.times import format_time
 
 ControlEvent = Checkpoint | Heartbeat | StreamFailure

@@ -11,6 +11,7 @@ from weakref import WeakValueDictionary
 import msgspec
 from cachetools import LRUCache
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.announcer import Announcer
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.browser_access import TicketIssuer
@@ -22,13 +23,12 @@ from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.sky_selections.store import SelectionStore
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.gateway_api.stream import Heartbeat
 from polaris_relay.model.errors import AuthenticationError
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.model.stream import Heartbeat
 from polaris_relay.model.times import format_time
-from polaris_relay.model.tokens import TOKEN_AUDIENCE, TokenClaims, read_public_keys, verify_claims
 from polaris_relay.runtime.rpc import RpcChannel
+from polaris_relay.security.tokens import TOKEN_AUDIENCE, TokenClaims, read_public_keys, verify_claims
 
 BATCH_CACHE_BYTES = 80 * 1024**2
 PAYLOAD_CACHE_BYTES = 16 * 1024**2
@@ -69,7 +69,7 @@ class WorkerState:
         self.counters: Counter[str] = Counter()
         self.encode_heartbeat = lru_cache(maxsize=256)(self._encode_heartbeat)
         self._node_name = node_name
-        self._deadline_s = config.cluster.deadline_s
+        self._deadline_s = config.settings.deadline_s
         self.announcer = Announcer(self.scheduler, self.check_claims)
         self.tickets = TicketIssuer(config, node_name)
         self.public_keys = read_public_keys(config)

@@ -4,10 +4,10 @@ import enum
 import re
 from typing import NamedTuple, NoReturn
 
+from polaris_relay.gateway_api.stream import FILTER_LENGTH_MESSAGE, MAX_FILTER_LENGTH
 from polaris_relay.model.alert_fields import ALERT_FIELDS
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.extra_fields import PREFIX
-from polaris_relay.model.stream import FILTER_LENGTH_MESSAGE, MAX_FILTER_LENGTH
 
 MAX_FILTER_TOKENS = 1024
 MAX_FILTER_DEPTH = 16

@@ -6,7 +6,7 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from polaris_relay.gateway.state import GatewayState
-from polaris_relay.model.cursor import Cursor, decode_cursor, encode_cursor
+from polaris_relay.gateway_api.cursor import Cursor, decode_cursor, encode_cursor
 from polaris_relay.model.sequence import SequenceNumber
 
 

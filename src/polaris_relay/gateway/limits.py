@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
 
 from polaris_relay.model.errors import LimitExceededError
-from polaris_relay.model.tokens import DEFAULT_MAX_STREAMS, TokenClaims
+from polaris_relay.security.tokens import DEFAULT_MAX_STREAMS, TokenClaims
 
 _CORES_PER_STREAM = 0.005
 _BURST_INTERVAL_S = 5.0

@@ -6,16 +6,16 @@ from typing import Any, get_args
 
 import msgspec
 
-from polaris_relay.model import alert_search, stream
+from polaris_relay.gateway_api import alert_search, stream
+from polaris_relay.gateway_api.image_selection import ProblemKind
+from polaris_relay.gateway_api.sky_selections import SelectionKind, UploadReply
+from polaris_relay.gateway_api.stream_codec import StreamSchema, define_stream_schema
 from polaris_relay.model.alert_fields import SCHEMA_VERSION
 from polaris_relay.model.alerts import Alert, define_alert_schema, define_packet_schema
 from polaris_relay.model.api import ErrorBody
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.model.gateway_messages import CUTOUT_KINDS
-from polaris_relay.model.image_selection import ProblemKind
-from polaris_relay.model.sky_selections import SelectionKind, UploadReply
-from polaris_relay.model.stream_codec import StreamSchema, define_stream_schema
+from polaris_relay.protocol.gateway_messages import CUTOUT_KINDS
 
 MAX_LISTED_IMAGES = 10_000
 PENDING_HEADER = "Polaris-Includes-Pending"

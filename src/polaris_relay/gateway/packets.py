@@ -19,7 +19,7 @@ from polaris_relay.model.alert_values import get_detections
 from polaris_relay.model.alerts import parse_alert_id
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.errors import NotFoundError, PolarisError, RetryableError
-from polaris_relay.model.gateway_messages import CUTOUT_KINDS, AlertPosition
+from polaris_relay.protocol.gateway_messages import CUTOUT_KINDS, AlertPosition
 
 _ALERTS_PER_REQUEST = 128
 """A request decodes its detector once, and returns at most 10 MB."""

@@ -6,10 +6,11 @@ Across a partition nothing is known, and subscribers may well reach the other si
 
 import math
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.state import Advertisement
-from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.gateway_messages import GatewayStatus, RevocationQuery
-from polaris_relay.model.network import Envelope, NetworkView
+from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.protocol.gateway_messages import GatewayStatus, RevocationQuery
+from polaris_relay.protocol.network import Envelope, NetworkView
 from polaris_relay.transport.routing import estimate_transfer_s
 
 STATUS_INTERVAL_S = 0.5
@@ -23,7 +24,7 @@ class PeerGateways:
         self.view = NetworkView()
         self._config = config
         self._site = config.nodes[node_name].site
-        self._timeout_s = config.cluster.link_timeout_s + STATUS_INTERVAL_S
+        self._timeout_s = config.settings.link_timeout_s + STATUS_INTERVAL_S
         self._silence_start_times = dict.fromkeys(self.names, math.inf)
         self._statuses: dict[str, tuple[float, GatewayStatus]] = {}
 

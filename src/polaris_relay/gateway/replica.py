@@ -9,11 +9,11 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.state import GatewayState, ServedBatch
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.network import Envelope, NetworkView, Outbox, Outgoing
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Outgoing
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.database import open_when_writable
@@ -118,7 +118,7 @@ class BatchReplica:
     def _take_fresh_batches(self, now: float) -> list[ServedBatch]:
         batches = [self._attach_readout(new.batch) for new in self._replicator.take_new_batches()]
         self._deadlines |= {
-            batch.sequence: now + self._config.cluster.deadline_s - batch.age_s for batch in batches
+            batch.sequence: now + self._config.settings.deadline_s - batch.age_s for batch in batches
         }
         self._deadlines = {
             sequence: deadline

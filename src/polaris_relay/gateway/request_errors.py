@@ -3,8 +3,8 @@
 from aiohttp import web
 from aiohttp.http_exceptions import LineTooLong
 
+from polaris_relay.gateway_api.stream import FILTER_LENGTH_MESSAGE
 from polaris_relay.model.api import ErrorBody
-from polaris_relay.model.stream import FILTER_LENGTH_MESSAGE
 from polaris_relay.runtime.http import create_json_response
 
 

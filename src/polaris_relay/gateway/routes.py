@@ -26,11 +26,13 @@ from polaris_relay.gateway.packets import fetch_alert_cutouts
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.subscription import Subscription, get_transport
-from polaris_relay.model import stream
+from polaris_relay.gateway_api import stream
+from polaris_relay.gateway_api.alert_search import ALERT_PATH, ALERTS_PATH, CONE_SEARCH_PATH
+from polaris_relay.gateway_api.cursor import MAX_CURSOR_LENGTH, Cursor
+from polaris_relay.gateway_api.sky_selections import SelectionKind
+from polaris_relay.gateway_api.stream_codec import StreamSchema
 from polaris_relay.model.alert_fields import SCHEMA_VERSION
-from polaris_relay.model.alert_search import ALERT_PATH, ALERTS_PATH, CONE_SEARCH_PATH
 from polaris_relay.model.avro import Codec
-from polaris_relay.model.cursor import MAX_CURSOR_LENGTH, Cursor
 from polaris_relay.model.errors import (
     AuthenticationError,
     InvalidInputError,
@@ -38,15 +40,13 @@ from polaris_relay.model.errors import (
     RetryableError,
 )
 from polaris_relay.model.extra_fields import parse_field_names
-from polaris_relay.model.gateway_messages import CUTOUT_KINDS
 from polaris_relay.model.http_errors import get_error_status
-from polaris_relay.model.sky_selections import SelectionKind
-from polaris_relay.model.stream_codec import StreamSchema
 from polaris_relay.model.times import parse_time
-from polaris_relay.model.tokens import REVOCATION_AUDIENCE, TokenClaims, verify_claims
 from polaris_relay.pipeline.cutout_format import render_png
+from polaris_relay.protocol.gateway_messages import CUTOUT_KINDS
 from polaris_relay.runtime.http import create_error_middleware, create_json_response
 from polaris_relay.runtime.query_process import forward_reply, send_query
+from polaris_relay.security.tokens import REVOCATION_AUDIENCE, TokenClaims, verify_claims
 
 _MAX_BODY_BYTES = 4096
 _CATCH_UP_TIMEOUT_S = 2.0

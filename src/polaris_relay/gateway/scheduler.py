@@ -21,7 +21,7 @@ from typing import Any, Generic, NamedTuple, TypeVar
 from polaris_relay.gateway.batch_semaphore import BatchSemaphore
 from polaris_relay.gateway.limits import CpuBudget, check_queue_length
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.model.tokens import TokenClaims
+from polaris_relay.security.tokens import TokenClaims
 
 T = TypeVar("T")
 Steps = Generator[None, None, T]

@@ -6,9 +6,9 @@ from typing import Protocol, Self
 import msgspec
 
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.batch_listing import get_batch_inputs
-from polaris_relay.model.publication_messages import BatchHeader
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.protocol.batch_listing import get_batch_inputs
+from polaris_relay.protocol.publication_messages import BatchHeader
 
 UPDATE_INTERVAL_S = 0.25
 """The longest time between two updates of a worker, so that each process notices when the other hangs."""

@@ -29,11 +29,11 @@ from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S
 from polaris_relay.gateway.tls_transport import TlsTransport
+from polaris_relay.gateway_api.stream import HEARTBEAT_INTERVAL_S, OVERLOAD_DELAY_S, Checkpoint, StreamFailure
+from polaris_relay.gateway_api.stream_codec import encode_packet
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.model.stream import HEARTBEAT_INTERVAL_S, OVERLOAD_DELAY_S, Checkpoint, StreamFailure
-from polaris_relay.model.stream_codec import encode_packet
-from polaris_relay.model.tokens import TokenClaims
+from polaris_relay.security.tokens import TokenClaims
 
 _SLICE_BYTES = 32_760
 """With its 8 bytes of chunk framing, a slice fills two TLS records."""

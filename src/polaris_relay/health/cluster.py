@@ -6,6 +6,7 @@ from statistics import fmean
 
 import msgspec
 
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.health.node_problems import find_outage_problems, has_live_relay
 from polaris_relay.health.problems import HealthProblem, ProblemKind, Severity, create_problem
 from polaris_relay.health.publishing import Publishing, find_publishing_site
@@ -19,7 +20,7 @@ from polaris_relay.health.timeliness import (
     find_current_latency,
 )
 from polaris_relay.model.api import SiteStatus
-from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
+from polaris_relay.model.identifiers import NodeRole
 
 TIMELINESS_RANGE_S = 86_400
 """Equals the default range of `polaris report`."""

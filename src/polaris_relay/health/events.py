@@ -6,7 +6,7 @@ import msgspec
 
 from polaris_relay.health.cluster import ClusterHealth
 from polaris_relay.health.problems import HealthProblem, ProblemKind
-from polaris_relay.model.config import NodeRole
+from polaris_relay.model.identifiers import NodeRole
 
 
 class Event(msgspec.Struct):

@@ -2,9 +2,10 @@
 
 from collections.abc import Iterator, Sequence
 
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.health.problems import HealthProblem, ProblemKind, create_problem, format_count
 from polaris_relay.model.api import NodeStatus
-from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
+from polaris_relay.model.identifiers import NodeRole
 
 _EFFECTS_OF_LOST_MAJORITY = {
     SiteRole.SOURCE: "no image gets its batch",

@@ -2,9 +2,10 @@
 
 import msgspec
 
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.health.node_problems import has_ledger_majority, has_live_relay
 from polaris_relay.health.sites import SiteHealth, SiteState, list_members
-from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
+from polaris_relay.model.identifiers import NodeRole
 
 _FAILOVER_DESCRIPTIONS = {
     "unreachable": "{site} was unreachable",
@@ -71,7 +72,7 @@ def _find_obstacle(config: ClusterConfig, name: str, sites: dict[str, SiteHealth
     if site.state.is_visible:
         relays = [node for node in site.nodes if node.role is NodeRole.RELAY and node.is_up]
         active_id = summit_status and summit_status.active_pipeline_id
-        if all((active_id or config.cluster.pipeline_id) in relay.pipeline_errors for relay in relays):
+        if all((active_id or config.settings.pipeline_id) in relay.pipeline_errors for relay in relays):
             return f"no relay of {name} can run the pipeline"
     if summit_status and name in summit_status.unreachable_sites:
         return f"{name} is cut off"

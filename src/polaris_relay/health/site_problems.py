@@ -3,11 +3,12 @@
 import math
 from collections.abc import Iterator
 
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.health.node_problems import find_outage_problems, has_live_relay
 from polaris_relay.health.problems import HealthProblem, ProblemKind, create_problem, format_count
 from polaris_relay.model.api import NodeStatus, SiteStatus
 from polaris_relay.model.batch_outcome import add_problem_counts, format_problem_counts
-from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.repairs import find_repaired_statuses, list_later_outcomes, list_remaining_losses
 from polaris_relay.model.supplements import is_supplement_id
 from polaris_relay.model.times import format_time
@@ -114,7 +115,7 @@ def _describe_unavailable_files(config: ClusterConfig, status: SiteStatus) -> st
     if status.postponed_count:
         parts.append(
             f"{status.postponed_count:,} held by three other sites, and fetched again if the relay is absent "
-            f"for {config.cluster.relay_replacement_timeout_s:g} s"
+            f"for {config.settings.relay_replacement_timeout_s:g} s"
         )
     return f"{message}: {'; '.join(parts)}"
 
@@ -161,7 +162,7 @@ def _find_image_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[
         )
         yield create_problem(ProblemKind.FILES_LOST, subject, message)
     if status.overdue_count:
-        count, deadline_s = format_count(status.overdue_count, "image"), config.cluster.deadline_s
+        count, deadline_s = format_count(status.overdue_count, "image"), config.settings.deadline_s
         message = f"No batch for {count} past the {deadline_s:g} s deadline"
         yield create_problem(ProblemKind.PUBLICATION_STALLED, "images", message)
     for reason in dict.fromkeys(status.commit_waits.values()):

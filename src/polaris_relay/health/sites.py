@@ -4,9 +4,10 @@ import enum
 
 import msgspec
 
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.health.node_problems import has_ledger_majority, has_live_relay
 from polaris_relay.model.api import NodeStatus, ObjectSummary, SiteStatus
-from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.outages import LinkOutage
 
 

@@ -7,10 +7,10 @@ from collections.abc import Container, Iterable, Sequence
 
 import msgspec
 
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.api import BatchSummary, ObjectSummary
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.batch_outcome import ProblemCount, add_problem_counts, format_problem_counts
-from polaris_relay.model.config import ClusterConfig, SiteRole
 from polaris_relay.model.outages import LinkOutage, get_delivery_outage_name, merge_outages
 from polaris_relay.model.repairs import find_repaired_statuses, is_repaired
 from polaris_relay.model.supplements import is_supplement_id
@@ -89,7 +89,7 @@ def evaluate_images(
     outcomes = {item.object_key.object_id: item.batch.outcome for item in summaries if item.batch}
 
     def evaluate_image(summary: ObjectSummary) -> ImageHealth:
-        batch, deadline_s = summary.batch, config.cluster.deadline_s
+        batch, deadline_s = summary.batch, config.settings.deadline_s
         time = _get_delivery_time(batch, outages_by_site.get(batch.processing_site, [])) if batch else None
         elapsed_s = (wall_time if time is None else time) - summary.exposure.readout_time
         image_id = summary.object_key.object_id
@@ -113,7 +113,7 @@ def compute_timeliness(
     config: ClusterConfig, images: list[ImageHealth], silent_sites: Container[str], since: float, until: float
 ) -> Timeliness:
     """`images` is sorted by readout time."""
-    deadline_s, summit = config.cluster.deadline_s, config.get_site(SiteRole.SOURCE)
+    deadline_s, summit = config.settings.deadline_s, config.get_site(SiteRole.SOURCE)
     silent_source = summit if summit in silent_sites else None
     images = [image for image in images if since <= image.summary.exposure.readout_time < until]
     supplements = [image.summary.batch for image in images if image.is_supplement and image.summary.batch]

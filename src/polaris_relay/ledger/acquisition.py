@@ -29,13 +29,13 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.ledger.source_selection import SourceSelector
-from polaris_relay.model.custody_messages import FileRequest, Urgency
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
-from polaris_relay.model.network import NetworkView
-from polaris_relay.model.object_store_messages import RestoreRequest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import group_by_count, join_sequences
+from polaris_relay.protocol.custody_messages import FileRequest, Urgency
+from polaris_relay.protocol.network import NetworkView
+from polaris_relay.protocol.object_store_messages import RestoreRequest
 
 WINDOW_OBJECTS = 128
 WINDOW_FILES = 6000
@@ -144,7 +144,7 @@ class Acquirer:
     def handle_tick(self, view: NetworkView, now: float, *, is_active: bool) -> None:
         """A replica that is not active keeps its windows current, so that it can take over at once."""
         self._is_active = is_active
-        startup_deadline = self._context.start_time + self._context.config.cluster.link_timeout_s
+        startup_deadline = self._context.start_time + self._context.config.settings.link_timeout_s
         if not self._holdings.has_all_relays and now < startup_deadline:
             return
         if now >= self._next_pass_time:

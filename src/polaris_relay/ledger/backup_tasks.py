@@ -10,16 +10,17 @@ import dataclasses
 import itertools
 import logging
 
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.timeline import Timeline
-from polaris_relay.model.config import NodeRole, SiteRole
-from polaris_relay.model.custody_messages import FileRequest, Urgency
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.manifest import BatchManifest, FileEntry, scale_retry_interval
-from polaris_relay.model.network import NetworkView
-from polaris_relay.model.scheduling import StragglerDetector
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.protocol.custody_messages import FileRequest, Urgency
+from polaris_relay.protocol.network import NetworkView
+from polaris_relay.protocol.scheduling import StragglerDetector
 from polaris_relay.publication.assembly import ImageResults
 from polaris_relay.publication.publisher import Publisher
 from polaris_relay.transport.routing import list_neighbors
@@ -147,7 +148,7 @@ class BackupScheduler:
     ) -> bool:
         if len(idle_relays) < len(busy_relays):
             return False
-        grace_s = self._context.config.cluster.deadline_s * _MAX_GRACE_DEADLINE_SHARE
+        grace_s = self._context.config.settings.deadline_s * _MAX_GRACE_DEADLINE_SHARE
         # A relay without a share of the image says nothing about the time that a share takes.
         if idle_relays & self._find_owners([entry for entry in manifest.batch_entries if entry.reference]):
             grace_s = min(grace_s, now - results.start_time)

@@ -4,13 +4,13 @@ import random
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.custody.placement import Placement
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.timeline import Timeline
-from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.manifest import Manifest
-from polaris_relay.model.network import NetworkView, Outbox
-from polaris_relay.model.scheduling import is_within_deadline
+from polaris_relay.protocol.network import NetworkView, Outbox
+from polaris_relay.protocol.scheduling import is_within_deadline
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.storage.catalog import Catalog
 
@@ -36,4 +36,4 @@ class LedgerContext:
         self.sets = DurableSets(self.catalog)
 
     def is_fresh(self, manifest: Manifest, now: float) -> bool:
-        return is_within_deadline(self.timeline.estimate_manifest_age(manifest, now), self.config.cluster)
+        return is_within_deadline(self.timeline.estimate_manifest_age(manifest, now), self.config.settings)

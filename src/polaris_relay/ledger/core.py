@@ -9,6 +9,7 @@ import random
 from collections.abc import Callable
 from functools import partial
 
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.senders import SenderFilter
 from polaris_relay.ledger.backup_tasks import BackupScheduler
 from polaris_relay.ledger.context import LedgerContext
@@ -40,8 +41,10 @@ from polaris_relay.ledger.supplements.sealing import SupplementSealer
 from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.api import VerifyProblem, VerifyReport
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
-from polaris_relay.model.config import ClusterConfig, SiteRole
-from polaris_relay.model.custody_messages import (
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import BatchManifest, Manifest
+from polaris_relay.model.supplements import LOST_FILE_REASON, is_supplement_id
+from polaris_relay.protocol.custody_messages import (
     FilesLost,
     FilesStored,
     ImageResolved,
@@ -50,13 +53,10 @@ from polaris_relay.model.custody_messages import (
     ManifestRequest,
     ProcessResults,
 )
-from polaris_relay.model.generations import GenerationTable
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.ingest_messages import UploadReport
-from polaris_relay.model.manifest import BatchManifest, Manifest
-from polaris_relay.model.network import Envelope, NetworkView, Outbox
-from polaris_relay.model.supplements import LOST_FILE_REASON, is_supplement_id
+from polaris_relay.protocol.ingest_messages import UploadReport
+from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
 from polaris_relay.publication.publisher import Publisher
+from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.catalog import Catalog
 from polaris_relay.storage.register_store import RegisterStore

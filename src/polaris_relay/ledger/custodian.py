@@ -7,6 +7,7 @@ and reads. Each policy is safe when several replicas run it at once.
 
 from functools import partial
 
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.acquisition import Acquirer
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.eviction import Evictor
@@ -22,8 +23,8 @@ from polaris_relay.ledger.rebalancing import Rebalancer
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.share_queries import ShareQueryTracker
 from polaris_relay.ledger.verification import BatchCheck, Scrubber, Verification, Verifier
-from polaris_relay.model.config import SiteRole
-from polaris_relay.model.custody_messages import (
+from polaris_relay.model.sequence import SequenceSet
+from polaris_relay.protocol.custody_messages import (
     FilesStored,
     InventoryAcknowledgement,
     InventoryUpdate,
@@ -32,9 +33,8 @@ from polaris_relay.model.custody_messages import (
     VerificationReply,
     VerificationRequest,
 )
-from polaris_relay.model.network import Envelope
-from polaris_relay.model.object_store_messages import BucketFault, BucketReply
-from polaris_relay.model.sequence import SequenceSet
+from polaris_relay.protocol.network import Envelope
+from polaris_relay.protocol.object_store_messages import BucketFault, BucketReply
 
 CUSTODIAN_MESSAGES = (
     RelayReport,

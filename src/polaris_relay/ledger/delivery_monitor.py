@@ -7,9 +7,9 @@ from collections import Counter
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.outage_log import OutageLog
 from polaris_relay.model.batch_outcome import LOSS_LABELS, format_problem_counts
-from polaris_relay.model.config import NodeRole
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.outages import get_delivery_outage_name
-from polaris_relay.model.publication_messages import BatchHeader
+from polaris_relay.protocol.publication_messages import BatchHeader
 
 logger = logging.getLogger(__name__)
 
@@ -43,7 +43,7 @@ class DeliveryMonitor:
         """Log an outage from the last message of a gateway, by the camera's clock as commit times are."""
         if self._context.site not in self._context.config.processing_sites:
             return
-        timeout_s = self._context.config.cluster.link_timeout_s
+        timeout_s = self._context.config.settings.link_timeout_s
         if now - self._tick_time > timeout_s or not self._context.replicas.has_majority(self._context.site):
             # A paused or isolated replica hears no gateway, although its siblings may be delivering.
             self._listening_time = now

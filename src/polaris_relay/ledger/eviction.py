@@ -15,21 +15,21 @@ from dataclasses import dataclass, field
 from functools import partial, reduce
 from operator import and_
 
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import EVICTION_SPACE_MULTIPLE, SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
-from polaris_relay.model.config import SiteRole
-from polaris_relay.model.custody_messages import (
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.shares import join_sequences
+from polaris_relay.protocol.custody_messages import (
     EvictionNotice,
     ReleaseFiles,
     VerificationReply,
     VerificationRequest,
 )
-from polaris_relay.model.sequence import SequenceNumber, SequenceSet
-from polaris_relay.model.shares import join_sequences
 
 logger = logging.getLogger(__name__)
 

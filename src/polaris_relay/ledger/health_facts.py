@@ -6,10 +6,10 @@ from polaris_relay.ledger.acquisition import Acquisition
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.inventories import SAVED_COPY_COUNT
 from polaris_relay.model.manifest import Manifest
-from polaris_relay.model.scheduling import is_within_deadline
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.model.shares import group_by_count, join_sequences
 from polaris_relay.model.supplements import is_supplement_id
+from polaris_relay.protocol.scheduling import is_within_deadline
 from polaris_relay.storage.space import get_reserved_bytes, is_needed_for_alerts
 
 _MAX_EXAMINED_IMAGES = 64
@@ -25,7 +25,7 @@ def count_overdue_images(core: LedgerCore, now: float) -> int:
         if is_supplement_id(manifest.object_id):
             events = timeline.list_events(manifest.object_key, manifest.exposure, now)
             age_s -= next((event.age_s for event in events if event.stage == "manifest"), 0.0)
-        return is_within_deadline(age_s, core.context.config.cluster)
+        return is_within_deadline(age_s, core.context.config.settings)
 
     # `without_known_batch` is as old as the last tick, and may include images that have a batch by now.
     waiting = images.without_known_batch & images.without_local_batch

@@ -15,14 +15,13 @@ from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.receipts import ReceiptCalculator
-from polaris_relay.model.config import NodeRole
-from polaris_relay.model.custody_messages import RelayReport, ReportRequest
-from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.model.identifiers import NodeRole, ObjectKey
 from polaris_relay.model.manifest import FileEntry, Manifest
-from polaris_relay.model.network import NetworkView
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import NO_CLAIMS, ShareClaims, StorageFault, join_sequences
+from polaris_relay.protocol.custody_messages import RelayReport, ReportRequest
+from polaris_relay.protocol.network import NetworkView
 from polaris_relay.storage.space import get_reserved_bytes
 
 REQUEST_INTERVAL_S = 0.25
@@ -106,7 +105,7 @@ class SiteHoldings:
         self._manifests = manifests
         self._sets = sets
         self._relays = context.config.list_nodes(context.site, NodeRole.RELAY)
-        self._replacement_timeout_s = context.config.cluster.relay_replacement_timeout_s
+        self._replacement_timeout_s = context.config.settings.relay_replacement_timeout_s
         self._calculator = ReceiptCalculator(context.placement, context.site, manifests)
         self.reports: dict[str, RelayReport] = {}
         """The current report of each relay that is answering."""
@@ -187,7 +186,7 @@ class SiteHoldings:
 
     def has_no_recent_absence(self, now: float) -> bool:
         """Whether a relay answers, and every other has been silent for longer than a restart takes."""
-        restart_s = _RESTART_DEADLINE_SHARE * self._context.config.cluster.deadline_s
+        restart_s = _RESTART_DEADLINE_SHARE * self._context.config.settings.deadline_s
         return bool(self.reports) and all(now >= a.start_time + restart_s for a in self._absences.values())
 
     def find_abandoned(self, sequences: SequenceSet) -> SequenceSet:

@@ -14,11 +14,11 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import asdict, replace
 
-from polaris_relay.model.config import ClusterConfig, SiteRole
-from polaris_relay.model.custody_messages import Inventory, InventoryAcknowledgement, InventoryUpdate
-from polaris_relay.model.network import Outbox
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import group_by_count
+from polaris_relay.protocol.custody_messages import Inventory, InventoryAcknowledgement, InventoryUpdate
+from polaris_relay.protocol.network import Outbox
 
 HEARTBEAT_INTERVAL_S = 0.5
 UPDATE_INTERVAL_S = 0.25
@@ -56,7 +56,7 @@ def _apply_changes(base: Inventory, changes: Inventory, changed_epochs: tuple[in
 
 class InventoryExchange:
     def __init__(self, config: ClusterConfig, node_name: str, incarnation: bytes, outbox: Outbox) -> None:
-        self._timeout_s = SILENCE_FACTOR * config.cluster.link_timeout_s
+        self._timeout_s = SILENCE_FACTOR * config.settings.link_timeout_s
         self._site = config.nodes[node_name].site
         self._voting_sites = [config.get_site(SiteRole.SOURCE), *config.processing_sites]
         self._incarnation = incarnation

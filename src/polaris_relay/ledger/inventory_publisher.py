@@ -9,8 +9,8 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
-from polaris_relay.model.custody_messages import Inventory
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+from polaris_relay.protocol.custody_messages import Inventory
 
 
 class InventoryPublisher:

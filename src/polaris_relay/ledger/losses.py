@@ -4,15 +4,15 @@ The batch waits for an absent relay only while it can still meet its deadline, b
 gets a supplementary image. The object is reported as lost only when every absent relay has been given up.
 """
 
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
-from polaris_relay.model.config import SiteRole
-from polaris_relay.model.custody_messages import FilesLost
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
+from polaris_relay.protocol.custody_messages import FilesLost
 from polaris_relay.publication.replicas import ReplicaMonitor
 
 _MIN_AGE_DEADLINE_SHARE = 0.5
@@ -49,7 +49,7 @@ class LossDetector:
     ) -> None:
         """Record that repeated requests to the neighbors have brought none of `files`."""
         context = self._context
-        deadline_share = age_s / context.config.cluster.deadline_s
+        deadline_share = age_s / context.config.settings.deadline_s
         if deadline_share <= _MIN_AGE_DEADLINE_SHARE or self._may_have_unreachable_copy(sequence):
             return
         if self._holdings.has_no_pending_relays and all(

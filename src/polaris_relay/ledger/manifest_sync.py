@@ -3,16 +3,20 @@
 import itertools
 import math
 
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.manifest_offers import ManifestOffers
-from polaris_relay.model.config import SiteRole
-from polaris_relay.model.custody_messages import MAX_MANIFESTS_PER_REQUEST, ManifestDelivery, ManifestRequest
 from polaris_relay.model.manifest import Manifest
-from polaris_relay.model.network import Envelope, Priority
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+from polaris_relay.protocol.custody_messages import (
+    MAX_MANIFESTS_PER_REQUEST,
+    ManifestDelivery,
+    ManifestRequest,
+)
+from polaris_relay.protocol.network import Envelope, Priority
 from polaris_relay.transport.routing import estimate_transfer_s
 
 REQUEST_TIMEOUT_S = 1.0

@@ -8,12 +8,12 @@ from polaris_relay.ledger.holdings import REQUEST_INTERVAL_S, SiteHoldings
 from polaris_relay.ledger.ingest.contents import ContentsIndex
 from polaris_relay.ledger.ingest.core import IngestCore
 from polaris_relay.ledger.manifest_index import ManifestIndex
-from polaris_relay.model.custody_messages import EvictionNotice
 from polaris_relay.model.identifiers import ObjectKey
-from polaris_relay.model.ingest_messages import UploadQuery, UploadReport
 from polaris_relay.model.manifest import ImageManifest, ReferenceManifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber
 from polaris_relay.model.shares import join_sequences
+from polaris_relay.protocol.custody_messages import EvictionNotice
+from polaris_relay.protocol.ingest_messages import UploadQuery, UploadReport
 from polaris_relay.storage.catalog import Catalog
 
 _OBSOLETE_KEY_PREFIXES = (

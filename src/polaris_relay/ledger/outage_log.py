@@ -2,9 +2,9 @@
 
 import msgspec
 
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.network import NetworkView
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.outages import LinkOutage
+from polaris_relay.protocol.network import NetworkView
 from polaris_relay.storage.catalog import Catalog
 
 _STATE_PREFIX = "outage/"

@@ -21,11 +21,11 @@ from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
-from polaris_relay.model.custody_messages import FileRequest, ReleaseFiles, Urgency
 from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.manifest import scale_retry_interval
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.protocol.custody_messages import FileRequest, ReleaseFiles, Urgency
 
 WINDOW_OBJECTS = 16
 QUERY_INTERVAL_S = 0.5

@@ -68,7 +68,7 @@ class ReceiptCalculator:
         for rule, sequences in claimed.items():
             self._claimed_by_all[rule], claimed_by_all_but_one = self._intersect_claims(rule, sequences)
             self._regular |= claimed_by_all_but_one if rule.has_two_hosts else self._claimed_by_all[rule]
-        irregular = join_sequences(
+        needing_merge = join_sequences(
             [
                 _find_repeated(claimed.values()),
                 *(sequences for rule, sequences in claimed.items() if rule.is_replicated),
@@ -76,7 +76,7 @@ class ReceiptCalculator:
             ]
         )
         self._evaluated_complete -= changes
-        self.unevaluated = ((self.unevaluated | changes) & irregular) - self._regular
+        self.unevaluated = ((self.unevaluated | changes) & needing_merge) - self._regular
         self.complete = self._regular | self._evaluated_complete
 
     def evaluate_irregular(self, selection: SequenceSet | None = None) -> None:

@@ -16,13 +16,13 @@ from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.config import NodeRole
-from polaris_relay.model.custody_messages import ProcessRequest, ProcessResults
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.manifest import BatchManifest
-from polaris_relay.model.network import Message
-from polaris_relay.model.publication_messages import BatchHeader, BatchRequest, BatchTransfer
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.protocol.custody_messages import ProcessRequest, ProcessResults
+from polaris_relay.protocol.network import Message
+from polaris_relay.protocol.publication_messages import BatchHeader, BatchRequest, BatchTransfer
 from polaris_relay.publication.assembly import ImageResults, assemble_batch
 from polaris_relay.publication.publisher import Publisher
 from polaris_relay.storage.batch_store import BatchStore

@@ -13,15 +13,15 @@ Invariants:
 import itertools
 from typing import NamedTuple
 
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
-from polaris_relay.model.config import SiteRole
-from polaris_relay.model.custody_messages import Urgency
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
+from polaris_relay.protocol.custody_messages import Urgency
 
 PLAN_INTERVAL_S = 0.5
 ALERT_DELAY_S = 5.0

@@ -13,8 +13,8 @@ from dataclasses import dataclass, field
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
-from polaris_relay.model.custody_messages import ShareQuery, ShareReply, Urgency
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
+from polaris_relay.protocol.custody_messages import ShareQuery, ShareReply, Urgency
 
 QUERY_INTERVAL_S = 1.0
 MAX_RUNNING_QUERIES = {Urgency.UNPROCESSED: 4, Urgency.REFERENCE: 2, Urgency.BACKLOG: 1, Urgency.REFILL: 1}

@@ -2,12 +2,13 @@
 
 from collections.abc import Collection, Mapping
 
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.inventories import InventoryExchange
-from polaris_relay.model.config import NodeRole, SiteRole
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.manifest import FileEntry
-from polaris_relay.model.network import NetworkView
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.protocol.network import NetworkView
 from polaris_relay.transport.routing import find_tree_path, list_neighbors
 
 

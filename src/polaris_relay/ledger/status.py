@@ -4,6 +4,7 @@ import itertools
 import math
 from collections.abc import Callable
 
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger import health_facts
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.ingest.contents import ObjectContents
@@ -26,9 +27,8 @@ from polaris_relay.model.api import (
 )
 from polaris_relay.model.batch import Problem
 from polaris_relay.model.batch_outcome import list_detector_problems
-from polaris_relay.model.config import NodeRole, SiteRole
 from polaris_relay.model.errors import NotFoundError
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest, Exposure, Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.publication.waits import describe_partner

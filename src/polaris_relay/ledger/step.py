@@ -2,9 +2,9 @@
 
 from typing import NamedTuple
 
-from polaris_relay.model import custody_messages, publication_messages
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.network import Outbox, Outgoing
+from polaris_relay.protocol import custody_messages, publication_messages
+from polaris_relay.protocol.network import Outbox, Outgoing
 from polaris_relay.publication.publisher import Publisher
 from polaris_relay.storage.catalog import Catalog
 from polaris_relay.storage.register_store import RegisterStore

@@ -9,8 +9,8 @@ from polaris_relay.model.api import Stage, StageEvent
 from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import Exposure, Manifest
-from polaris_relay.model.scheduling import MAX_TRACKED_OBJECTS, ReadoutTracker
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.protocol.scheduling import MAX_TRACKED_OBJECTS, ReadoutTracker
 
 logger = logging.getLogger(__name__)
 

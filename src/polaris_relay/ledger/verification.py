@@ -16,8 +16,8 @@ from polaris_relay.ledger.object_store.requests import BucketRequestTracker
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.model.api import VerifyProblem, VerifyReport
 from polaris_relay.model.manifest import BatchManifest, Manifest
-from polaris_relay.model.object_store_messages import BucketReply, RecordKind
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.protocol.object_store_messages import BucketReply, RecordKind
 
 CONCURRENT_OBJECTS = 4
 MAX_REPORTED_PROBLEMS = 10_000
@@ -197,7 +197,7 @@ class Scrubber:
         self._sets = context.sets
         self._verifier = verifier
         relay_count = len(context.placement.list_relays(context.site))
-        self._rate_bytes_per_s = context.config.cluster.scrub_mb_per_s * 1e6 * relay_count
+        self._rate_bytes_per_s = context.config.settings.scrub_mb_per_s * 1e6 * relay_count
         self._next_scrub_time = self._next_batch_time = context.start_time + SCRUB_PASS_INTERVAL_S
 
     def handle_tick(self, now: float) -> None:

@@ -1,1 +1,1 @@
-"""Data types and formats that every other package shares."""
+"""The data model that every other package shares. It performs no I/O."""

@@ -8,8 +8,7 @@ import msgspec
 from polaris_relay.model.batch import Problem
 from polaris_relay.model.batch_outcome import BatchOutcome
 from polaris_relay.model.camera_clock import UnixTime
-from polaris_relay.model.config import NodeRole
-from polaris_relay.model.identifiers import FileKey, ObjectKey, validate_file_name
+from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey, validate_file_name
 from polaris_relay.model.manifest import (
     MAX_FILES_PER_OBJECT,
     DecodedManifest,

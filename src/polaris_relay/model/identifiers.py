@@ -50,6 +50,12 @@ def parse_digest(text: str) -> bytes:
     return bytes.fromhex(text)
 
 
+class NodeRole(enum.StrEnum):
+    RELAY = "relay"
+    LEDGER = "ledger"
+    GATEWAY = "gateway"
+
+
 class ObjectKind(enum.StrEnum):
     IMAGE = "image"
     REFERENCE = "reference"

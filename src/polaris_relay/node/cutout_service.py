@@ -11,14 +11,14 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.custody_messages import FileRequest, Urgency
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.errors import InvalidInputError, PolarisError
-from polaris_relay.model.gateway_messages import CutoutFiles, CutoutReply, CutoutRequest
-from polaris_relay.model.identifiers import FileKey
-from polaris_relay.model.network import Envelope, Message, Priority
+from polaris_relay.model.identifiers import FileKey, NodeRole
 from polaris_relay.pipeline.cutout_types import CutoutPosition
 from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
+from polaris_relay.protocol.custody_messages import FileRequest, Urgency
+from polaris_relay.protocol.gateway_messages import CutoutFiles, CutoutReply, CutoutRequest
+from polaris_relay.protocol.network import Envelope, Message, Priority
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.file_store import FileStore
 

@@ -11,10 +11,10 @@ from pathlib import Path
 
 import msgspec
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.api import DiskHistory
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.durable import write_atomically
-from polaris_relay.model.generations import MembershipRecords
+from polaris_relay.runtime.durable import write_atomically
+from polaris_relay.security.generations import MembershipRecords
 
 logger = logging.getLogger(__name__)
 

@@ -5,7 +5,7 @@ import contextlib
 import gc
 import importlib
 
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.node.gateway_fork_server import ForkServer
 
 

@@ -16,7 +16,7 @@ import socket
 import sys
 from collections.abc import Callable, Sequence
 
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.node.logs import exit_after_crash
 

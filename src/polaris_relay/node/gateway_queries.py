@@ -1,6 +1,6 @@
 """The query process of a gateway."""
 
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.node.logs import configure_logging
 from polaris_relay.runtime.query_process import serve_queries
 from polaris_relay.search.service import QueryService

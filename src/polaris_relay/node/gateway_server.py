@@ -8,12 +8,12 @@ from pathlib import Path
 
 import msgspec
 
+from polaris_relay.config.cluster import ClusterConfig, NodeConfig
 from polaris_relay.custody.senders import filter_senders
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.peer_gateways import STATUS_INTERVAL_S
 from polaris_relay.gateway.sky_selections.files import MemoryDirectory
 from polaris_relay.gateway.state import GatewayState
-from polaris_relay.model.config import ClusterConfig, NodeConfig
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.node.gateway_fork_server import ForkServer
 from polaris_relay.node.gateway_supervisor import WorkerSupervisor
@@ -55,7 +55,7 @@ async def serve_gateway(config: ClusterConfig, node_name: str, fork_server: Fork
             tasks.create_task(_synchronize_revocations(backend))
             tasks.create_task(_supervise_query_process(backend))
             await _replicate_batches(
-                backend, mesh, supervisors, _CATCH_UP_LINK_TIMEOUTS * config.cluster.link_timeout_s
+                backend, mesh, supervisors, _CATCH_UP_LINK_TIMEOUTS * config.settings.link_timeout_s
             )
 
 

@@ -7,9 +7,9 @@ import os
 import signal
 import socket
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch, UpdateReceiver
-from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.node.gateway_fork_server import ForkServer
 from polaris_relay.runtime.rpc import RpcChannel
@@ -81,7 +81,7 @@ class WorkerSupervisor:
                 UpdateReceiver.apply_update, None if state is sent_state else state, batches
             )
             timeout_s = (
-                _START_TIMEOUT_S if sent_state is None else self._config.cluster.watchdog_timeout_s / 3
+                _START_TIMEOUT_S if sent_state is None else self._config.settings.watchdog_timeout_s / 3
             )
             self._backend.counters.update(await _wait_for_reply(asyncio.create_task(update), timeout_s))
             sent_state, self.has_started = state, True

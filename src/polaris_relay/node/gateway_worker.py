@@ -13,6 +13,7 @@ from functools import partial
 
 from aiohttp import web
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.feed import WorkerState
 from polaris_relay.gateway.handshakes import HandshakeQueue
@@ -21,11 +22,9 @@ from polaris_relay.gateway.request_errors import SubscriberRequestHandler
 from polaris_relay.gateway.routes import create_application
 from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.gateway.tls_transport import accept_connections
+from polaris_relay.gateway_api.cursor import MAX_CURSOR_LENGTH
 from polaris_relay.model.api import NodeStatus
-from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.credentials import create_server_context
-from polaris_relay.model.cursor import MAX_CURSOR_LENGTH
-from polaris_relay.model.generations import GenerationTable
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.node.garbage_collection import start_periodic_collection
 from polaris_relay.node.gateway_fork_server import serve_fork_requests
 from polaris_relay.node.http_server import refuse_replaced_nodes
@@ -34,6 +33,8 @@ from polaris_relay.node.main import run_under_watchdog
 from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.runtime.rpc import RpcChannel
+from polaris_relay.security.credentials import create_server_context
+from polaris_relay.security.generations import GenerationTable
 
 _IDLE_TIMEOUT_S = 60
 """For a connection without a request in progress."""
@@ -100,7 +101,7 @@ def main() -> None:
     def run_worker(*descriptors: int) -> None:
         run_under_watchdog(
             lambda: serve_subscribers(config, node_name, context, *descriptors),
-            config.cluster.watchdog_timeout_s,
+            config.settings.watchdog_timeout_s,
         )
 
     serve_fork_requests(descriptor, run_worker)

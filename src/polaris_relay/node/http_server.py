@@ -9,19 +9,19 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from polaris_relay.gateway.revocations import RevocationSet
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.credentials import (
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.errors import InvalidInputError, ProtocolError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.protocol.revocations import RevocationSet
+from polaris_relay.runtime.http import create_error_middleware, serve_requests
+from polaris_relay.security.credentials import (
     CredentialRole,
     create_server_context,
     get_peer_generation,
     get_peer_identity,
 )
-from polaris_relay.model.errors import InvalidInputError, ProtocolError
-from polaris_relay.model.generations import GenerationTable
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.tokens import compute_holder_id
-from polaris_relay.runtime.http import create_error_middleware, serve_requests
+from polaris_relay.security.generations import GenerationTable
+from polaris_relay.security.tokens import compute_holder_id
 
 MAX_JSON_BODY_BYTES = 16 * 1024**2
 READ_BUFFER_BYTES = 1024**2

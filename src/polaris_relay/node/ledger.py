@@ -9,17 +9,13 @@ from pathlib import Path
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.senders import filter_senders
-from polaris_relay.gateway.revocations import RevocationSet
 from polaris_relay.health.site_problems import find_batch_problems, find_neighbor_contacts, find_site_problems
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.api import LinkStatus, SiteStatus
-from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
-from polaris_relay.model.custody_messages import RelayTelemetry
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.membership_messages import AdmissionReply, AdmissionRequest
-from polaris_relay.model.network import Envelope, NetworkView, Outgoing
-from polaris_relay.node.admission import Admission
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.node.http_server import create_application, refuse_revoked_readers, serve_application
 from polaris_relay.node.ledger_api import LedgerApi
 from polaris_relay.node.ledger_driver import LedgerDriver, LedgerStores, open_ledger_stores
@@ -27,6 +23,11 @@ from polaris_relay.node.ledger_listing import LedgerLister
 from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.node.reference_api import ReferenceApi
 from polaris_relay.node.watcher_api import WatcherApi
+from polaris_relay.protocol.admission import Admission
+from polaris_relay.protocol.custody_messages import RelayTelemetry
+from polaris_relay.protocol.membership_messages import AdmissionReply, AdmissionRequest
+from polaris_relay.protocol.network import Envelope, NetworkView, Outgoing
+from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.transport.mesh import Mesh
 
 _ADMISSION_INTERVAL_S = 0.1
@@ -139,7 +140,7 @@ def _refuse_requests_until_admission(app: web.Application, ledger: Ledger) -> No
 
 async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     directory = Path(config.nodes[node_name].data_directory)
-    stores = await open_ledger_stores(directory, round(config.cluster.register_store_mb * 1e6))
+    stores = await open_ledger_stores(directory, round(config.settings.register_store_mb * 1e6))
     ledger = Ledger(config, node_name, stores)
     app = create_application()
     refuse_revoked_readers(app, ledger.revocations)

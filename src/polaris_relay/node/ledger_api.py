@@ -21,7 +21,6 @@ from polaris_relay.model.api import (
     VerifyReport,
     VerifyRequest,
 )
-from polaris_relay.model.credentials import CredentialRole
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.node.http_server import (
@@ -34,6 +33,7 @@ from polaris_relay.node.http_server import (
 from polaris_relay.node.ledger_driver import LedgerDriver
 from polaris_relay.node.ledger_listing import LedgerLister
 from polaris_relay.runtime.http import create_json_response
+from polaris_relay.security.credentials import CredentialRole
 
 MAX_WAIT_S = 60.0
 _REPLICATION_TIMEOUT_S = 2.0

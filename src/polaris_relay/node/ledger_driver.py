@@ -12,14 +12,14 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.step import commit_step
-from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import InvariantError, PolarisError, RetryableError
-from polaris_relay.model.generations import GenerationTable
-from polaris_relay.model.network import Outbox, Outgoing
 from polaris_relay.node.metrics import record_commit_latency
 from polaris_relay.node.watchdog import monitor_progress
+from polaris_relay.protocol.network import Outbox, Outgoing
+from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.catalog import SqliteCatalog
 from polaris_relay.storage.database import open_when_writable

@@ -17,16 +17,16 @@ from pathlib import Path
 
 import uvloop
 
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.config_file import get_node
-from polaris_relay.model.credentials import create_server_context
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.config.file import get_node
 from polaris_relay.model.errors import ConfigError, ConflictError
-from polaris_relay.model.generations import GenerationTable
 from polaris_relay.node.garbage_collection import start_periodic_collection
 from polaris_relay.node.logs import configure_logging, exit_after_crash, handle_loop_exception
 from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.watchdog import monitor_event_loop, monitor_progress, start_watchdog
 from polaris_relay.runtime.host import raise_open_file_limit
+from polaris_relay.security.credentials import create_server_context
+from polaris_relay.security.generations import GenerationTable
 
 LOCK_FILE_NAME = "node.lock"
 _LOCK_TIMEOUT_S = 3.0
@@ -53,7 +53,7 @@ def run_node(config: ClusterConfig, node_name: str, log_level: str = "info") -> 
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     with lock_data_directory(Path(node.data_directory)):
         logger.info("node starting", extra={"pid": os.getpid(), "data_directory": node.data_directory})
-        run_under_watchdog(lambda: run_role(config, node_name), config.cluster.watchdog_timeout_s)
+        run_under_watchdog(lambda: run_role(config, node_name), config.settings.watchdog_timeout_s)
         logger.info("node stopped")
 
 

@@ -7,10 +7,11 @@ from prometheus_client import Gauge, Histogram, Info, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from polaris_relay import __version__
+from polaris_relay.config.cluster import CA_NAME, ClusterConfig
 from polaris_relay.health.problems import HealthProblem, ProblemKind
 from polaris_relay.model.api import LinkStatus, NodeStatus, SiteStatus
-from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.credentials import CA_NAME, get_certificate_path
+from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.security.credentials import get_certificate_path
 from polaris_relay.transport.channel_table import ChannelStatus
 
 _NODE_INFO = Info("polaris_node", "Software version of this node.")
@@ -41,7 +42,7 @@ _CHANNEL_GAUGES = {
 def record_process_metrics(config: ClusterConfig, node_name: str) -> None:
     """Set the metrics that are constant for the life of the process."""
     _NODE_INFO.info({"version": __version__})
-    _DEADLINE.set(config.cluster.deadline_s)
+    _DEADLINE.set(config.settings.deadline_s)
     for name in (node_name, CA_NAME):
         certificate = x509.load_pem_x509_certificate(get_certificate_path(config, name).read_bytes())
         _CERTIFICATE_EXPIRY.labels(name).set(certificate.not_valid_after_utc.timestamp())

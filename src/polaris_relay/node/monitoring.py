@@ -7,9 +7,9 @@ from aiohttp import web
 
 from polaris_relay.health.problems import HealthProblem
 from polaris_relay.model.api import NodeStatus, SiteStatus
-from polaris_relay.model.credentials import get_peer_identity
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.node.metrics import render_metrics
+from polaris_relay.security.credentials import get_peer_identity
 from polaris_relay.transport.channel_table import ChannelStatus
 
 _METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"

@@ -18,12 +18,12 @@ from aiohttp import web
 from cachetools import FIFOCache
 from msgspec.structs import replace
 
-from polaris_relay.model.config import ClusterConfig, ObjectStoreConfig
-from polaris_relay.model.custody_messages import FileRequest, FilesStored, Urgency
+from polaris_relay.config.cluster import ClusterConfig, ObjectStoreConfig
 from polaris_relay.model.errors import CorruptDataError, NotFoundError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.model.network import Envelope, Message
-from polaris_relay.model.object_store_messages import (
+from polaris_relay.protocol.custody_messages import FileRequest, FilesStored, Urgency
+from polaris_relay.protocol.network import Envelope, Message
+from polaris_relay.protocol.object_store_messages import (
     BucketFault,
     BucketReply,
     BucketRequest,

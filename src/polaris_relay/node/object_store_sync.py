@@ -13,15 +13,15 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple, TypeVar
 
+from polaris_relay.config.cluster import ObjectStoreConfig
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.config import ObjectStoreConfig
 from polaris_relay.model.errors import CorruptDataError, NotFoundError, RetryableError
-from polaris_relay.model.object_store_messages import RecordKind
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.node.ledger_driver import LedgerDriver
+from polaris_relay.protocol.object_store_messages import RecordKind
 from polaris_relay.storage.bucket import RECORDS_PER_GROUP, Bucket, Group, Record
 
 logger = logging.getLogger(__name__)

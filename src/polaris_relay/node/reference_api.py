@@ -4,12 +4,12 @@ from aiohttp import web
 
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.model.api import Declaration
-from polaris_relay.model.credentials import CredentialRole
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.supplements import ReprocessReply, ReprocessRequest
 from polaris_relay.node.http_server import read_json_body, require_role
 from polaris_relay.node.ledger_driver import LedgerDriver
 from polaris_relay.runtime.http import create_json_response
+from polaris_relay.security.credentials import CredentialRole
 
 
 class ReferenceApi:

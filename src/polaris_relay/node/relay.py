@@ -10,7 +10,7 @@ import gc
 import importlib
 from pathlib import Path
 
-from polaris_relay.model.config import ClusterConfig, SiteRole
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.node.data_mount import check_data_directory
 from polaris_relay.pipeline.pool import WorkerPool
 from polaris_relay.runtime.host import count_pipeline_workers
@@ -25,7 +25,7 @@ async def run_relay(config: ClusterConfig, node_name: str) -> None:
         pool, hot_worker_count = None, 0
         if node.site in config.processing_sites:
             worker_count = count_pipeline_workers(config, node_name)
-            if config.sites[node.site].role is SiteRole.PRIMARY or config.cluster.standby_mode == "hot":
+            if config.sites[node.site].role is SiteRole.PRIMARY or config.settings.standby_mode == "hot":
                 hot_worker_count = worker_count
             pool = WorkerPool(worker_count, config.pipelines, config.keywords)
             await pool.start()

@@ -8,7 +8,6 @@ from aiohttp import StreamReader, web
 
 from polaris_relay.ledger.ingest.tickets import Ticket, decode_ticket
 from polaris_relay.model.api import DIGEST_HEADER, TICKET_HEADER
-from polaris_relay.model.credentials import CredentialRole
 from polaris_relay.model.errors import (
     ConflictError,
     InvalidInputError,
@@ -18,13 +17,14 @@ from polaris_relay.model.errors import (
     StorageFullError,
 )
 from polaris_relay.model.identifiers import DIGEST_BYTES, MAX_FILE_BYTES, FileKey, parse_digest
-from polaris_relay.model.upload_messages import UPLOAD_PART_BYTES, UPLOAD_STREAM_PATH, FileStart
 from polaris_relay.node.http_server import OBJECT_KIND_PATTERN, get_object_key, get_query_number, require_role
 from polaris_relay.node.relay_driver import RelayDriver
 from polaris_relay.node.upload_service import UploadService
 from polaris_relay.node.upload_stream import STALL_TIMEOUT_S, UploadStreamServer, compute_upload_memory
+from polaris_relay.protocol.upload_messages import UPLOAD_PART_BYTES, UPLOAD_STREAM_PATH, FileStart
 from polaris_relay.runtime.buffers import allocate_buffer
 from polaris_relay.runtime.framing import Buffer
+from polaris_relay.security.credentials import CredentialRole
 from polaris_relay.storage.file_store import FileStore
 
 

@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Hashable
 from typing import TYPE_CHECKING
 
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.relay.core import RelayCore
 from polaris_relay.custody.relay.instructions import (
     ConfirmShare,
@@ -19,11 +20,16 @@ from polaris_relay.custody.relay.instructions import (
     VerifyFile,
 )
 from polaris_relay.custody.senders import filter_senders
-from polaris_relay.gateway.revocations import RevocationSet
 from polaris_relay.model.api import DiskHistory, NodeStatus
 from polaris_relay.model.batch import DetectorResult
-from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
-from polaris_relay.model.custody_messages import (
+from polaris_relay.model.errors import PolarisError
+from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKind
+from polaris_relay.model.shares import Share, StorageFault
+from polaris_relay.node.cutout_service import CutoutService
+from polaris_relay.node.upload_service import UploadService
+from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
+from polaris_relay.pipeline.registry import list_pipeline_ids
+from polaris_relay.protocol.custody_messages import (
     Chunk,
     ChunkData,
     FileCustody,
@@ -31,14 +37,8 @@ from polaris_relay.model.custody_messages import (
     RelayTelemetry,
     Urgency,
 )
-from polaris_relay.model.errors import PolarisError
-from polaris_relay.model.identifiers import FileKey, ObjectKind
-from polaris_relay.model.network import Envelope, Message, NetworkView, Outbox, Priority
-from polaris_relay.model.shares import Share, StorageFault
-from polaris_relay.node.cutout_service import CutoutService
-from polaris_relay.node.upload_service import UploadService
-from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
-from polaris_relay.pipeline.registry import list_pipeline_ids
+from polaris_relay.protocol.network import Envelope, Message, NetworkView, Outbox, Priority
+from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.runtime.tasks import exit_on_error
 from polaris_relay.storage.file_store import FileStore
 from polaris_relay.transport.mesh import Mesh

@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.api import DiskHistory
-from polaris_relay.model.config import ClusterConfig
 from polaris_relay.node.http_server import create_application, refuse_revoked_readers, serve_application
 from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.node.relay_api import RelayApi

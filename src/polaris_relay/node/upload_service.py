@@ -12,10 +12,10 @@ from cachetools import TTLCache
 
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.local_files import compute_file_key
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.errors import PolarisError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.ingest_messages import (
+from polaris_relay.protocol.ingest_messages import (
     DeclarationQuery,
     DeclarationReport,
     ObjectClosed,
@@ -23,7 +23,7 @@ from polaris_relay.model.ingest_messages import (
     UploadQuery,
     create_upload_report,
 )
-from polaris_relay.model.network import Envelope, Message, Priority
+from polaris_relay.protocol.network import Envelope, Message, Priority
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.file_store import FileStore
 from polaris_relay.storage.files.layout import StoreLayout, list_directory

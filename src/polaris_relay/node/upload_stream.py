@@ -20,7 +20,8 @@ from aiohttp import web
 
 from polaris_relay.model.errors import InvalidInputError, PolarisError, ProtocolError, RetryableError
 from polaris_relay.model.http_errors import get_error_status
-from polaris_relay.model.upload_messages import (
+from polaris_relay.node.http_server import DEFAULT_ERROR_STATUS
+from polaris_relay.protocol.upload_messages import (
     STREAM_VERSION,
     UPLOAD_PART_BYTES,
     BatchReply,
@@ -29,8 +30,7 @@ from polaris_relay.model.upload_messages import (
     FileStart,
     Reply,
 )
-from polaris_relay.model.wire import decode_untrusted
-from polaris_relay.node.http_server import DEFAULT_ERROR_STATUS
+from polaris_relay.protocol.wire import decode_untrusted
 from polaris_relay.runtime.blocking_sockets import FrameSocket, interrupt_calls
 from polaris_relay.runtime.encryption import SECRET_BYTES, create_codecs
 from polaris_relay.runtime.framing import Buffer, RawFrame

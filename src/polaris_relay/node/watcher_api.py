@@ -13,12 +13,12 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.credentials import CredentialRole
-from polaris_relay.model.durable import convert_os_error, write_atomically
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.errors import InvalidInputError, NotFoundError, RetryableError
 from polaris_relay.model.watchers import WATCHER_TIMEOUT_MULTIPLE, WATCHERS_PATH, WatcherIdentity
 from polaris_relay.node.http_server import read_json_body, require_role
+from polaris_relay.runtime.durable import convert_os_error, write_atomically
+from polaris_relay.security.credentials import CredentialRole
 
 logger = logging.getLogger(__name__)
 
@@ -36,7 +36,7 @@ class _WatcherRecord(msgspec.Struct):
 class WatcherApi:
     def __init__(self, config: ClusterConfig, data_directory: Path) -> None:
         self._path = data_directory / _FILE_NAME
-        self._timeout_s = WATCHER_TIMEOUT_MULTIPLE * config.cluster.link_timeout_s
+        self._timeout_s = WATCHER_TIMEOUT_MULTIPLE * config.settings.link_timeout_s
         self._write_lock = asyncio.Lock()
         self._records = {str(record.identity): record for record in self._read_records()}
         self._stored_content = self._encode_records()

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from polaris_relay.model.fits_header import CardValue, format_hdu, parse_header
+from polaris_relay.fits.header import CardValue, format_hdu, parse_header
 from polaris_relay.pipeline.plugin import Pixels
 
 CUTOUT_SIDE_PIXELS = 75

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from polaris_relay.fits.header import CardValue
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.model.fits_header import CardValue
 from polaris_relay.pipeline.builtin import StampCutter
 from polaris_relay.pipeline.cutout_format import CUTOUT_SIDE_PIXELS, encode_cutout
 from polaris_relay.pipeline.cutout_types import CutoutPosition, Cutouts

@@ -8,10 +8,10 @@ from functools import cache, partial
 import numpy as np
 from numpy.typing import NDArray
 
+from polaris_relay.fits.keywords import find_band
 from polaris_relay.model.alert_values import pack_column
 from polaris_relay.model.batch import DETECTION_FIELDS, DetectorResult, DetectorStatus, Problem
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
-from polaris_relay.model.keywords import find_band
 from polaris_relay.pipeline.builtin import register_reference
 from polaris_relay.pipeline.extensions import find_copied_wcs
 from polaris_relay.pipeline.extra_columns import Declaration, convert_extras, list_row_fields, pack_extras

@@ -13,9 +13,9 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
+from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.pipeline.extensions import list_extension_names, pair_by_label
 from polaris_relay.pipeline.fits.astrometry import compute_sky_positions

@@ -10,10 +10,10 @@ import struct
 
 import msgspec
 
+from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.pipeline.cutout_types import CutoutPosition, Cutouts
 

@@ -10,7 +10,7 @@ import cv2
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.model.fits_header import Header
+from polaris_relay.fits.header import Header
 from polaris_relay.pipeline.jit import compile_loop
 from polaris_relay.pipeline.plugin import Image, Pixels
 

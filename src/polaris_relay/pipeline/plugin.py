@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from polaris_relay.model.fits_header import Header
+from polaris_relay.fits.header import Header
 from polaris_relay.pipeline.extra_columns import parse_declaration
 
 __all__ = [

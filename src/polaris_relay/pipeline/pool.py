@@ -17,9 +17,9 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
+from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
-from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.pipeline.cutout_types import MAX_CUTOUTS_PER_CALL, CutoutPosition, Cutouts
 from polaris_relay.pipeline.jobs import CorruptInputError, FailureKind, Job, Reply

@@ -12,7 +12,7 @@ import itertools
 from msgspec.structs import replace
 
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.publication_messages import (
+from polaris_relay.protocol.publication_messages import (
     AcceptReply,
     BatchHeader,
     Origin,

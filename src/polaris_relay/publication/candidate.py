@@ -8,8 +8,8 @@ import math
 from collections.abc import Callable
 
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.network import Priority
-from polaris_relay.model.publication_messages import Candidate, CandidateQuery
+from polaris_relay.protocol.network import Priority
+from polaris_relay.protocol.publication_messages import Candidate, CandidateQuery
 from polaris_relay.publication.context import VoterContext
 from polaris_relay.publication.peers import double_timeout, estimate_size_bytes
 from polaris_relay.publication.poll import RetryTimer

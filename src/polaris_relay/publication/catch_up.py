@@ -15,15 +15,15 @@ import math
 from functools import reduce
 from operator import or_
 
-from polaris_relay.model.network import Priority
-from polaris_relay.model.publication_messages import (
+from polaris_relay.model.sequence import SequenceSet
+from polaris_relay.protocol.network import Priority
+from polaris_relay.protocol.publication_messages import (
     CatchUpReply,
     CatchUpRequest,
     Origin,
     Register,
     RegisterRequest,
 )
-from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.publication.context import VoterContext
 from polaris_relay.publication.peers import TYPICAL_BATCH_BYTES
 from polaris_relay.publication.poll import Poll, RetryTimer

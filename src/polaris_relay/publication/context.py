@@ -3,8 +3,8 @@
 import random
 from typing import NamedTuple
 
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.network import Outbox
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.protocol.network import Outbox
 from polaris_relay.publication.acceptor import Acceptor
 from polaris_relay.publication.membership import Membership
 from polaris_relay.publication.replicas import ReplicaMonitor

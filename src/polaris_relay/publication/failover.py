@@ -10,9 +10,9 @@ import enum
 
 from cachetools import FIFOCache
 
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.network import Outbox
-from polaris_relay.model.publication_messages import ResultProgress
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.protocol.network import Outbox
+from polaris_relay.protocol.publication_messages import ResultProgress
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.transport.routing import estimate_transfer_s
 
@@ -87,7 +87,7 @@ class FailoverPolicy:
         A hot standby asks once it has every result. Any other asks from the start, and counts the primary's
         latest report as its own next result. Neither site can finish before `manifest_time`.
         """
-        settings, progress = self._config.cluster, self._get_progress(image_id, manifest_time)
+        settings, progress = self._config.settings, self._get_progress(image_id, manifest_time)
         threshold_s = max(
             settings.failover_threshold_s, settings.failover_threshold_s_per_gb * image_bytes / 1e9
         )

@@ -8,10 +8,10 @@ Invariants:
 import itertools
 from collections.abc import Collection
 
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.generations import GenerationTable
-from polaris_relay.model.publication_messages import Origin
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.protocol.publication_messages import Origin
 from polaris_relay.publication.peers import list_voters, list_voting_sites
+from polaris_relay.security.generations import GenerationTable
 
 
 def is_majority(site_sizes: Collection[int]) -> bool:

@@ -5,10 +5,10 @@ It probes the ledgers of the standby site, and those of the primary site only wh
 
 import math
 
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.network import Outbox
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.partner import Partner
-from polaris_relay.model.publication_messages import ContactProbe, ContactReply
+from polaris_relay.protocol.network import Outbox
+from polaris_relay.protocol.publication_messages import ContactProbe, ContactReply
 from polaris_relay.publication.membership import is_majority
 from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT
 
@@ -16,7 +16,7 @@ from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT
 class PartnerChooser:
     def __init__(self, config: ClusterConfig, outbox: Outbox) -> None:
         self._outbox = outbox
-        self._timeout_s = config.cluster.link_timeout_s
+        self._timeout_s = config.settings.link_timeout_s
         self._primary_ledgers, self._standby_ledgers = map(config.list_ledgers, config.processing_sites)
         self._replies: dict[str, ContactReply] = {}
         self._probe_time = self._tick_time = -math.inf

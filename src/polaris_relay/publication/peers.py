@@ -6,11 +6,11 @@ These estimates select recipients and set timeouts. Safety never depends on them
 import math
 from functools import lru_cache
 
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.config import ClusterConfig, SiteRole
-from polaris_relay.model.network import NetworkView, Priority
 from polaris_relay.model.partner import Partner
-from polaris_relay.model.scheduling import is_within_deadline
+from polaris_relay.protocol.network import NetworkView, Priority
+from polaris_relay.protocol.scheduling import is_within_deadline
 from polaris_relay.transport.routing import estimate_transfer_s
 
 HEARTBEATS_PER_TIMEOUT = 4
@@ -55,7 +55,7 @@ def estimate_size_bytes(batch: CommittedBatch) -> int:
 def select_priority(config: ClusterConfig, age_s: float | None) -> Priority:
     """Return ALERT for a batch that can still meet its deadline, and otherwise BULK."""
     return (
-        Priority.ALERT if age_s is not None and is_within_deadline(age_s, config.cluster) else Priority.BULK
+        Priority.ALERT if age_s is not None and is_within_deadline(age_s, config.settings) else Priority.BULK
     )
 
 
@@ -82,7 +82,7 @@ class PeerMonitor:
     def is_live(self, peer: str, now: float) -> bool:
         silence_s = now - self._receive_times.get(peer, -math.inf)
         has_route = peer in self.view.live_peers or self.estimate_transfer_s(peer, 0) is not None
-        return has_route and silence_s < self._config.cluster.link_timeout_s
+        return has_route and silence_s < self._config.settings.link_timeout_s
 
     def is_stalled_local_peer(self, peer: str) -> bool:
         """Return whether `peer` is at this site and its connection is down or has missed two heartbeats."""
@@ -100,7 +100,7 @@ class PeerMonitor:
     def get_transfer_timeout_s(self, peer: str, size_bytes: int) -> float:
         """Return the time after which `size_bytes` sent to `peer` are presumed lost."""
         transfer_s = self.estimate_transfer_s(peer, size_bytes) or 0.0
-        return _TRANSFER_MARGIN_S + min(3 * transfer_s, self._config.cluster.deadline_s / 2)
+        return _TRANSFER_MARGIN_S + min(3 * transfer_s, self._config.settings.deadline_s / 2)
 
     def _compute_transfer_s(self, site: str, size_bytes: int) -> float | None:
         return estimate_transfer_s(self._config, self.view, self._site, site, size_bytes)

@@ -9,7 +9,7 @@ import dataclasses
 import math
 from collections.abc import Callable
 
-from polaris_relay.model.publication_messages import Origin
+from polaris_relay.protocol.publication_messages import Origin
 from polaris_relay.publication.membership import Membership
 
 _MAX_RETRY_INTERVAL_S = 2.0

@@ -18,9 +18,9 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.network import Priority
 from polaris_relay.model.partner import Partner
-from polaris_relay.model.publication_messages import (
+from polaris_relay.protocol.network import Priority
+from polaris_relay.protocol.publication_messages import (
     NO_BALLOT,
     AcceptReply,
     AcceptRequest,

@@ -17,25 +17,25 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.api import Stage
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
-from polaris_relay.model.custody_messages import ProcessRequest, ProcessResults
-from polaris_relay.model.generations import GenerationTable
-from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.model.identifiers import NodeRole, ObjectKey
 from polaris_relay.model.manifest import BatchManifest, scale_retry_interval
-from polaris_relay.model.network import Envelope, NetworkView, Outbox
 from polaris_relay.model.partner import Partner
-from polaris_relay.model.publication_messages import ResultProgress
 from polaris_relay.model.records import encode_record
-from polaris_relay.model.scheduling import is_within_deadline
 from polaris_relay.model.sequence import SequenceSet
+from polaris_relay.protocol.custody_messages import ProcessRequest, ProcessResults
+from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
+from polaris_relay.protocol.publication_messages import ResultProgress
+from polaris_relay.protocol.scheduling import is_within_deadline
 from polaris_relay.publication.assembly import EarlyResults, ImageResults, assemble_batch
 from polaris_relay.publication.failover import FailoverPolicy, FailoverReason
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.publication.voter import Voter
 from polaris_relay.publication.waits import explain_quorum_wait
+from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.register_store import RegisterStore
 
@@ -252,7 +252,7 @@ class Publisher:
                 self._advance_image(self._images[image_id], now)
 
     def _advance_image(self, image: _PendingImage, now: float) -> None:
-        is_hot = self._config.cluster.standby_mode == "hot"
+        is_hot = self._config.settings.standby_mode == "hot"
         if image.is_waiting and not (is_hot and image.results.missing_tasks):
             self._apply_failover_policy(image, now)
         may_offer = not image.is_waiting
@@ -284,7 +284,7 @@ class Publisher:
         if now < image.request_time:
             return
         age_s = now - image.readout_monotonic
-        is_fresh = is_within_deadline(age_s, self._config.cluster)
+        is_fresh = is_within_deadline(age_s, self._config.settings)
         interval_s = _FRESH_REQUEST_INTERVAL_S if is_fresh else _LATE_REQUEST_INTERVAL_S
         is_expedited = is_fresh and image.is_expedited
         arrival_interval_s = _EXPEDITED_REQUEST_INTERVAL_S if is_expedited else _ARRIVAL_REQUEST_INTERVAL_S
@@ -300,7 +300,7 @@ class Publisher:
 
         def get_order(pending: _PendingImage) -> tuple[bool, float]:
             readout = pending.readout_monotonic
-            return not is_within_deadline(now - readout, self._config.cluster), readout
+            return not is_within_deadline(now - readout, self._config.settings), readout
 
         order = get_order(image)
         preceding = (other for other in self._images.values() if get_order(other) <= order)

@@ -11,9 +11,9 @@ Siblings exchange heartbeats. Only the active replica sends them to other sites,
 import math
 from typing import NamedTuple
 
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.network import Envelope, Outbox
-from polaris_relay.model.publication_messages import COMMIT_PROTOCOL_VERSION, VoterHeartbeat
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.protocol.network import Envelope, Outbox
+from polaris_relay.protocol.publication_messages import COMMIT_PROTOCOL_VERSION, VoterHeartbeat
 from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT, PeerMonitor
 
 _STARTUP_TIMEOUT_RATIO = 0.4
@@ -84,7 +84,7 @@ class ReplicaMonitor:
             self._outbox.send(source, self._heartbeat)
 
     def handle_tick(self, now: float) -> None:
-        timeout_s = self._config.cluster.link_timeout_s
+        timeout_s = self._config.settings.link_timeout_s
         if self.siblings and now - self._tick_time > timeout_s:
             # This process is new or was paused, so a sibling may be active.
             self.is_active, self._election_time = False, now + _STARTUP_TIMEOUT_RATIO * timeout_s
@@ -118,7 +118,7 @@ class ReplicaMonitor:
         """The view shows a dead or paused process, and the heartbeats show one that cannot write its disk."""
         if name not in self._reports or self.peers.is_stalled_local_peer(name):
             return False
-        return now - self._reports[name].sent_time < self._config.cluster.link_timeout_s
+        return now - self._reports[name].sent_time < self._config.settings.link_timeout_s
 
     def _elect_active_replica(self, live_siblings: list[str], now: float) -> None:
         live = [name for name in self._ledgers[self.site] if name in (self.node_name, *live_siblings)]

@@ -26,13 +26,14 @@ import msgspec
 from blake3 import blake3
 from cachetools import FIFOCache
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.camera_clock import CameraClock
-from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.network import Envelope, NetworkView, Outbox, Priority
-from polaris_relay.model.publication_messages import BatchAdvertisement, BatchRequest, BatchTransfer
-from polaris_relay.model.scheduling import ReadoutTracker
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Priority
+from polaris_relay.protocol.publication_messages import BatchAdvertisement, BatchRequest, BatchTransfer
+from polaris_relay.protocol.scheduling import ReadoutTracker
 from polaris_relay.publication.peers import (
     HEARTBEATS_PER_TIMEOUT,
     TYPICAL_BATCH_BYTES,
@@ -162,7 +163,7 @@ class BatchReplicator:
     def handle_tick(self, now: float) -> None:
         has_changed = self._select_sources(now) or self._advertised is not self._batches.sequences
         if is_heartbeat_due := now >= self._heartbeat_time:
-            self._heartbeat_time = now + self._config.cluster.link_timeout_s / HEARTBEATS_PER_TIMEOUT
+            self._heartbeat_time = now + self._config.settings.link_timeout_s / HEARTBEATS_PER_TIMEOUT
         if now >= self._overdue_time:
             self._update_overdue(now)
         for peer in self._list_recipients(now) if has_changed or is_heartbeat_due else ():
@@ -187,7 +188,7 @@ class BatchReplicator:
     def get_age_s(self, sequence: SequenceNumber, now: float) -> float | None:
         """Return the age, capped at the deadline so that the transport can deduplicate late transfers."""
         age_s = self._readouts.get_age_s(sequence, now)
-        return None if age_s is None else min(age_s, self._config.cluster.deadline_s)
+        return None if age_s is None else min(age_s, self._config.settings.deadline_s)
 
     def add_batch(
         self,
@@ -370,7 +371,7 @@ class BatchReplicator:
     def _update_overdue(self, now: float) -> None:
         """A missing batch is overdue once it has had time to reach the nearest source from any other."""
         times = (self.monitor.estimate_transfer_s(name, TYPICAL_BATCH_BYTES) or 0.0 for name in self._sources)
-        timeout_s = self._config.cluster.link_timeout_s
+        timeout_s = self._config.settings.link_timeout_s
         margin_s = _GATEWAY_OVERDUE_MARGIN_S if self._is_gateway else timeout_s / HEARTBEATS_PER_TIMEOUT
         self._overdue_time = now + min(margin_s + max(times, default=0), timeout_s)
         missing = reduce(or_, filter(None, map(self._get_missing, self._sources)), EMPTY_SEQUENCES)

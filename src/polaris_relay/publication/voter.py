@@ -12,13 +12,13 @@ import math
 import random
 from collections.abc import Callable
 
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.config import ClusterConfig, SiteRole
-from polaris_relay.model.generations import GenerationTable
 from polaris_relay.model.manifest import BatchManifest
-from polaris_relay.model.network import Envelope, Outbox, Priority
 from polaris_relay.model.partner import Partner, encode_token
-from polaris_relay.model.publication_messages import (
+from polaris_relay.model.sequence import EMPTY_SEQUENCES
+from polaris_relay.protocol.network import Envelope, Outbox, Priority
+from polaris_relay.protocol.publication_messages import (
     MAX_BATCHES_PER_REQUEST,
     AcceptReply,
     AcceptRequest,
@@ -39,7 +39,6 @@ from polaris_relay.model.publication_messages import (
     VoteReply,
     VoteRequest,
 )
-from polaris_relay.model.sequence import EMPTY_SEQUENCES
 from polaris_relay.publication.acceptor import Acceptor
 from polaris_relay.publication.candidate import CandidateSender
 from polaris_relay.publication.catch_up import CatchUp
@@ -55,6 +54,7 @@ from polaris_relay.publication.peers import (
 from polaris_relay.publication.proposer import Proposer, Value
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.publication.replication import BatchReplicator
+from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.register_store import RegisterStore
 
@@ -190,7 +190,7 @@ class Voter:
         if self._chooser:
             self._chooser.handle_tick(now)
         if now >= self._resolution_time:
-            self._resolution_time = now + self._config.cluster.link_timeout_s / HEARTBEATS_PER_TIMEOUT
+            self._resolution_time = now + self._config.settings.link_timeout_s / HEARTBEATS_PER_TIMEOUT
             self._resolve_decisions(now)
         for commit in self._commits.values():
             self._advance_commit(commit, now)
@@ -262,7 +262,7 @@ class Voter:
     def _handle_probe(self, source: str, probe: ContactProbe, now: float) -> None:
         """The driver sends no reply after a failed sync, so an idle ledger also syncs now and then."""
         if now >= self._sync_time:
-            self._sync_time = now + self._config.cluster.link_timeout_s
+            self._sync_time = now + self._config.settings.link_timeout_s
             self._registers.request_sync()
         catch_up = self.catch_ups.get(self._summit_site)
         can_vote = catch_up is not None and catch_up.is_caught_up

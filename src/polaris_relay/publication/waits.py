@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.partner import Partner
 from polaris_relay.publication.catch_up import CatchUp
 from polaris_relay.publication.peers import get_proposing_site, list_quorum_sites

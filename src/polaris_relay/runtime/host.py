@@ -5,7 +5,8 @@ import math
 import os
 import resource
 
-from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.identifiers import NodeRole
 
 OPEN_FILE_LIMIT = 1_048_576
 

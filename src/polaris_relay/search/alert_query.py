@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from polaris_relay.gateway.openapi import parse_count
-from polaris_relay.model.alert_search import MAX_LIMIT, MAX_UNLIMITED_ALERTS, ResultFormat
+from polaris_relay.gateway_api.alert_search import MAX_LIMIT, MAX_UNLIMITED_ALERTS, ResultFormat
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.extra_fields import parse_field_names
 from polaris_relay.model.times import parse_time

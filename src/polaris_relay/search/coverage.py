@@ -17,7 +17,7 @@ from polaris_relay.gateway.filters import AlertFilter
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.segments import RegionSegment, WatchlistSegment
 from polaris_relay.gateway.sky_selections.sky_index import MAX_RADII, ORDERS, Integers, compute_cells
-from polaris_relay.model.sky_selections import MAX_ORDER
+from polaris_relay.gateway_api.sky_selections import MAX_ORDER
 
 _MAX_DETAILED_POSITIONS = 50_000
 _COARSE_ORDER = 7

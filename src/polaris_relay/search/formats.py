@@ -12,8 +12,8 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet as pq
 
+from polaris_relay.gateway_api.alert_search import ResultField, ResultFormat
 from polaris_relay.model.alert_fields import ALERT_FIELDS
-from polaris_relay.model.alert_search import ResultField, ResultFormat
 from polaris_relay.model.extra_fields import PREFIX, ExtraType, convert_to_json
 from polaris_relay.model.times import format_time
 from polaris_relay.search.results import MATCHES, ResultSet

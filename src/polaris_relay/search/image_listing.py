@@ -10,21 +10,21 @@ import aiohttp
 import msgspec
 from cachetools import LRUCache
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.scheduler import Account, Steps
 from polaris_relay.gateway.state import StoreSnapshot
+from polaris_relay.gateway_api.image_selection import ImageSelection
+from polaris_relay.gateway_api.stream import BatchState, FrameType, ImageListing
 from polaris_relay.model.api import BatchInputs, ObjectSummary
-from polaris_relay.model.batch_listing import create_listed_header, get_batch_inputs
 from polaris_relay.model.batch_outcome import BatchOutcome
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.credentials import create_client_context
 from polaris_relay.model.errors import InvalidInputError, RetryableError
-from polaris_relay.model.image_selection import ImageSelection
 from polaris_relay.model.manifest import Exposure
-from polaris_relay.model.publication_messages import BatchHeader
 from polaris_relay.model.repairs import find_repaired_statuses
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.model.stream import BatchState, FrameType, ImageListing
 from polaris_relay.model.times import format_time, parse_time
+from polaris_relay.protocol.batch_listing import create_listed_header, get_batch_inputs
+from polaris_relay.protocol.publication_messages import BatchHeader
+from polaris_relay.security.credentials import create_client_context
 from polaris_relay.storage.readers import BatchReader, read_batch
 
 _LEDGER_TIMEOUT = aiohttp.ClientTimeout(connect=2.0, sock_read=30.0)

@@ -20,10 +20,10 @@ from pathlib import Path
 import duckdb
 import pyarrow as pa
 
-from polaris_relay.model.durable import create_directory
 from polaris_relay.model.errors import CorruptDataError, RetryableError, StorageFullError
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
+from polaris_relay.runtime.durable import create_directory
 from polaris_relay.search.index_files import (
     ROW_GROUP_SIZE,
     SUFFIX,

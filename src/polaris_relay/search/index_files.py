@@ -18,9 +18,9 @@ import pyarrow.parquet as pq
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from polaris_relay.model.durable import TEMPORARY_SUFFIX, open_descriptor, sync_directory, sync_file
 from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.sequence import SequenceSet
+from polaris_relay.runtime.durable import TEMPORARY_SUFFIX, open_descriptor, sync_directory, sync_file
 from polaris_relay.search.tables import CELL, READOUT_TIME
 
 SUFFIX = ".parquet"

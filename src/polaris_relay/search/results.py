@@ -8,8 +8,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from polaris_relay.gateway.sky_selections.selector import MatchReport
+from polaris_relay.gateway_api.alert_search import MAX_LIMIT, MAX_UNLIMITED_ALERTS
 from polaris_relay.model.alert_fields import ALERT_FIELDS
-from polaris_relay.model.alert_search import MAX_LIMIT, MAX_UNLIMITED_ALERTS
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.extra_fields import PREFIX, ExtraType
 from polaris_relay.search.tables import ALERT_ID, ARROW_TYPES, ID_PARTS, IMAGE_ID, INDEX, READOUT_TIME

@@ -23,9 +23,9 @@ from polaris_relay.gateway.sky_selections.store import OpenSelection
 from polaris_relay.model.alerts import parse_alert_id
 from polaris_relay.model.errors import CorruptDataError, NotFoundError, RetryableError
 from polaris_relay.model.extra_fields import ALL_FIELDS, PREFIX
-from polaris_relay.model.publication_messages import BatchHeader
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
+from polaris_relay.protocol.publication_messages import BatchHeader
 from polaris_relay.search import coverage
 from polaris_relay.search.alert_query import AlertQuery
 from polaris_relay.search.index import AlertIndex

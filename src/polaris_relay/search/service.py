@@ -18,17 +18,16 @@ from pathlib import Path
 
 from aiohttp import web
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.limits import check_queue_length
 from polaris_relay.gateway.openapi import MAX_LISTED_IMAGES, PENDING_HEADER, parse_count
 from polaris_relay.gateway.scheduler import Account, Steps, WorkScheduler
 from polaris_relay.gateway.sky_selections.store import SelectionStore
 from polaris_relay.gateway.state import StoreSnapshot
-from polaris_relay.model.alert_search import CONTENT_TYPES, WARNING_HEADER, ResultFormat
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.gateway_api.alert_search import CONTENT_TYPES, WARNING_HEADER, ResultFormat
+from polaris_relay.gateway_api.image_selection import parse_selection
+from polaris_relay.gateway_api.sky_selections import SelectionKind
 from polaris_relay.model.errors import InvalidInputError, PolarisError, RetryableError
-from polaris_relay.model.image_selection import parse_selection
-from polaris_relay.model.sky_selections import SelectionKind
-from polaris_relay.model.tokens import TokenClaims
 from polaris_relay.runtime.http import create_json_response
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.search.alert_query import convert_cone_search, parse_alert_query, parse_time_range
@@ -37,6 +36,7 @@ from polaris_relay.search.image_listing import ImageLister
 from polaris_relay.search.index import AlertIndex
 from polaris_relay.search.results import ResultSet
 from polaris_relay.search.scan import AlertScanner
+from polaris_relay.security.tokens import TokenClaims
 from polaris_relay.storage.readers import BatchReader
 
 logger = logging.getLogger(__name__)

@@ -20,14 +20,14 @@ from msgspec.structs import replace
 
 from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.batch_listing import create_listed_header, remove_listing_fields
 from polaris_relay.model.batch_outcome import BatchOutcome, summarize_outcome
-from polaris_relay.model.durable import drop_cached_pages, quarantine_file, write_atomically
 from polaris_relay.model.errors import CorruptDataError, RetryableError
-from polaris_relay.model.publication_messages import BatchHeader
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.supplements import format_supplement_id, is_supplement_id
+from polaris_relay.protocol.batch_listing import create_listed_header, remove_listing_fields
+from polaris_relay.protocol.publication_messages import BatchHeader
+from polaris_relay.runtime.durable import drop_cached_pages, quarantine_file, write_atomically
 from polaris_relay.storage.database import Database
 
 logger = logging.getLogger(__name__)

@@ -21,14 +21,14 @@ from botocore.exceptions import BotoCoreError, ClientError, NoCredentialsError
 from botocore.parsers import ResponseParserError
 from urllib3.exceptions import HTTPError
 
+from polaris_relay.config.cluster import ObjectStoreConfig
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.config import ObjectStoreConfig
 from polaris_relay.model.errors import CorruptDataError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import Manifest, decode_manifest
-from polaris_relay.model.object_store_messages import RecordKind
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.protocol.object_store_messages import RecordKind
 
 RECORDS_PER_GROUP = 1000
 """One listing request returns this many keys."""

@@ -8,8 +8,8 @@ from collections.abc import Callable, Hashable, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
-from polaris_relay.model.durable import create_directory, sync_directory
 from polaris_relay.model.errors import ConfigError, InvariantError, RetryableError, StorageFullError
+from polaris_relay.runtime.durable import create_directory, sync_directory
 
 logger = logging.getLogger(__name__)
 

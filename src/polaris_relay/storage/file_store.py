@@ -10,16 +10,16 @@ import time
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from pathlib import Path
 
-from polaris_relay.model.block_digests import Buffer
-from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, Urgency
-from polaris_relay.model.durable import create_directory, open_descriptor
 from polaris_relay.model.errors import CorruptDataError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.ranges import RangeSet
-from polaris_relay.model.scheduling import ReadoutTracker
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import Share, ShareClaims, ShareRule, StorageFault
+from polaris_relay.protocol.block_digests import Buffer
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData, FileCustody, Urgency
+from polaris_relay.protocol.scheduling import ReadoutTracker
+from polaris_relay.runtime.durable import create_directory, open_descriptor
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.files import shares
 from polaris_relay.storage.files.chunk_cache import count_blocks, join_parts

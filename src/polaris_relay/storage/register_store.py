@@ -17,10 +17,10 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Protocol
 
-from polaris_relay.model import durable
 from polaris_relay.model.errors import CorruptDataError
-from polaris_relay.model.publication_messages import Ballot, Register
 from polaris_relay.model.records import decode_record, encode_record
+from polaris_relay.protocol.publication_messages import Ballot, Register
+from polaris_relay.runtime import durable
 from polaris_relay.storage.database import Database, DatabaseLostError
 
 logger = logging.getLogger(__name__)

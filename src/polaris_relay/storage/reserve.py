@@ -4,7 +4,7 @@ import logging
 import os
 from pathlib import Path
 
-from polaris_relay.model.durable import create_directory
+from polaris_relay.runtime.durable import create_directory
 
 logger = logging.getLogger(__name__)
 

@@ -1,6 +1,6 @@
 """The disk space policy that relays (admission) and ledgers (eviction) share."""
 
-from polaris_relay.model.custody_messages import Urgency
+from polaris_relay.protocol.custody_messages import Urgency
 
 _MAX_RESERVED_BYTES = 64 * 10**9
 """About ten real-size images."""

@@ -24,8 +24,8 @@ from dataclasses import dataclass, field
 from queue import SimpleQueue
 from typing import Any, TypeVar, TypeVarTuple
 
-from polaris_relay.model.durable import convert_os_error
 from polaris_relay.model.errors import PolarisError, RetryableError
+from polaris_relay.runtime.durable import convert_os_error
 
 MAX_BATCH_ITEMS = 64
 MAX_BATCH_BYTES = 16 * 1024**2

@@ -14,18 +14,19 @@ from typing import Self
 
 import aiohttp
 
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.config.file import load_config, validate_config, write_config
+from polaris_relay.config.toml_tables import suggest_choice
 from polaris_relay.deployment.certificates import create_credentials
-from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.config_file import load_config, validate_config, write_config
-from polaris_relay.model.credentials import (
+from polaris_relay.model.errors import ConflictError, InvalidInputError, PolarisError
+from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.runtime.durable import write_private_file
+from polaris_relay.security.credentials import (
     SUBSCRIBER_TOKEN_FILE,
     create_client_context,
     get_ca_path,
     get_credential_path,
 )
-from polaris_relay.model.durable import write_private_file
-from polaris_relay.model.errors import ConflictError, InvalidInputError, PolarisError
-from polaris_relay.model.toml_tables import suggest_choice
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.cluster_control import (
     Command,

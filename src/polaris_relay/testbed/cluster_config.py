@@ -8,13 +8,10 @@ from typing import Annotated, Literal, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from polaris_relay.deployment.layout import MIN_RELAYS_PER_SITE
-from polaris_relay.deployment.topology import STANDARD_LINKS, STANDARD_SITES, plan_site_nodes
-from polaris_relay.model.config import (
+from polaris_relay.config.cluster import (
     ClusterConfig,
     LinkConfig,
     NodeConfig,
-    NodeRole,
     ObjectStoreConfig,
     PositiveFloat,
     PositiveInt,
@@ -22,10 +19,13 @@ from polaris_relay.model.config import (
     SiteConfig,
     SiteRole,
 )
-from polaris_relay.model.config_file import validate_ledger_count
+from polaris_relay.config.file import validate_ledger_count
+from polaris_relay.config.toml_tables import load_toml, suggest_choice
+from polaris_relay.deployment.layout import MIN_RELAYS_PER_SITE
+from polaris_relay.deployment.topology import STANDARD_LINKS, STANDARD_SITES, plan_site_nodes
+from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.errors import ConfigError, InvalidInputError
-from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
-from polaris_relay.model.toml_tables import load_toml, suggest_choice
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.runtime.host import get_core_count
 from polaris_relay.testbed.network.conditions import LinkChange, LinkConditions
 from polaris_relay.testbed.network.emulator import NetworkName
@@ -124,7 +124,7 @@ def plan_cluster(options: ClusterOptions) -> ClusterPlan:
         },
         nodes=topology.nodes or _plan_nodes(topology, options),
         links={name: _plan_link(name, link) for name, link in topology.links.items()},
-        cluster=_plan_settings(topology, profile),
+        settings=_plan_settings(topology, profile),
         pipelines=topology.pipelines,
         keywords=topology.keywords,
     )

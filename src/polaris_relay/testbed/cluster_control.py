@@ -14,8 +14,8 @@ from typing import Literal
 
 import msgspec
 
-from polaris_relay.model.durable import write_private_file
 from polaris_relay.model.errors import NotFoundError, PolarisError
+from polaris_relay.runtime.durable import write_private_file
 from polaris_relay.testbed.cluster_processes import NodeState
 from polaris_relay.testbed.network.addresses import LOOPBACK_HOST
 from polaris_relay.testbed.network.conditions import Direction, LinkChange, LinkConditions, LinkCounters

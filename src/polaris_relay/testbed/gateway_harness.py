@@ -17,15 +17,16 @@ import aiohttp
 from msgspec.structs import replace
 
 from polaris_relay.client.subscriber import get_gateway_access
+from polaris_relay.config.cluster import ClusterConfig, Settings
+from polaris_relay.config.file import load_config, write_config
 from polaris_relay.deployment.certificates import create_credentials
-from polaris_relay.gateway.revocations import RevocationSet
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.config import ClusterConfig, NodeRole, Settings
-from polaris_relay.model.config_file import load_config, write_config
-from polaris_relay.model.credentials import get_ca_path
-from polaris_relay.model.network import Envelope, LinkEstimate, NetworkView, Outbox
-from polaris_relay.model.publication_messages import BatchAdvertisement
+from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.protocol.network import Envelope, LinkEstimate, NetworkView, Outbox
+from polaris_relay.protocol.publication_messages import BatchAdvertisement
+from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.publication.replication import BatchReplicator
+from polaris_relay.security.credentials import get_ca_path
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.cluster import READINESS_POLL_INTERVAL_S
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
@@ -106,7 +107,7 @@ class GatewayHarness:
         options = ClusterOptions(
             relays_per_site=1, gateways_per_site=gateway_count, worker_count=worker_count
         )
-        self.config = replace(plan_cluster(options).config, cluster=settings or Settings())
+        self.config = replace(plan_cluster(options).config, settings=settings or Settings())
         self._sites = sites
         self._gateway_names = [
             name for site in sites for name in self.config.list_nodes(site, NodeRole.GATEWAY)

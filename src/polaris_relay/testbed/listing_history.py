@@ -12,11 +12,11 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from polaris_relay.ledger.durable_sets import DurableSets
-from polaris_relay.model.batch_listing import create_listed_header
-from polaris_relay.model.config import NodeRole
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.protocol.batch_listing import create_listed_header
 from polaris_relay.storage.batch_store import INDEX_FILE_NAME, FileBatchStore
 from polaris_relay.storage.catalog import CATALOG_FILE_NAME, SqliteCatalog
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster

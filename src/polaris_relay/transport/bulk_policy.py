@@ -14,8 +14,8 @@ within MAX_SIBLING_PAUSE_S, so that a second copy is still complete within its m
 
 import math
 
-from polaris_relay.model.custody_messages import Chunk
-from polaris_relay.model.network import Priority
+from polaris_relay.protocol.custody_messages import Chunk
+from polaris_relay.protocol.network import Priority
 from polaris_relay.transport.capacity import LONG_RTT_S
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelTable

@@ -10,8 +10,8 @@ import itertools
 import math
 from collections import Counter, deque
 
-from polaris_relay.model.config import Settings
-from polaris_relay.model.network import Priority
+from polaris_relay.config.cluster import Settings
+from polaris_relay.protocol.network import Priority
 from polaris_relay.transport.capacity import (
     FAST_CHANNEL_STREAM_COUNT,
     LINK_STREAM_COUNT,

@@ -3,9 +3,9 @@
 from collections import Counter
 from typing import NamedTuple
 
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.api import LinkStatus
-from polaris_relay.model.config import ClusterConfig, SiteRole
-from polaris_relay.model.network import LinkEstimate, Priority
+from polaris_relay.protocol.network import LinkEstimate, Priority
 from polaris_relay.transport.capacity import CapacityEstimator
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.link_state import merge_estimates
@@ -35,7 +35,7 @@ class ChannelTable:
     def __init__(self, config: ClusterConfig, node_name: str, *, uses_bbr: bool) -> None:
         specs = list_channel_specs(config, node_name)
         specs.sort(key=lambda spec: config.links[spec.link].cost if spec.link else 0)
-        self.channels = [Channel(spec, config.cluster, uses_bbr=uses_bbr) for spec in specs]
+        self.channels = [Channel(spec, config.settings, uses_bbr=uses_bbr) for spec in specs]
         self.by_peer: dict[str, list[Channel]] = {}
         """Cheapest link first."""
         self.by_link: dict[str, list[Channel]] = {}

@@ -2,8 +2,8 @@
 
 from typing import Protocol
 
-from polaris_relay.model.custody_messages import Chunk, ChunkData
-from polaris_relay.model.network import Priority
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData
+from polaris_relay.protocol.network import Priority
 
 
 class ChunkHandler(Protocol):

@@ -2,10 +2,10 @@
 
 from collections.abc import Callable
 
-from polaris_relay.model.custody_messages import Chunk, ChunkData
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.identifiers import BLOCK_BYTES
-from polaris_relay.model.network import Priority
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData
+from polaris_relay.protocol.network import Priority
 from polaris_relay.runtime.memory_budget import MemoryBudget, MemoryUse
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport.chunk_handler import ChunkHandler

@@ -13,18 +13,19 @@ import ssl
 import time
 from collections.abc import Callable
 
-from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.credentials import (
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.errors import ProtocolError
+from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.runtime.encryption import create_codecs, create_stream_secret
+from polaris_relay.runtime.framing import FrameDecoder
+from polaris_relay.runtime.tasks import TaskSet
+from polaris_relay.security.credentials import (
     create_client_context,
     create_server_context,
     get_peer_generation,
     get_peer_identity,
 )
-from polaris_relay.model.errors import ProtocolError
-from polaris_relay.model.generations import GenerationTable
-from polaris_relay.runtime.encryption import create_codecs, create_stream_secret
-from polaris_relay.runtime.framing import FrameDecoder
-from polaris_relay.runtime.tasks import TaskSet
+from polaris_relay.security.generations import GenerationTable
 from polaris_relay.transport import sockets
 from polaris_relay.transport.capacity import MAX_STREAM_COUNT
 from polaris_relay.transport.channel import Channel
@@ -171,14 +172,16 @@ class Connector:
     async def _dial_sessions(self, channel: Channel) -> None:
         was_up = False
         while True:
-            connection = await _connect_repeatedly(channel.spec, self._config.cluster.link_timeout_s)
-            was_up = await self._run_session(channel, connection, is_optimistic=was_up)
+            connection = await _connect_repeatedly(channel.spec, self._config.settings.link_timeout_s)
+            was_up = await self._run_session(channel, connection, opens_pools_early=was_up)
             await asyncio.sleep(channel.monitor.redial_delay_s if was_up else _DIAL_INTERVAL_S)
 
-    async def _run_session(self, channel: Channel, connection: socket.socket, *, is_optimistic: bool) -> bool:
+    async def _run_session(
+        self, channel: Channel, connection: socket.socket, *, opens_pools_early: bool
+    ) -> bool:
         """Keep the stream pools filled until the session ends, and return whether it was ever up.
 
-        With `is_optimistic` the pools open before the peer has answered, which saves two round trips.
+        With `opens_pools_early` the pools open before the peer has answered, which saves two round trips.
         """
         session_id, was_up = secrets.randbits(63), False
         openings = {True: TaskSet(), False: TaskSet()}
@@ -187,13 +190,13 @@ class Connector:
         try:
             while channel.ended_session_count == ended_count and (openings[True] or channel.session_id):
                 was_up |= channel.monitor.is_up
-                for is_control, tasks in openings.items() if was_up or is_optimistic else ():
+                for is_control, tasks in openings.items() if was_up or opens_pools_early else ():
                     open_count = len(channel.control_streams if is_control else channel.data_streams)
                     for _ in range(
                         channel.count_required_streams(is_control=is_control) - open_count - len(tasks)
                     ):
                         tasks.start_task(self._open_stream(channel, session_id, None, is_control=is_control))
-                is_optimistic = False
+                opens_pools_early = False
                 await asyncio.sleep(_POOL_CHECK_INTERVAL_S)
         finally:
             await asyncio.gather(*(tasks.close() for tasks in openings.values()))

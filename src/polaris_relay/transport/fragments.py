@@ -12,7 +12,7 @@ import zstandard
 from blake3 import blake3
 
 from polaris_relay.model.errors import ProtocolError
-from polaris_relay.model.wire import MAX_MESSAGE_BYTES
+from polaris_relay.protocol.wire import MAX_MESSAGE_BYTES
 from polaris_relay.runtime.framing import Buffer
 from polaris_relay.transport.frames import Fragment
 

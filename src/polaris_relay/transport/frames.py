@@ -4,9 +4,9 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
-from polaris_relay.model.custody_messages import Chunk, ChunkData
-from polaris_relay.model.network import LinkEstimate, Priority
-from polaris_relay.model.wire import decode_untrusted
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData
+from polaris_relay.protocol.network import LinkEstimate, Priority
+from polaris_relay.protocol.wire import decode_untrusted
 from polaris_relay.runtime.framing import Buffer, FrameDecoder, FrameEncoder, RawFrame
 
 MAX_FRAGMENT_COUNT = 1024

@@ -11,8 +11,8 @@ Invariants:
 
 from msgspec.structs import replace
 
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.network import LinkEstimate
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.protocol.network import LinkEstimate
 from polaris_relay.transport.frames import LinkReport, LinkRoute
 from polaris_relay.transport.peering import ChannelSpec
 from polaris_relay.transport.routing import sort_links

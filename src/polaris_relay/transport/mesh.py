@@ -12,16 +12,17 @@ import ssl
 import time
 from collections.abc import Callable, Iterable
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.api import LinkStatus
-from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.credentials import get_peer_generation
-from polaris_relay.model.custody_messages import Chunk, ChunkData
 from polaris_relay.model.errors import ProtocolError
-from polaris_relay.model.generations import GenerationTable
-from polaris_relay.model.network import Envelope, Message, NetworkView, Priority
+from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData
+from polaris_relay.protocol.network import Envelope, Message, NetworkView, Priority
 from polaris_relay.runtime.framing import Buffer
 from polaris_relay.runtime.memory_budget import MemoryBudget
 from polaris_relay.runtime.tasks import TaskSet
+from polaris_relay.security.credentials import get_peer_generation
+from polaris_relay.security.generations import GenerationTable
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelStatus, ChannelTable, sum_sent_bytes
 from polaris_relay.transport.chunk_handler import ChunkHandler
@@ -336,7 +337,7 @@ class Mesh:
 
     def _check_channel(self, channel: Channel, now: float) -> None:
         if channel.monitor.check_timeout(now):
-            timeout_s = self._config.cluster.link_timeout_s
+            timeout_s = self._config.settings.link_timeout_s
             self._fail_channel(channel, TimeoutError(f"the peer is silent: link_timeout_s={timeout_s}"))
             return
         if now >= self._next_estimate_time and channel.has_stuck_transfer(now):

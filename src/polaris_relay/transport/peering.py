@@ -2,8 +2,9 @@
 
 from dataclasses import dataclass
 
-from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
-from polaris_relay.model.config_file import get_link_address
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
+from polaris_relay.config.file import get_link_address
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.transport.routing import find_tree_path, get_remote_site
 
 

@@ -11,7 +11,7 @@ import math
 import weakref
 from collections.abc import Collection
 
-from polaris_relay.model.network import Priority
+from polaris_relay.protocol.network import Priority
 from polaris_relay.transport.capacity import LONG_RTT_S, CapacityEstimator, TransferLimits, compute_limits
 from polaris_relay.transport.congestion import LoadTracker
 from polaris_relay.transport.link_monitor import LinkMonitor

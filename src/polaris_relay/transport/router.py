@@ -19,10 +19,11 @@ from collections import Counter, OrderedDict
 
 from msgspec.structs import replace
 
-from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.errors import InvalidInputError, ProtocolError
-from polaris_relay.model.network import Envelope, Message, NetworkView, Priority
-from polaris_relay.model.wire import MAX_MESSAGE_BYTES, decode_message, encode_message
+from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.protocol.network import Envelope, Message, NetworkView, Priority
+from polaris_relay.protocol.wire import MAX_MESSAGE_BYTES, decode_message, encode_message
 from polaris_relay.runtime.framing import Buffer
 from polaris_relay.transport import fragments
 from polaris_relay.transport.channel import Channel

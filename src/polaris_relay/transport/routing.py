@@ -7,8 +7,8 @@ ordered by (cost, position in the configuration). Data that follows the forest c
 import itertools
 from collections.abc import Collection
 
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.network import NetworkView
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.protocol.network import NetworkView
 
 
 def sort_links(config: ClusterConfig, live_links: Collection[str]) -> list[str]:

@@ -9,9 +9,9 @@ Invariants:
 
 from collections.abc import Callable, Sequence
 
-from polaris_relay.model.custody_messages import Chunk, ChunkData
 from polaris_relay.model.identifiers import BLOCK_BYTES
-from polaris_relay.model.network import Priority
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData
+from polaris_relay.protocol.network import Priority
 from polaris_relay.transport.bulk_policy import BulkPolicy
 from polaris_relay.transport.capacity import LONG_RTT_S
 from polaris_relay.transport.channel import Channel

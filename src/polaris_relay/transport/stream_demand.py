@@ -7,7 +7,7 @@ of the last _URGENT_RETENTION_S required. journal/transport-pools.md has the mea
 import math
 from collections.abc import Sequence
 
-from polaris_relay.model.network import Priority
+from polaris_relay.protocol.network import Priority
 from polaris_relay.transport.capacity import (
     FAST_CHANNEL_STREAM_COUNT,
     LINK_STREAM_COUNT,

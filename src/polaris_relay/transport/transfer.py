@@ -4,7 +4,7 @@ from collections import deque
 from dataclasses import dataclass
 from typing import Protocol
 
-from polaris_relay.model.network import Priority
+from polaris_relay.protocol.network import Priority
 from polaris_relay.runtime.framing import Buffer
 from polaris_relay.transport.congestion import CongestionControl
 from polaris_relay.transport.frames import ChunkHeader, Fragment, Frame, Padding

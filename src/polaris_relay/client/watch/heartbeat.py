@@ -7,10 +7,10 @@ import socket
 from pathlib import Path
 
 from polaris_relay.client.connections import ConnectionPool, Request
-from polaris_relay.model.config import ClusterConfig, SiteRole
-from polaris_relay.model.credentials import choose_client_name
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.errors import NotFoundError, PolarisError
 from polaris_relay.model.watchers import WATCHERS_PATH, WatcherIdentity
+from polaris_relay.security.credentials import choose_client_name
 
 
 def _open_pool(config: ClusterConfig) -> contextlib.closing[ConnectionPool]:
@@ -24,7 +24,7 @@ def _list_summit_ledgers(config: ClusterConfig) -> list[str]:
 async def send_heartbeats(config: ClusterConfig, directory: Path) -> None:
     """Run until cancelled. A heartbeat that fails is not logged, because `polaris status` reports it."""
     identity = WatcherIdentity(socket.gethostname(), os.fsencode(directory).decode(errors="replace"))
-    interval_s = config.cluster.link_timeout_s
+    interval_s = config.settings.link_timeout_s
     request = Request.with_json("PUT", WATCHERS_PATH, identity, interval_s)
 
     async def send_to_ledger(ledger: str) -> None:

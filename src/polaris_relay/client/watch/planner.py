@@ -41,8 +41,8 @@ from polaris_relay.client.watch.journal import (
     WatchJournal,
 )
 from polaris_relay.client.watch.scanner import DirectoryScanner, FileState, WatchedFile
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.api import Declaration, DeclaredFile
-from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 
@@ -307,13 +307,13 @@ class ImagePlanner:
         if not final_files or (exposure.images and not image_count):
             return False
         missing_count = len(exposure.images) - image_count
-        wait_s = DEADLINE_FRACTION * self._config.cluster.deadline_s
+        wait_s = DEADLINE_FRACTION * self._config.settings.deadline_s
         if submitted_count is not None:
             sidecar_count = len(final_files) - image_count
             present_count = submitted_count + image_count
             missing_count = max(missing_count, self._count_expected_images(exposure) - present_count)
             if self._options.file_count > 1 and missing_count >= present_count + sidecar_count:
-                wait_s = self._config.cluster.seal_timeout_s
+                wait_s = self._config.settings.seal_timeout_s
         if missing_count <= 0 and len(final_files) == len(exposure.files):
             return True
         age_s = time.time() - min(file.readout_time for file in final_files)

@@ -5,8 +5,8 @@ import os
 from pathlib import Path
 
 from polaris_relay.client.watch.journal import PendingFile, PendingImage
-from polaris_relay.model.durable import create_directory, write_atomically
 from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.runtime.durable import create_directory, write_atomically
 
 
 class SavedNotices:

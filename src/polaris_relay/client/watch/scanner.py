@@ -23,7 +23,7 @@ import msgspec
 from blake3 import blake3
 
 from polaris_relay.client.fits_files import is_truncated
-from polaris_relay.model.durable import open_descriptor
+from polaris_relay.runtime.durable import open_descriptor
 
 logger = logging.getLogger(__name__)
 

@@ -11,6 +11,7 @@ import random
 from cachetools import FIFOCache
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody
 from polaris_relay.custody.relay.ledger_group import LedgerGroup
 from polaris_relay.custody.relay.sender import FileSender
@@ -18,8 +19,8 @@ from polaris_relay.custody.relay.share_reporter import ShareReporter, StoreState
 from polaris_relay.custody.relay.task_scheduler import TaskScheduler
 from polaris_relay.custody.relay.urgency import UrgencyTracker
 from polaris_relay.custody.senders import SenderFilter
-from polaris_relay.model.config import ClusterConfig, SiteRole
-from polaris_relay.model.custody_messages import (
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.protocol.custody_messages import (
     Chunk,
     CustodyQuery,
     CustodySignal,
@@ -37,9 +38,8 @@ from polaris_relay.model.custody_messages import (
     ShareQuery,
     Urgency,
 )
-from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.network import Envelope, Message, NetworkView, Outbox, Priority
-from polaris_relay.model.scheduling import SchedulingKey
+from polaris_relay.protocol.network import Envelope, Message, NetworkView, Outbox, Priority
+from polaris_relay.protocol.scheduling import SchedulingKey
 from polaris_relay.storage.space import get_reserved_bytes
 
 MAX_QUERIED_FILES = 16_384
@@ -69,12 +69,12 @@ class RelayCore:
         self._senders = SenderFilter(config, node_name)
         role = config.sites[self._site].role
         self._processes_on_arrival = role is SiteRole.PRIMARY or (
-            role is SiteRole.STANDBY and config.cluster.standby_mode == "hot"
+            role is SiteRole.STANDBY and config.settings.standby_mode == "hot"
         )
         self._store = store
         self._outbox = outbox
         self._instructions: list[Instruction] = []
-        self._urgencies = UrgencyTracker(config.cluster)
+        self._urgencies = UrgencyTracker(config.settings)
         self._sender = FileSender(config, node_name, self._urgencies, outbox, self._instructions, rng)
         self._tasks = TaskScheduler(config, node_name, self._urgencies, outbox, self._instructions)
         self._reporter = ShareReporter(

@@ -9,13 +9,13 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 
 from polaris_relay.model.batch import DetectorResult
-from polaris_relay.model.custody_messages import FileCustody
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import DetectorTask, Manifest
 from polaris_relay.model.ranges import RangeSet
-from polaris_relay.model.scheduling import SchedulingKey
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.shares import Share, ShareRule
+from polaris_relay.protocol.custody_messages import FileCustody
+from polaris_relay.protocol.scheduling import SchedulingKey
 
 
 @dataclass(frozen=True)

@@ -1,7 +1,7 @@
 """The ledger replicas of a relay's site. A relay does not know which of them is active."""
 
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.network import Message, Outbox
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.protocol.network import Message, Outbox
 
 
 class LedgerGroup:

@@ -9,12 +9,14 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.placement import Placement
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody, VerifyFile
-from polaris_relay.custody.relay.transfer_queue import Transfer, TransferQueue
+from polaris_relay.custody.relay.transfer_queue import FileTransfer, TransferQueue
 from polaris_relay.custody.relay.urgency import UrgencyTracker
-from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
-from polaris_relay.model.custody_messages import (
+from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
+from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
+from polaris_relay.protocol.custody_messages import (
     CustodySignal,
     FileCustody,
     FileRequest,
@@ -22,10 +24,8 @@ from polaris_relay.model.custody_messages import (
     Refusal,
     Urgency,
 )
-from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.network import NetworkView, Outbox
-from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
-from polaris_relay.model.scheduling import SchedulingKey
+from polaris_relay.protocol.network import NetworkView, Outbox
+from polaris_relay.protocol.scheduling import SchedulingKey
 from polaris_relay.transport.routing import find_tree_path, list_tree_neighbors
 
 MAX_PUSHED_FILES = 16_384
@@ -83,7 +83,7 @@ class FileSender:
         self._pushes: dict[FileKey, _Push] = {}
         # An archive forwards only on a detour, so its pushes usually end by expiry.
         self._is_archive = config.sites[self._site].role is SiteRole.ARCHIVE
-        self._push_lifetime_s = config.cluster.deadline_s if self._is_archive else PUSH_LIFETIME_S
+        self._push_lifetime_s = config.settings.deadline_s if self._is_archive else PUSH_LIFETIME_S
         self._grace_end_times: dict[str, float] = {}
         """Sites whose first relay has just connected."""
         self._downstream_sites: list[str] = []
@@ -225,7 +225,7 @@ class FileSender:
 
     def _route_fresh_pushes(self, now: float) -> None:
         for file, push in self._pushes.items():
-            if push.order.apply_deadline(self._config.cluster, now).is_fresh:
+            if push.order.apply_deadline(self._config.settings, now).is_fresh:
                 self._route_push(file, push, now, is_new=False)
 
     def _route_push(self, file: FileKey, push: _Push, now: float, *, is_new: bool) -> None:
@@ -243,7 +243,7 @@ class FileSender:
             order = self._urgencies.rank_object(file.object_key, push.order, now)
             # A fresh file that has just arrived cannot be downstream, which saves the query's round trip.
             acknowledged = EMPTY_RANGES if is_new and order.is_fresh else None
-            transfer = Transfer(file, order, push.available, push.forwarding, acknowledged)
+            transfer = FileTransfer(file, order, push.available, push.forwarding, acknowledged)
             self.queues[peer].add_transfer(transfer)
 
     def _choose_peer(self, file: FileKey, push: _Push, site: str, current_peer: str | None) -> str | None:
@@ -279,7 +279,7 @@ class FileSender:
     def _queue_files(self, queue: TransferQueue, files: dict[FileKey, SchedulingKey], now: float) -> None:
         for file, claimed in files.items():
             order = self._urgencies.rank_object(file.object_key, claimed, now)
-            queue.add_transfer(Transfer(file, order, file.all_blocks))
+            queue.add_transfer(FileTransfer(file, order, file.all_blocks))
 
     def _find_request_queue(self, target: str, now: float) -> TransferQueue | None:
         site = self._config.nodes[target].site

@@ -15,11 +15,16 @@ from typing import NamedTuple, Protocol
 
 from cachetools import FIFOCache
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.custody.placement import Placement
 from polaris_relay.custody.relay.instructions import ConfirmShare, DeleteFiles, Instruction, LoadManifest
 from polaris_relay.custody.relay.ledger_group import LedgerGroup
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.custody_messages import (
+from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.shares import NO_CLAIMS, Share, ShareClaims, ShareRule, StorageFault
+from polaris_relay.protocol.custody_messages import (
     MAX_MANIFESTS_PER_REQUEST,
     EvictionNotice,
     ManifestDelivery,
@@ -30,12 +35,7 @@ from polaris_relay.model.custody_messages import (
     ShareQuery,
     ShareReply,
 )
-from polaris_relay.model.identifiers import ObjectKey
-from polaris_relay.model.manifest import Manifest
-from polaris_relay.model.network import Outbox
-from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
-from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
-from polaris_relay.model.shares import NO_CLAIMS, Share, ShareClaims, ShareRule, StorageFault
+from polaris_relay.protocol.network import Outbox
 
 REPORT_INTERVAL_S = 0.5
 CONFIRMATION_TIMEOUT_S = 20.0

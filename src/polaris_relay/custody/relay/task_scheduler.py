@@ -7,21 +7,21 @@ from functools import partial
 
 from cachetools import FIFOCache
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody, RunTask
 from polaris_relay.custody.relay.urgency import UrgencyTracker
 from polaris_relay.model.batch import DetectorResult
-from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.custody_messages import (
+from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
+from polaris_relay.model.manifest import DetectorTask
+from polaris_relay.protocol.custody_messages import (
     FileCustody,
     FileRequest,
     ProcessRequest,
     ProcessResults,
     Urgency,
 )
-from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.manifest import DetectorTask
-from polaris_relay.model.network import Outbox
-from polaris_relay.model.scheduling import SchedulingKey
+from polaris_relay.protocol.network import Outbox
+from polaris_relay.protocol.scheduling import SchedulingKey
 from polaris_relay.runtime.host import count_pipeline_workers
 
 MAX_CACHED_RESULT_BYTES = 64 * 1024**2

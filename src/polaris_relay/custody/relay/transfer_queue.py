@@ -15,17 +15,17 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
-from polaris_relay.model.custody_messages import (
+from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
+from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
+from polaris_relay.protocol.custody_messages import (
     Chunk,
     CustodyQuery,
     FileCustody,
     Forwarding,
     Urgency,
 )
-from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.network import Priority
-from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
-from polaris_relay.model.scheduling import SchedulingKey
+from polaris_relay.protocol.network import Priority
+from polaris_relay.protocol.scheduling import SchedulingKey
 
 QUERY_TIMEOUT_S = 2.0
 """For each unanswered query, so that repeats slow down."""
@@ -45,7 +45,7 @@ QUERY_WINDOW_FILES = 2048
 
 
 @dataclass(eq=False, slots=True)
-class Transfer:
+class FileTransfer:
     file: FileKey
     order: SchedulingKey
     available: RangeSet
@@ -102,19 +102,19 @@ class _TransferHeap:
 
     def __init__(self) -> None:
         self._heap: list[tuple[SchedulingKey, int]] = []
-        self._members: dict[int, Transfer] = {}
+        self._members: dict[int, FileTransfer] = {}
 
     def __len__(self) -> int:
         return len(self._members)
 
-    def set_membership(self, transfer: Transfer, is_member: bool) -> None:
+    def set_membership(self, transfer: FileTransfer, is_member: bool) -> None:
         if not is_member:
             self._members.pop(transfer.arrival_index, None)
         elif transfer.arrival_index not in self._members:
             self._members[transfer.arrival_index] = transfer
             heapq.heappush(self._heap, transfer.heap_entry)
 
-    def get_first(self) -> Transfer | None:
+    def get_first(self) -> FileTransfer | None:
         while self._heap:
             transfer = self._members.get(self._heap[0][-1])
             if transfer is not None and transfer.heap_entry == self._heap[0]:
@@ -126,26 +126,26 @@ class _TransferHeap:
 class TransferQueue:
     def __init__(self, create_query_id: Callable[[], int]) -> None:
         self._create_query_id = create_query_id
-        self._transfers: dict[ObjectKey, dict[FileKey, Transfer]] = {}
+        self._transfers: dict[ObjectKey, dict[FileKey, FileTransfer]] = {}
         self._sendable = _TransferHeap()
         self._unqueried = _TransferHeap()
         self._awaiting_answer = _TransferHeap()
         """Fresh transfers that wait only for a query, unless the peer has ignored many."""
         self._progress = {priority: _Progress() for priority in Priority}
-        self._timers: dict[Transfer, float] = {}
+        self._timers: dict[FileTransfer, float] = {}
         """When to query again: the end of a backoff, or the timeout of a query or a custody signal."""
         self._arrival_indexes = itertools.count()
         self._has_queried = False
         self.lowest_sent_urgency = Urgency.REFILL
         """Less urgent transfers wait."""
 
-    def get_transfer(self, file: FileKey) -> Transfer | None:
+    def get_transfer(self, file: FileKey) -> FileTransfer | None:
         return self._transfers.get(file.object_key, {}).get(file)
 
-    def list_transfers(self) -> list[Transfer]:
+    def list_transfers(self) -> list[FileTransfer]:
         return [transfer for transfers in self._transfers.values() for transfer in transfers.values()]
 
-    def add_transfer(self, transfer: Transfer) -> None:
+    def add_transfer(self, transfer: FileTransfer) -> None:
         """Queue `transfer`, or merge it into the transfer of the same file."""
         existing = self.get_transfer(transfer.file)
         if existing is None:
@@ -252,7 +252,7 @@ class TransferQueue:
             is_promoted = query.priority is not first.urgency.request_priority
             max_file_count = FIRST_QUERY_FILES if is_promoted else MAX_FILES_PER_QUERY
             self._has_queried = True
-            transfer: Transfer | None = first
+            transfer: FileTransfer | None = first
             while (
                 transfer
                 and (transfer.urgency, transfer.accepts_transit) == (first.urgency, first.accepts_transit)
@@ -265,14 +265,14 @@ class TransferQueue:
                 transfer = self._unqueried.get_first()
             yield query
 
-    def _get_next_transfer(self) -> Transfer | None:
+    def _get_next_transfer(self) -> FileTransfer | None:
         """A later fresh image would fill the window and the peer's write queue ahead of the earlier one."""
         transfer, awaiting = self._sendable.get_first(), self._awaiting_answer.get_first()
         if transfer and awaiting and transfer.order.is_fresh and awaiting.order < transfer.order:
             return None
         return transfer if transfer and transfer.urgency <= self.lowest_sent_urgency else None
 
-    def _is_query_due(self, transfer: Transfer) -> bool:
+    def _is_query_due(self, transfer: FileTransfer) -> bool:
         if transfer.urgency is Urgency.FRESH or len(self._sendable) + len(self._timers) < QUERY_WINDOW_FILES:
             return True
         first_sendable = self._sendable.get_first()
@@ -280,7 +280,7 @@ class TransferQueue:
             return False
         return transfer.urgency < first_sendable.urgency or len(self._timers) < QUERY_WINDOW_FILES
 
-    def _acknowledge_blocks(self, transfer: Transfer, blocks: RangeSet, now: float) -> None:
+    def _acknowledge_blocks(self, transfer: FileTransfer, blocks: RangeSet, now: float) -> None:
         transfer.acknowledged = blocks
         if transfer.in_flight & blocks:
             transfer.is_probing = False
@@ -291,7 +291,7 @@ class TransferQueue:
             self._timers[transfer] = now + SIGNAL_TIMEOUT_S
         self._update_queues(transfer)
 
-    def _back_off(self, transfer: Transfer, now: float) -> None:
+    def _back_off(self, transfer: FileTransfer, now: float) -> None:
         if transfer.acknowledged is None and not transfer.query_ids:
             return
         transfer.acknowledged, transfer.query_ids, transfer.in_flight = None, (), EMPTY_RANGES
@@ -300,23 +300,23 @@ class TransferQueue:
         transfer.backoff_s = min(2 * transfer.backoff_s, MAX_BACKOFF_S)
         self._update_queues(transfer)
 
-    def _require_query(self, transfer: Transfer) -> None:
+    def _require_query(self, transfer: FileTransfer) -> None:
         transfer.acknowledged = None
         self._timers.pop(transfer, None)
         self._update_queues(transfer)
 
-    def _set_urgency(self, transfer: Transfer, urgency: Urgency) -> None:
+    def _set_urgency(self, transfer: FileTransfer, urgency: Urgency) -> None:
         if urgency is not transfer.urgency:
             self._remove_from_queues(transfer)
             transfer.order = transfer.order._replace(urgency=urgency)
         self._update_queues(transfer)
 
-    def _remove_from_queues(self, transfer: Transfer) -> None:
+    def _remove_from_queues(self, transfer: FileTransfer) -> None:
         self._sendable.set_membership(transfer, False)
         self._unqueried.set_membership(transfer, False)
         self._awaiting_answer.set_membership(transfer, False)
 
-    def _update_queues(self, transfer: Transfer) -> None:
+    def _update_queues(self, transfer: FileTransfer) -> None:
         self._sendable.set_membership(transfer, bool(transfer.unsent))
         is_responsive = not transfer.is_probing and len(transfer.query_ids) < MAX_UNANSWERED_QUERIES
         self._awaiting_answer.set_membership(

@@ -2,10 +2,10 @@
 
 from cachetools import FIFOCache
 
-from polaris_relay.model.config import Settings
-from polaris_relay.model.custody_messages import Urgency
+from polaris_relay.config.cluster import Settings
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.scheduling import MAX_TRACKED_OBJECTS, ReadoutTracker, SchedulingKey
+from polaris_relay.protocol.custody_messages import Urgency
+from polaris_relay.protocol.scheduling import MAX_TRACKED_OBJECTS, ReadoutTracker, SchedulingKey
 
 
 class UrgencyTracker:

@@ -2,10 +2,11 @@
 
 from polaris_relay.client.observer import HealthObserver
 from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.deployment.doctor.results import CheckResult, Severity
 from polaris_relay.health import problems
 from polaris_relay.health.cluster import evaluate_health
-from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.pipeline.pool import WorkerPool
 from polaris_relay.pipeline.registry import list_pipeline_ids
 

@@ -8,12 +8,12 @@ from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 
+from polaris_relay.config.cluster import CA_NAME, ClusterConfig
 from polaris_relay.deployment.certificates import is_certificate_current, read_certificates
 from polaris_relay.deployment.doctor.results import CheckResult, Severity
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.credentials import CA_NAME, create_client_context
 from polaris_relay.model.errors import ConfigError
-from polaris_relay.model.generations import GenerationTable
+from polaris_relay.security.credentials import create_client_context
+from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.space import get_reserved_bytes
 from polaris_relay.transport.sockets import is_bbr_available
 
@@ -116,7 +116,7 @@ def _validate_holder(config: ClusterConfig, name: str) -> None:
 
 def check_key_permissions(config: ClusterConfig) -> Iterator[CheckResult]:
     """Yield an error for each key or token that users other than its owner may access."""
-    for path in sorted(Path(config.cluster.credentials_directory).glob("*")):
+    for path in sorted(Path(config.settings.credentials_directory).glob("*")):
         if path.suffix in (".key", ".token") and path.stat().st_mode & 0o077:
             yield CheckResult(
                 "permissions", path.name, Severity.ERROR, f"not private; run `chmod 600 {path}`"

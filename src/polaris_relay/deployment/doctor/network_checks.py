@@ -13,9 +13,10 @@ from typing import NamedTuple
 
 import aiohttp
 
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.config.file import get_link_address
 from polaris_relay.deployment.doctor.results import CheckResult, Severity
-from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.config_file import get_link_address
+from polaris_relay.model.identifiers import NodeRole
 
 PROBE_TIMEOUT_S = 3.0
 MAX_CLOCK_OFFSET_S = 2.0

@@ -4,11 +4,11 @@ import asyncio
 
 import aiohttp
 
+from polaris_relay.config.cluster import CA_NAME, ClusterConfig
 from polaris_relay.deployment.certificates import list_installed_names
 from polaris_relay.deployment.doctor import health_checks, host_checks, network_checks
 from polaris_relay.deployment.doctor.results import CheckResult, Severity
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.credentials import CA_NAME, create_client_context
+from polaris_relay.security.credentials import create_client_context
 
 
 def list_local_nodes(config: ClusterConfig) -> list[str]:

@@ -22,9 +22,9 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from polaris_relay.model.durable import TEMPORARY_SUFFIX, open_descriptor
 from polaris_relay.model.errors import LimitExceededError, StorageFullError
-from polaris_relay.model.tokens import DEFAULT_MAX_STREAMS, TokenClaims
+from polaris_relay.runtime.durable import TEMPORARY_SUFFIX, open_descriptor
+from polaris_relay.security.tokens import DEFAULT_MAX_STREAMS, TokenClaims
 
 QUOTA_BYTES_PER_STREAM = 16 * 1024**2
 MIN_CHARGED_BYTES = 256 * 1024
@@ -38,7 +38,7 @@ _LENGTH_BYTES = 8
 _CHECKSUM_BYTES = 32
 
 
-class PartialFile:
+class PartialSelection:
     """A selection whose upload is in progress."""
 
     def __init__(self, directory: Path) -> None:
@@ -57,7 +57,7 @@ class PartialFile:
         self.size_bytes += len(data)
         self._segment_sizes.append(len(segment))
 
-    def copy_segments(self, destination: "PartialFile") -> None:
+    def copy_segments(self, destination: "PartialSelection") -> None:
         self._stream.seek(0)
         for size in self._segment_sizes:
             destination.append_segment(self._stream.read(_LENGTH_BYTES + size)[_LENGTH_BYTES:])
@@ -79,10 +79,10 @@ class SelectionDirectory:
         self._path = path
         self._unswept_bytes = _SWEEP_INTERVAL_BYTES
 
-    def create_file(self, claims: TokenClaims) -> PartialFile:
-        return PartialFile(self._path / claims.token_id)
+    def create_file(self, claims: TokenClaims) -> PartialSelection:
+        return PartialSelection(self._path / claims.token_id)
 
-    def commit_file(self, claims: TokenClaims, file: PartialFile, name: str) -> None:
+    def commit_file(self, claims: TokenClaims, file: PartialSelection, name: str) -> None:
         """Give `file` its name, after evicting the least recently opened files that exceed a quota."""
         directory = file.path.parent
         file.write_checksum(name)
@@ -134,7 +134,7 @@ class MemoryDirectory(SelectionDirectory):
         parent = _RAM_DISK_PATH if _RAM_DISK_PATH.is_dir() else Path(tempfile.gettempdir())
         super().__init__(parent / f"polaris-selections-{blake3(bytes(data_directory)).hexdigest(8)}")
 
-    def create_file(self, claims: TokenClaims) -> PartialFile:
+    def create_file(self, claims: TokenClaims) -> PartialSelection:
         self._path.mkdir(0o700, exist_ok=True)
         if not self._is_private():
             raise PermissionError(errno.EACCES, "the directory is not private", str(self._path))
@@ -164,7 +164,7 @@ class SelectionWriter:
         self._claims = claims
         self._directory = directory
         self._fallback = fallback
-        self._file: PartialFile | None = None
+        self._file: PartialSelection | None = None
 
     def append_segment(self, segment: bytes) -> None:
         self._write_file(lambda file: file.append_segment(segment))
@@ -176,7 +176,7 @@ class SelectionWriter:
         if self._file is not None:
             self._file.close()
 
-    def _write_file(self, write: Callable[[PartialFile], None]) -> None:
+    def _write_file(self, write: Callable[[PartialSelection], None]) -> None:
         try:
             self._file = self._file or self._directory.create_file(self._claims)
             write(self._file)

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.segments import RegionSegment, WatchlistSegment
 from polaris_relay.gateway.sky_selections.sky_index import Floats, Integers, Neighborhoods, SkyIndex
-from polaris_relay.model.sky_selections import MAX_MATCHES_PER_ALERT
+from polaris_relay.gateway_api.sky_selections import MAX_MATCHES_PER_ALERT
 
 Mask = NDArray[np.bool_]
 _PAIRS_PER_STEP = 16_384

@@ -14,14 +14,14 @@ import numpy as np
 from polaris_relay.gateway.columns import compute_unit_vectors
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.sky_index import MAX_RADII, ORDERS, Integers, compute_cells
-from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.model.sky_selections import (
+from polaris_relay.gateway_api.sky_selections import (
     MAX_NAME_BYTES,
     MAX_ORDER,
     RegionRow,
     SelectionKind,
     WatchlistRow,
 )
+from polaris_relay.model.errors import InvalidInputError
 
 _LINES_PER_STEP = 2048
 _ALIGNMENT_BYTES = 8

@@ -15,8 +15,8 @@ from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.matching import Matches, match_region, match_watchlist
 from polaris_relay.gateway.sky_selections.sky_index import SkyIndex
 from polaris_relay.gateway.sky_selections.store import OpenSelection
+from polaris_relay.gateway_api.sky_selections import WatchlistMatch
 from polaris_relay.model.extra_fields import ALL_FIELDS
-from polaris_relay.model.sky_selections import WatchlistMatch
 
 _MATCHES_PER_STEP = 1024
 _SKY_INDEXES: WeakKeyDictionary[AlertColumns, SkyIndex] = WeakKeyDictionary()

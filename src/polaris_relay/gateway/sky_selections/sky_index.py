@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.gateway.columns import compute_unit_vectors
-from polaris_relay.model.sky_selections import MAX_ORDER
+from polaris_relay.gateway_api.sky_selections import MAX_ORDER
 
 Floats = NDArray[np.float64]
 Integers = NDArray[np.int64]

@@ -25,10 +25,15 @@ from polaris_relay.gateway.limits import check_queue_length
 from polaris_relay.gateway.scheduler import Account, WorkScheduler
 from polaris_relay.gateway.sky_selections.files import MemoryDirectory, SelectionDirectory, SelectionWriter
 from polaris_relay.gateway.sky_selections.segments import RegionSegment, WatchlistSegment, encode_segment
-from polaris_relay.model.durable import convert_os_error
+from polaris_relay.gateway_api.sky_selections import (
+    MAX_DOCUMENT_BYTES,
+    MAX_ROW_COUNT,
+    SelectionKind,
+    UploadReply,
+)
 from polaris_relay.model.errors import InvalidInputError, MissingSelectionError, RetryableError
-from polaris_relay.model.sky_selections import MAX_DOCUMENT_BYTES, MAX_ROW_COUNT, SelectionKind, UploadReply
-from polaris_relay.model.tokens import TokenClaims
+from polaris_relay.runtime.durable import convert_os_error
+from polaris_relay.security.tokens import TokenClaims
 
 T = TypeVar("T")
 

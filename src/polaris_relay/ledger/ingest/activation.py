@@ -8,7 +8,7 @@ import math
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.ingest.pipelines import ACTIVE_PIPELINE_KEY, PipelineSelector
-from polaris_relay.model.ingest_messages import PipelineUpdate
+from polaris_relay.protocol.ingest_messages import PipelineUpdate
 
 _TIME_KEY = "pipeline-activation-time"
 _UPDATE_INTERVAL_S = 0.5

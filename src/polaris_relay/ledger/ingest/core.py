@@ -39,16 +39,16 @@ from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.model.api import Abandonment, Declaration, Upload, UploadPlan
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.ingest_messages import (
+from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.unnamed_files import fit_placeholders
+from polaris_relay.protocol.ingest_messages import (
     DeclarationReport,
     PipelineUpdate,
     SubmissionUpdate,
     UnloggedFile,
     UploadReport,
 )
-from polaris_relay.model.manifest import Manifest
-from polaris_relay.model.network import Envelope
-from polaris_relay.model.unnamed_files import fit_placeholders
+from polaris_relay.protocol.network import Envelope
 
 INGEST_MESSAGES = (UploadReport, SubmissionUpdate, PipelineUpdate, DeclarationReport)
 
@@ -188,7 +188,7 @@ class IngestCore:
         return self._sealer.seal_due_objects(now)
 
     def _has_waited_for_peers(self, now: float) -> bool:
-        return now > self._context.start_time + 2 * self._context.config.cluster.link_timeout_s
+        return now > self._context.start_time + 2 * self._context.config.settings.link_timeout_s
 
     def _list_validated_names(self, declaration: Declaration) -> list[str]:
         """Return the file names of `declaration`. Raises InvalidInputError if it is invalid."""
@@ -290,7 +290,7 @@ class IngestCore:
             pipeline_id=pin.pipeline_id,
             reference_selection=pin.selection,
             token=declaration.token,
-            was_declared_late=age_s >= self._context.config.cluster.deadline_s,
+            was_declared_late=age_s >= self._context.config.settings.deadline_s,
             provenance=get_provenance(declaration, is_subset=True),
             file_count=declaration.file_count or 0,
         )
@@ -319,7 +319,7 @@ class IngestCore:
         """Return `plan`, or raise StorageFullError while the free space is granted to other objects."""
         key, exposure = declaration.object_key, declaration.exposure
         is_recent = (
-            self._context.timeline.estimate_age(key, exposure, now) < self._context.config.cluster.deadline_s
+            self._context.timeline.estimate_age(key, exposure, now) < self._context.config.settings.deadline_s
         )
         request = SpaceRequest(
             object_key=key,

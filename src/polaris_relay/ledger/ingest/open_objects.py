@@ -17,16 +17,15 @@ from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents, find_conflict
 from polaris_relay.ledger.ingest.submission import Submission, convert_contents
-from polaris_relay.model.config import NodeRole
-from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.ingest_messages import (
+from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
+from polaris_relay.model.manifest import scale_retry_interval
+from polaris_relay.protocol.ingest_messages import (
     DeclarationQuery,
     ObjectClosed,
     SubmissionUpdate,
     UploadQuery,
     UploadReport,
 )
-from polaris_relay.model.manifest import scale_retry_interval
 
 MAX_OPEN_OBJECTS = 1024
 _MAX_SUBMISSIONS_PER_OBJECT = 16
@@ -193,7 +192,7 @@ class OpenObjects:
                 submission.abandoned_names |= received.abandoned_names
                 open_object.record_progress(now)
             return
-        if update.idle_s < self._context.config.cluster.seal_timeout_s:
+        if update.idle_s < self._context.config.settings.seal_timeout_s:
             self._adopt_submission(received, sent_time - update.idle_s)
 
     def recover_submissions(self, relay: str, records: list[bytes], now: float) -> None:
@@ -210,7 +209,7 @@ class OpenObjects:
 
     def has_recovered(self, now: float) -> bool:
         """Whether the relays that answer have sent their declarations. One of release 0.4 never does."""
-        timeout_s, relays = self._context.config.cluster.link_timeout_s, self._holdings.reports
+        timeout_s, relays = self._context.config.settings.link_timeout_s, self._holdings.reports
         return bool(self._recovered_relays or self._unanswered_since) and all(
             relay in self._recovered_relays or now > self._unanswered_since.get(relay, now) + timeout_s
             for relay in relays

@@ -12,9 +12,9 @@ from typing import Annotated
 
 import msgspec
 
+from polaris_relay.fits.keywords import DETECTOR_RANGE_SEPARATOR
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.keywords import DETECTOR_RANGE_SEPARATOR
 from polaris_relay.model.manifest import FileEntry, HeaderNames, ReferenceManifest
 
 _PLACEMENT_OFFSET_COUNT = 1024

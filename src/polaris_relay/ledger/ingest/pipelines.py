@@ -20,7 +20,7 @@ class PipelineSelector:
         self._inventories = inventories
 
     def get_active_pipeline(self) -> str:
-        return self.find_active_pipeline() or self._context.config.cluster.pipeline_id
+        return self.find_active_pipeline() or self._context.config.settings.pipeline_id
 
     def find_active_pipeline(self) -> str | None:
         """Return the activated version. Without a record of one, as after a lost disk, the newest image's."""

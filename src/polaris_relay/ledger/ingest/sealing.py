@@ -82,7 +82,7 @@ class Sealer:
         idle_s = now - open_object.progress_time
         if submission is None or not self._is_manifest_due(open_object, submission, idle_s, now):
             open_object.due_time = None
-            if idle_s >= self._context.config.cluster.seal_timeout_s:
+            if idle_s >= self._context.config.settings.seal_timeout_s:
                 # An empty image or a partial reference is useless, and a later declaration opens it again.
                 self._open_objects.close_object(open_object)
             return None
@@ -97,7 +97,7 @@ class Sealer:
     def _is_manifest_due(
         self, open_object: OpenObject, submission: Submission, idle_s: float, now: float
     ) -> bool:
-        contents, settings = open_object.contents, self._context.config.cluster
+        contents, settings = open_object.contents, self._context.config.settings
         file_count, declared_count = len(submission.files), len(submission.assignments)
         has_new_files = file_count > len(contents.entries)
         if has_new_files and file_count == declared_count:

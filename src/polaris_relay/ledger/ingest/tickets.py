@@ -10,10 +10,10 @@ import binascii
 import msgspec
 
 from polaris_relay.ledger.ingest.pairing import Assignment
-from polaris_relay.model.custody_messages import Forwarding, Urgency
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, create_task
+from polaris_relay.protocol.custody_messages import Forwarding, Urgency
 
 
 class Ticket(msgspec.Struct, frozen=True, array_like=True):

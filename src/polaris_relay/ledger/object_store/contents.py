@@ -10,8 +10,8 @@ which groups of manifests exist.
 import math
 
 from polaris_relay.ledger.durable_sets import DurableSets
-from polaris_relay.model.object_store_messages import RecordKind
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.protocol.object_store_messages import RecordKind
 
 CONTACT_TIMEOUT_S = 10.0
 ERROR_DURATION_S = 20.0

@@ -10,6 +10,7 @@ import logging
 from collections.abc import Iterator
 from functools import partial
 
+from polaris_relay.config.cluster import ObjectStoreConfig
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
@@ -18,13 +19,12 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.object_store.requests import BucketRequestTracker
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
-from polaris_relay.model.config import ObjectStoreConfig
-from polaris_relay.model.custody_messages import ReleaseFiles
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import Manifest
-from polaris_relay.model.object_store_messages import BucketReply, RecordKind
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
+from polaris_relay.protocol.custody_messages import ReleaseFiles
+from polaris_relay.protocol.object_store_messages import BucketReply, RecordKind
 
 logger = logging.getLogger(__name__)
 

@@ -7,7 +7,7 @@ from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
-from polaris_relay.model.object_store_messages import BucketReply, BucketRequest, RecordKind
+from polaris_relay.protocol.object_store_messages import BucketReply, BucketRequest, RecordKind
 
 REQUEST_INTERVAL_S = 2.0
 

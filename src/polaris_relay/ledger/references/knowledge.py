@@ -16,14 +16,14 @@ site. That site therefore replaces a reference alone only if it or the summit ca
 from functools import reduce
 from operator import and_, or_
 
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.manifest_offers import ManifestOffers
-from polaris_relay.model.config import SiteRole
-from polaris_relay.model.custody_messages import Inventory
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+from polaris_relay.protocol.custody_messages import Inventory
 from polaris_relay.transport.routing import find_tree_path
 
 _HISTORY_KEY = "has-reference-history"
@@ -91,7 +91,7 @@ class ReferenceKnowledge:
         return self._is_durable and not self.has_history and source is not None and source.has_stored_history
 
     def update_state(self, now: float) -> None:
-        timeout_s = self._context.config.cluster.link_timeout_s
+        timeout_s = self._context.config.settings.link_timeout_s
         was_paused, self._update_time = now > self._update_time + 2 * timeout_s, now
         self._update_bypass(was_paused)
         self._update_distributed(now)
@@ -107,7 +107,7 @@ class ReferenceKnowledge:
         """Return why this processing site may not know a distributed reference, or None if it knows all."""
         if (
             not self._holdings.has_all_relays
-            and now < self._context.start_time + self._context.config.cluster.link_timeout_s
+            and now < self._context.start_time + self._context.config.settings.link_timeout_s
         ):
             return "this ledger has just started, and its relays have not all reported"
         if self._offers.find_unmerged_references() or self._uncataloged & self._manifests.references:
@@ -142,7 +142,7 @@ class ReferenceKnowledge:
 
     def _check_isolation(self, was_paused: bool, now: float) -> bool:
         """Return whether the standby site may be distributing a reference without the primary site."""
-        timeout_s = self._context.config.cluster.link_timeout_s
+        timeout_s = self._context.config.settings.link_timeout_s
         if self._standby_site in self._inventories.reachable_sites:
             self._standby_contact_time, self._is_standby_down = now, False
         elif self._has_peer_with_history(self._inventories.list_other_voting_sites()):
@@ -197,7 +197,7 @@ class ReferenceKnowledge:
         if self._primary_site in self._inventories.reachable_sites:
             self._primary_contact_time = now
         if pending := self._manifests.references - self._context.sets.distributed:
-            timeout_s = _OUTAGE_TIMEOUT_MULTIPLE * self._context.config.cluster.link_timeout_s
+            timeout_s = _OUTAGE_TIMEOUT_MULTIPLE * self._context.config.settings.link_timeout_s
             is_alone = self._context.role is SiteRole.STANDBY and now > self._primary_contact_time + timeout_s
             if is_alone:
                 pending -= self._find_blocked_replacements(pending)

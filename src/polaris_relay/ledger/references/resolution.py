@@ -7,6 +7,7 @@ has the sequence number, the files and the placement of the sealed one.
 
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker, OpenImage
@@ -18,7 +19,6 @@ from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
 from polaris_relay.ledger.references.selection import (
     ReferenceIndex,
 )
-from polaris_relay.model.config import SiteRole
 from polaris_relay.model.manifest import (
     BatchManifest,
     ReferenceManifest,

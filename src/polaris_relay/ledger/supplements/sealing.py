@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
@@ -31,7 +32,6 @@ from polaris_relay.ledger.references.selection import (
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.ledger.supplements.coverage import Coverage
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
-from polaris_relay.model.config import SiteRole
 from polaris_relay.model.errors import ConflictError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind, validate_identifier
 from polaris_relay.model.manifest import (

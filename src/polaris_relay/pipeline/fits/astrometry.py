@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from polaris_relay.model.fits_header import CardError, Header
+from polaris_relay.fits.header import CardError, Header
 from polaris_relay.pipeline.fits.exposure_time import read_exposure_time
 from polaris_relay.pipeline.fits.reader import FitsFile, Hdu
 from polaris_relay.pipeline.fits.world_coordinates import Coordinates

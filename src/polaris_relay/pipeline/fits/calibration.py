@@ -7,7 +7,7 @@ import erfa
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.model.fits_header import CardError
+from polaris_relay.fits.header import CardError
 from polaris_relay.pipeline.fits.reader import FitsFile, Hdu
 from polaris_relay.pipeline.fits.world_coordinates import Coordinates
 from polaris_relay.pipeline.fits.zero_points import read_zero_point

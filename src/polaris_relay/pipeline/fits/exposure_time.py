@@ -12,9 +12,8 @@ from typing import NamedTuple
 from astropy.time import Time
 from astropy.utils import data, iers
 
-from polaris_relay.model.batch import TimeSource
-from polaris_relay.model.fits_header import CardError, Header, parse_number
-from polaris_relay.model.keywords import (
+from polaris_relay.fits.header import CardError, Header, parse_number
+from polaris_relay.fits.keywords import (
     COMMON_KEYWORDS,
     ExposurePhase,
     KeywordMap,
@@ -22,6 +21,7 @@ from polaris_relay.model.keywords import (
     describe_absent_keywords,
     list_keywords,
 )
+from polaris_relay.model.batch import TimeSource
 
 data.conf.allow_internet = False
 iers.conf.auto_download = False

@@ -15,10 +15,10 @@ from typing import Any, BinaryIO
 import numpy as np
 from astropy.io import fits
 
+from polaris_relay.fits.compression import is_compressed, open_decompressor
+from polaris_relay.fits.header import Header, parse_header, round_up_to_block
+from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.model.file_compression import is_compressed, open_decompressor
-from polaris_relay.model.fits_header import Header, parse_header, round_up_to_block
-from polaris_relay.model.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.pipeline.extensions import list_numbered_hdus, select_science_hdus
 from polaris_relay.pipeline.fits import rice
 from polaris_relay.pipeline.fits.world_coordinates import CelestialWcs, read_celestial_wcs

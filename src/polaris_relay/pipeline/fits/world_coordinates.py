@@ -16,7 +16,7 @@ from astropy import wcs
 from astropy.io import fits
 from numpy.typing import NDArray
 
-from polaris_relay.model.fits_header import CardError, CardValue, Header, format_card, parse_number
+from polaris_relay.fits.header import CardError, CardValue, Header, format_card, parse_number
 
 Coordinates = NDArray[np.float64]
 """Rows of zero-based (x, y), or of (longitude, latitude) in degrees."""

@@ -10,8 +10,8 @@ import re
 
 from astropy import units
 
-from polaris_relay.model.fits_header import CardError, Header
-from polaris_relay.model.keywords import KeywordMap, describe_absent_keywords, list_keywords
+from polaris_relay.fits.header import CardError, Header
+from polaris_relay.fits.keywords import KeywordMap, describe_absent_keywords, list_keywords
 from polaris_relay.pipeline.fits.exposure_time import read_duration_s
 
 _PIXEL_KEYWORDS = ("MAGZP", "MAGZERO", "PHOTZP")

@@ -8,9 +8,9 @@ import time
 from collections.abc import Hashable, Iterable, Sequence
 from dataclasses import dataclass
 
-from polaris_relay.model.block_digests import get_digest_slice
-from polaris_relay.model.custody_messages import ChunkData
 from polaris_relay.model.identifiers import BLOCK_BYTES, BLOCK_DIGEST_BYTES
+from polaris_relay.protocol.block_digests import get_digest_slice
+from polaris_relay.protocol.custody_messages import ChunkData
 from polaris_relay.runtime.buffers import allocate_buffer
 from polaris_relay.runtime.memory_budget import MemoryBudget, MemoryUse
 

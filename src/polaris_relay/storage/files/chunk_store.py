@@ -19,12 +19,12 @@ from pathlib import Path
 from blake3 import blake3
 from msgspec.structs import replace
 
-from polaris_relay.model.block_digests import compute_block_digests
-from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody, Refusal, Urgency
-from polaris_relay.model.durable import convert_os_error, open_descriptor
 from polaris_relay.model.errors import CorruptDataError, RetryableError, StorageFullError
 from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.ranges import EMPTY_RANGES
+from polaris_relay.protocol.block_digests import compute_block_digests
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData, FileCustody, Refusal, Urgency
+from polaris_relay.runtime.durable import convert_os_error, open_descriptor
 from polaris_relay.runtime.memory_budget import MemoryBudget, MemoryUse
 from polaris_relay.storage.files.chunk_cache import ChunkCache
 from polaris_relay.storage.files.complete_files import CompleteFiles, VerifiedFile

@@ -19,9 +19,9 @@ from typing import NamedTuple
 from cachetools import FIFOCache
 from msgspec.structs import replace
 
-from polaris_relay.model import durable
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.runtime import durable
 from polaris_relay.storage.files.counters import StoreCounters
 from polaris_relay.storage.files.digests import FileDigests, hash_file
 from polaris_relay.storage.files.file_index import FileIndex

@@ -5,15 +5,15 @@ from typing import NamedTuple
 
 from blake3 import blake3
 
-from polaris_relay.model.block_digests import (
+from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
+from polaris_relay.protocol.block_digests import (
     Buffer,
     compute_block_digests,
     get_digest_slice,
     has_valid_blocks,
 )
-from polaris_relay.model.custody_messages import Chunk, ChunkData
-from polaris_relay.model.durable import drop_cached_pages, open_descriptor
-from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData
+from polaris_relay.runtime.durable import drop_cached_pages, open_descriptor
 from polaris_relay.storage.files.direct_io import read_payload
 
 READ_BYTES = 64 * BLOCK_BYTES

@@ -10,9 +10,9 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from polaris_relay.model.block_digests import Buffer
-from polaris_relay.model.durable import write_at_offset
+from polaris_relay.protocol.block_digests import Buffer
 from polaris_relay.runtime.buffers import PAGE_BYTES, allocate_buffer, is_page_aligned
+from polaris_relay.runtime.durable import write_at_offset
 
 MIN_DIRECT_BYTES = 512 * 1024
 """Each direct transfer waits for the device, whereas small buffered writes share one writeback."""

@@ -7,9 +7,9 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
-from polaris_relay.model.custody_messages import Urgency
 from polaris_relay.model.errors import StorageFullError
 from polaris_relay.model.identifiers import FileKey
+from polaris_relay.protocol.custody_messages import Urgency
 from polaris_relay.storage.space import get_reserved_bytes, is_needed_for_alerts
 
 _MAX_METADATA_BYTES = 256 * 1024**2

@@ -5,10 +5,10 @@ from typing import NamedTuple
 
 from cachetools import TTLCache
 
-from polaris_relay.model.durable import convert_os_error
 from polaris_relay.model.errors import StorageFullError
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.shares import StorageFault
+from polaris_relay.runtime.durable import convert_os_error
 
 _MAX_FAULT_COUNT = 16
 _MAX_CAUSE_LENGTH = 500

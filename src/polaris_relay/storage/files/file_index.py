@@ -20,7 +20,6 @@ from collections.abc import Collection, Container, Iterator, Mapping
 import msgspec
 from msgspec.structs import replace
 
-from polaris_relay.model.durable import sync_directory
 from polaris_relay.model.errors import CorruptDataError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import Manifest
@@ -28,6 +27,7 @@ from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.records import T, decode_record, encode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import NO_CLAIMS, ShareClaims, ShareRule
+from polaris_relay.runtime.durable import sync_directory
 from polaris_relay.storage.database import Database, DatabaseLostError
 from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.storage.files.manifest_files import scan_manifests

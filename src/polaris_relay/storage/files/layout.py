@@ -9,9 +9,9 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from polaris_relay.model.durable import create_directory
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.runtime.durable import create_directory
 
 _MANIFESTS_PER_DIRECTORY = 1000
 _MAX_CACHED_PATHS = 1024

@@ -3,11 +3,11 @@
 import re
 from pathlib import Path
 
-from polaris_relay.model.durable import drop_cached_pages, quarantine_file, write_atomically
 from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.manifest import Manifest, decode_manifest
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.runtime.durable import drop_cached_pages, quarantine_file, write_atomically
 from polaris_relay.storage.files.layout import StoreLayout
 
 _NAME_PATTERN = re.compile(r"([0-9a-f]{16})-([0-9]+)\.manifest")

@@ -22,11 +22,11 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from polaris_relay.model.block_digests import Buffer, get_digest_slice, has_valid_blocks
-from polaris_relay.model.custody_messages import Chunk, ChunkData, FileCustody
-from polaris_relay.model.durable import drop_cached_pages, open_descriptor, sync_file, write_at_offset
 from polaris_relay.model.identifiers import BLOCK_BYTES, BLOCK_DIGEST_BYTES, FileKey
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
+from polaris_relay.protocol.block_digests import Buffer, get_digest_slice, has_valid_blocks
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData, FileCustody
+from polaris_relay.runtime.durable import drop_cached_pages, open_descriptor, sync_file, write_at_offset
 from polaris_relay.storage.files import digests
 from polaris_relay.storage.files.chunk_cache import ChunkCache
 from polaris_relay.storage.files.direct_io import read_payload, write_payload

@@ -4,11 +4,11 @@ import contextlib
 import threading
 import time
 
-from polaris_relay.model.durable import (
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.runtime.durable import (
     TEMPORARY_SUFFIX,
     sync_directory,
 )
-from polaris_relay.model.identifiers import FileKey
 from polaris_relay.storage.files.chunk_cache import ChunkCache
 from polaris_relay.storage.files.layout import StoreLayout, create_file, format_partial_name
 from polaris_relay.storage.files.locks import FileLocks

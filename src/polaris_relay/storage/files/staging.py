@@ -10,11 +10,11 @@ import os
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from polaris_relay.model import durable
-from polaris_relay.model.block_digests import Buffer
-from polaris_relay.model.custody_messages import ChunkData, FileCustody, Urgency
 from polaris_relay.model.errors import CorruptDataError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
+from polaris_relay.protocol.block_digests import Buffer
+from polaris_relay.protocol.custody_messages import ChunkData, FileCustody, Urgency
+from polaris_relay.runtime import durable
 from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.complete_files import VerifiedFile
 from polaris_relay.storage.files.digests import FileHasher

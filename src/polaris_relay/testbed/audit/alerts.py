@@ -5,9 +5,9 @@ from pathlib import Path
 
 import numpy as np
 
+from polaris_relay.gateway_api.stream import BatchEnvelope
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.stream import BatchEnvelope
 from polaris_relay.testbed.audit.product import ClientProgram
 from polaris_relay.testbed.audit.record import BatchRecord
 from polaris_relay.testbed.audit.subscribers import AlertRow, ReceivedBatch

@@ -68,7 +68,7 @@ class ClaimRecorder:
             snapshots = [stack.enter_context(open_snapshot(directories))]
             request_time, request_offsets = time.time(), [log.get_end_offset() for log in logs]
             # A ledger needs up to `link_timeout_s` to notice that a relay is dead.
-            since = time.monotonic() - self._operator.config.cluster.link_timeout_s
+            since = time.monotonic() - self._operator.config.settings.link_timeout_s
             status = await self._operator.get_object_status(site, key)
             if status.summary.copies[site] is not CopyState.HELD:
                 return

@@ -23,10 +23,10 @@ from blake3 import blake3
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.config.cluster import Settings
+from polaris_relay.config.file import load_config
 from polaris_relay.model.api import Declaration, Milestone
 from polaris_relay.model.batch import DETECTION_FIELDS
-from polaris_relay.model.config import Settings
-from polaris_relay.model.config_file import load_config
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import DetectorTask, Exposure
 

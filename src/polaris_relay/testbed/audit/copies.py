@@ -9,10 +9,10 @@ from pathlib import Path
 
 from blake3 import blake3
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.config import ClusterConfig, NodeRole
 from polaris_relay.model.errors import CorruptDataError
-from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
 from polaris_relay.model.records import decode_record
 from polaris_relay.storage.files.layout import StoreLayout
 

@@ -5,9 +5,9 @@ import os
 import random
 from pathlib import Path
 
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.durable import open_descriptor
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.runtime.durable import open_descriptor
 from polaris_relay.testbed.audit.copies import BATCH_PATTERN, CopyInspector, read_batch
 
 _SECTOR_BYTES = 512

@@ -9,7 +9,7 @@ import struct
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from polaris_relay.model.durable import open_descriptor
+from polaris_relay.runtime.durable import open_descriptor
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.network.namespace import run_setup_command

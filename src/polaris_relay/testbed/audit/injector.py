@@ -16,10 +16,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from polaris_relay.client.operator import AsyncOperatorClient
-from polaris_relay.model.config import NodeRole
-from polaris_relay.model.config_file import write_config
+from polaris_relay.config.file import write_config
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.testbed.audit import corruption
 from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.audit.hosts import NodeHost

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from polaris_relay.model.config import ClusterConfig, ObjectStoreConfig
+from polaris_relay.config.cluster import ClusterConfig, ObjectStoreConfig
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.minio import MinioServer, run_minio

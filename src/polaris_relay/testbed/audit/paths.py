@@ -3,7 +3,8 @@
 import math
 from collections.abc import Collection
 
-from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.testbed.scenario.record import PathChange
 
 

@@ -10,8 +10,7 @@ import random
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 
-from polaris_relay.model.config import NodeRole
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.testbed.audit.cameras import Cameras
 from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.audit.injector import FaultInjector

@@ -11,8 +11,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
-from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.runtime.host import raise_open_file_limit
@@ -91,11 +91,11 @@ def _create_cluster_options(options: AuditOptions, bucket: AuditBucket | None) -
     ledger_count = options.ledgers_per_site
 
     def edit_config(config: ClusterConfig) -> ClusterConfig:
-        settings = replace(config.cluster, pipeline_id=SITE_PIPELINE_ID, deadline_s=LATE_FLAG_DEADLINE_S)
+        settings = replace(config.settings, pipeline_id=SITE_PIPELINE_ID, deadline_s=LATE_FLAG_DEADLINE_S)
         if ledger_count > 1 and options.image_count:
             settings = replace(settings, relay_replacement_timeout_s=_RELAY_REPLACEMENT_TIMEOUT_S)
         site = replace(config.sites[BUCKET_SITE], object_store=bucket.config if bucket else None)
-        return replace(config, cluster=settings, sites=config.sites | {BUCKET_SITE: site})
+        return replace(config, settings=settings, sites=config.sites | {BUCKET_SITE: site})
 
     return ClusterOptions(
         profile="tiny",
@@ -151,7 +151,7 @@ class _AuditRun:
         self._workload = workload
         self._on_progress = on_progress
         self._clock = RunClock()
-        self._run = RunRecord(list(config.sites), config.cluster.deadline_s)
+        self._run = RunRecord(list(config.sites), config.settings.deadline_s)
         self._record = AuditRecord(self._run)
         self._inspector = CopyInspector(config, workload.originals)
         self._inspector.contested_keys.update(workload.second_camera_files)

@@ -7,7 +7,8 @@ import random
 
 import msgspec
 
-from polaris_relay.model.config import ClusterConfig, NodeRole
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.testbed.network.conditions import Direction
 
 _DURATION_RANGE_S = (1.5, 20.0)

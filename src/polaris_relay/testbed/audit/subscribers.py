@@ -10,7 +10,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from polaris_relay.model.stream import STREAM_PATH, BatchEnvelope
+from polaris_relay.gateway_api.stream import STREAM_PATH, BatchEnvelope
 from polaris_relay.testbed.audit.product import ClientError, Product
 from polaris_relay.testbed.audit.record import AuditRecord
 from polaris_relay.testbed.cluster import LocalCluster

@@ -15,7 +15,7 @@ import contextlib
 from collections.abc import Sequence
 from typing import ClassVar, Literal
 
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.errors import InvalidInputError, PolarisError
 from polaris_relay.testbed.network.addresses import AddressBlock
 from polaris_relay.testbed.network.conditions import (

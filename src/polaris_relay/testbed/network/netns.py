@@ -18,7 +18,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.testbed.network.addresses import LOOPBACK_HOST, AddressBlock
 from polaris_relay.testbed.network.conditions import DIRECTIONS, Direction, LinkConditions
 from polaris_relay.testbed.network.emulator import EmulatorError, NetworkEmulator

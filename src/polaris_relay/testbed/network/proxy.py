@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.testbed.network.addresses import LOOPBACK_HOST
 from polaris_relay.testbed.network.emulator import NetworkEmulator
 

@@ -5,7 +5,8 @@ import os
 from collections.abc import AsyncIterator
 from typing import TypeVar
 
-from polaris_relay.model.config import ClusterConfig, LinkConfig, NodeConfig, NodeRole, SiteConfig, SiteRole
+from polaris_relay.config.cluster import ClusterConfig, LinkConfig, NodeConfig, SiteConfig, SiteRole
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.testbed.network.addresses import reserve_address_block
 from polaris_relay.testbed.network.conditions import LinkConditions
 from polaris_relay.testbed.network.emulator import NetworkEmulator

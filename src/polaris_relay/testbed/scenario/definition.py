@@ -6,10 +6,11 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import ClusterConfig, PositiveFloat, PositiveInt
+from polaris_relay.config.toml_tables import load_toml, suggest_choice
 from polaris_relay.model.api import Stage
-from polaris_relay.model.config import ClusterConfig, NodeRole, PositiveFloat, PositiveInt
 from polaris_relay.model.errors import ConfigError
-from polaris_relay.model.toml_tables import load_toml, suggest_choice
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.testbed.network.conditions import LinkChange, Mtu
 
 BUILTIN_DIRECTORY = Path(__file__).with_name("builtin")

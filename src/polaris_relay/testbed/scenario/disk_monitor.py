@@ -6,8 +6,8 @@ import os
 from collections.abc import Mapping
 from pathlib import Path
 
-from polaris_relay.model.config import ClusterConfig, NodeRole, SiteRole
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
+from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.storage.files.digests import FileDigests, hash_file
 from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.testbed.scenario.record import DiskSample, ImageRecord, RunClock, RunRecord

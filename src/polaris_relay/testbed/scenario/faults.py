@@ -8,8 +8,9 @@ from functools import partial
 import msgspec
 
 from polaris_relay.client.operator import AsyncOperatorClient
-from polaris_relay.model.config import NodeRole, SiteRole
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.model.errors import NotFoundError, RetryableError
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.network.conditions import DIRECTIONS, LinkChange
 from polaris_relay.testbed.scenario.camera import get_image_key

@@ -7,9 +7,9 @@ from collections.abc import Callable
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.health.publishing import describe_failover
 from polaris_relay.model.api import BatchSummary
-from polaris_relay.model.config import SiteRole
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.testbed.cluster import LocalCluster
@@ -55,7 +55,7 @@ class ScenarioRun:
         self._operator = operator
         self._frames = frames
         self._on_progress = on_progress
-        self._record = RunRecord(list(cluster.config.sites), cluster.config.cluster.deadline_s)
+        self._record = RunRecord(list(cluster.config.sites), cluster.config.settings.deadline_s)
         self._monitor = DiskMonitor(cluster.config, [frame.files for frame in frames])
         self._delivered_ids: set[str] = set()
         self._tasks = asyncio.TaskGroup()

@@ -12,8 +12,8 @@ import msgspec
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import get_gateway_access
+from polaris_relay.config.cluster import ClusterConfig, Settings
 from polaris_relay.dashboard.server import serve_dashboard
-from polaris_relay.model.config import ClusterConfig, Settings
 from polaris_relay.model.errors import ConfigError, InvalidInputError, get_first_error
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
@@ -97,7 +97,7 @@ def _create_options(scenario: Scenario, options: ClusterOptions) -> ClusterOptio
 
 def _apply_settings(values: dict[str, object], config: ClusterConfig) -> ClusterConfig:
     try:
-        settings = msgspec.convert(msgspec.structs.asdict(config.cluster) | values, Settings)
+        settings = msgspec.convert(msgspec.structs.asdict(config.settings) | values, Settings)
     except msgspec.ValidationError as error:
         raise ConfigError(f"cluster.settings: {error}") from None
-    return msgspec.structs.replace(config, cluster=settings)
+    return msgspec.structs.replace(config, settings=settings)

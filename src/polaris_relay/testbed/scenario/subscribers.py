@@ -11,8 +11,8 @@ import msgspec
 from blake3 import blake3
 
 from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.gateway_api.stream import CURSOR_HEADER, STREAM_PATH, BatchEnvelope
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.model.stream import CURSOR_HEADER, STREAM_PATH, BatchEnvelope
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.scenario.definition import SubscriberTable
 from polaris_relay.testbed.scenario.record import Delivery, RunClock, SubscriberRecord

@@ -14,14 +14,14 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.custody_messages import CustodySignal
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import BatchManifest, DetectorTask, ImageManifest, Manifest
-from polaris_relay.model.publication_messages import BatchHeader
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.protocol.custody_messages import CustodySignal
+from polaris_relay.protocol.publication_messages import BatchHeader
 from polaris_relay.testbed.simulation.ledger_stores import LedgerDisk
 from polaris_relay.testbed.simulation.loss_budget import LossBudget
 from polaris_relay.testbed.simulation.relay_store import RelayDisk

@@ -7,11 +7,11 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import ClusterConfig, LinkConfig, NodeConfig, Settings
 from polaris_relay.deployment.topology import STANDARD_LINKS, STANDARD_SITES, plan_nodes
 from polaris_relay.ledger.core import LedgerCore
-from polaris_relay.model.config import ClusterConfig, LinkConfig, NodeConfig, NodeRole, Settings
-from polaris_relay.model.identifiers import ObjectKind
-from polaris_relay.model.network import Envelope
+from polaris_relay.model.identifiers import NodeRole, ObjectKind
+from polaris_relay.protocol.network import Envelope
 from polaris_relay.testbed.simulation.camera import SimulatedCamera, Submission
 from polaris_relay.testbed.simulation.checker import PromiseViolationError, SafetyChecker
 from polaris_relay.testbed.simulation.ledger_process import BatchHolderProcess, GatewayProcess, LedgerProcess
@@ -164,7 +164,7 @@ class SimulatedCluster:
         for name in self.processes:
             if name not in self._stale_views:
                 self._stale_views.add(name)
-                delay_s = self.scheduler.rng.uniform(0, self.config.cluster.link_timeout_s)
+                delay_s = self.scheduler.rng.uniform(0, self.config.settings.link_timeout_s)
                 self.scheduler.call_later(delay_s, self._update_view, name)
 
     def wait_until(self, condition: Callable[[], object], description: str, timeout_s: float = 60.0) -> None:

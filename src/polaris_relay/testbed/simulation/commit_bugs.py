@@ -10,12 +10,13 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.ledger.manifest_index import ManifestIndex
-from polaris_relay.model.config import ClusterConfig
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import ImageManifest, Manifest, SupplementaryManifest
 from polaris_relay.model.partner import Partner, encode_token
-from polaris_relay.model.publication_messages import (
+from polaris_relay.model.sequence import EMPTY_SEQUENCES
+from polaris_relay.protocol.publication_messages import (
     AcceptReply,
     Ballot,
     CatchUpReply,
@@ -26,7 +27,6 @@ from polaris_relay.model.publication_messages import (
     VoteReply,
     VoteRequest,
 )
-from polaris_relay.model.sequence import EMPTY_SEQUENCES
 from polaris_relay.publication.acceptor import Acceptor
 from polaris_relay.publication.catch_up import CatchUp
 from polaris_relay.publication.membership import Membership

@@ -7,15 +7,15 @@ import itertools
 import random
 from collections.abc import Callable
 
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
-from polaris_relay.model.generations import GenerationTable
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest, Exposure, FileEntry, ImageManifest
-from polaris_relay.model.network import Envelope, NetworkView, Outbox
 from polaris_relay.model.partner import decode_partner
 from polaris_relay.model.sequence import SequenceNumber, create_epoch
+from polaris_relay.protocol.custody_messages import ManifestDelivery, ProcessResults
+from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
 from polaris_relay.publication.publisher import Publisher
+from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.catalog import Catalog
 from polaris_relay.storage.register_store import RegisterStore
@@ -69,7 +69,7 @@ class CommitCore:
             exposure=exposure,
             entries=tuple(entries),
             reference_id="reference",
-            pipeline_id=self._config.cluster.pipeline_id,
+            pipeline_id=self._config.settings.pipeline_id,
             partner=decode_partner(token),
         )
         self._catalog.put_manifest(manifest)

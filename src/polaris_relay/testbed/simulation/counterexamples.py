@@ -5,9 +5,9 @@ S, B and M are the ledgers of summit, base and main, and "loses" means a restart
 or rolled-back disk.
 """
 
-from polaris_relay.model.custody_messages import ManifestDelivery, ProcessResults
 from polaris_relay.model.partner import Partner
-from polaris_relay.model.publication_messages import AcceptRequest, BatchTransfer, PrepareRequest
+from polaris_relay.protocol.custody_messages import ManifestDelivery, ProcessResults
+from polaris_relay.protocol.publication_messages import AcceptRequest, BatchTransfer, PrepareRequest
 from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope
 from polaris_relay.testbed.simulation.faults import COMMIT_ANNOUNCEMENTS

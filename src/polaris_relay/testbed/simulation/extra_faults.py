@@ -131,7 +131,7 @@ class ExtraFaultRunner:
         cluster.wait_until(lambda: cluster.checker.find_file_sites(early_file), f"the upload of {early_file}")
         if not is_late_file_declared:
             cluster.wait_until(lambda: submission.is_finished, f"the saved state of {submission.key}")
-        self._advance_clock(rng.choice((0.5, 2.0, cluster.config.cluster.seal_timeout_s + 5)))
+        self._advance_clock(rng.choice((0.5, 2.0, cluster.config.settings.seal_timeout_s + 5)))
         if has_outage := rng.random() < 0.5:
             self._injector.isolate_sites(["summit"])
         for name in cluster.config.list_ledgers("summit"):

@@ -10,11 +10,11 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
-from polaris_relay.model import custody_messages, publication_messages
-from polaris_relay.model.batch_listing import remove_listing_fields
-from polaris_relay.model.network import Message
 from polaris_relay.model.partner import Partner, encode_token
-from polaris_relay.model.wire import MESSAGE_TYPES
+from polaris_relay.protocol import custody_messages, publication_messages
+from polaris_relay.protocol.batch_listing import remove_listing_fields
+from polaris_relay.protocol.network import Message
+from polaris_relay.protocol.wire import MESSAGE_TYPES
 from polaris_relay.publication.peers import list_voters
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.checker import REQUIRED_SITE_COUNT

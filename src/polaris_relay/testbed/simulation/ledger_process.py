@@ -6,12 +6,12 @@ from functools import partial
 
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.step import commit_step
-from polaris_relay.model.config import NodeRole
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.generations import GenerationTable
-from polaris_relay.model.network import Envelope, Outgoing
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.protocol.network import Envelope, Outgoing
 from polaris_relay.publication.replication import BatchReplicator
+from polaris_relay.security.generations import GenerationTable
 from polaris_relay.testbed.simulation.commit_core import CommitCore
 from polaris_relay.testbed.simulation.ledger_stores import (
     LedgerDisk,

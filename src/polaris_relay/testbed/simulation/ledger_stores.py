@@ -5,13 +5,13 @@ import math
 from collections.abc import Callable
 
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.batch_listing import create_listed_header, remove_listing_fields
 from polaris_relay.model.errors import RetryableError, StorageFullError
-from polaris_relay.model.generations import MembershipRecords
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Manifest
-from polaris_relay.model.publication_messages import BatchHeader, Register
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.protocol.batch_listing import create_listed_header, remove_listing_fields
+from polaris_relay.protocol.publication_messages import BatchHeader, Register
+from polaris_relay.security.generations import MembershipRecords
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.catalog import CatalogRow
 

@@ -6,7 +6,7 @@ recovered from that site, or stops for good.
 
 from collections.abc import Collection
 
-from polaris_relay.model.config import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig
 
 _VOTING_SITES = ("summit", "base", "main")
 

@@ -6,8 +6,9 @@ import math
 from collections.abc import Callable
 from typing import NamedTuple
 
-from polaris_relay.model.config import ClusterConfig, NodeRole
-from polaris_relay.model.network import Envelope, LinkEstimate, Message, NetworkView, Outgoing
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.protocol.network import Envelope, LinkEstimate, Message, NetworkView, Outgoing
 from polaris_relay.testbed.simulation.scheduler import Scheduler
 
 LOCAL_LINK = LinkEstimate(rate_bytes_per_s=125e6, rtt_s=0.002)

@@ -7,8 +7,8 @@ import random
 from collections.abc import Callable
 from typing import Generic, Protocol, TypeVar
 
-from polaris_relay.model.config import ClusterConfig
-from polaris_relay.model.network import Envelope, NetworkView, Outbox, Outgoing
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Outgoing
 from polaris_relay.testbed.simulation.checker import SafetyChecker
 from polaris_relay.testbed.simulation.ledger_stores import LedgerDisk
 from polaris_relay.testbed.simulation.network import SimulatedNetwork

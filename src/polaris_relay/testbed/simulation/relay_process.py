@@ -17,17 +17,17 @@ from polaris_relay.custody.relay.instructions import (
 )
 from polaris_relay.ledger.ingest.tickets import Ticket
 from polaris_relay.model.batch import DETECTION_BYTES, DetectorResult, DetectorStatus
-from polaris_relay.model.custody_messages import Chunk, CustodySignal, Urgency
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.model.ingest_messages import (
+from polaris_relay.model.manifest import DetectorTask
+from polaris_relay.protocol.custody_messages import Chunk, CustodySignal, Urgency
+from polaris_relay.protocol.ingest_messages import (
     DeclarationQuery,
     DeclarationReport,
     ObjectClosed,
     UploadQuery,
     create_upload_report,
 )
-from polaris_relay.model.manifest import DetectorTask
-from polaris_relay.model.network import Envelope, Outgoing
+from polaris_relay.protocol.network import Envelope, Outgoing
 from polaris_relay.testbed.simulation.process import Environment, SimulatedProcess
 from polaris_relay.testbed.simulation.relay_store import DEFAULT_CAPACITY_BYTES, MemoryFileStore, RelayDisk
 
@@ -107,7 +107,7 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
         self._busy_peers: set[str] = set()
         self._defers_file_messages = False
         self.machine = RelayCore(
-            config, self.name, self._store, [config.cluster.pipeline_id], self._outbox, rng
+            config, self.name, self._store, [config.settings.pipeline_id], self._outbox, rng
         )
 
     def _record_disk_loss(self, replacement: RelayDisk) -> None:

@@ -5,12 +5,12 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from polaris_relay.model.custody_messages import Chunk, FileCustody, Refusal, Urgency
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.shares import NO_CLAIMS, Share, ShareClaims, ShareRule, StorageFault
+from polaris_relay.protocol.custody_messages import Chunk, FileCustody, Refusal, Urgency
 from polaris_relay.storage.space import get_reserved_bytes, is_needed_for_alerts
 
 DEFAULT_CAPACITY_BYTES = 10**12

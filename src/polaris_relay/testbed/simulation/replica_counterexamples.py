@@ -4,10 +4,10 @@ S1 to S3 and B1 to B3 are the ledgers of summit and base. S, B or M is a single 
 Many scripts end when a counted vote is lost, because a later ballot could then choose a second batch.
 """
 
-from polaris_relay.model.custody_messages import ProcessResults
-from polaris_relay.model.network import Envelope
 from polaris_relay.model.partner import Partner
-from polaris_relay.model.publication_messages import AcceptRequest, CatchUpRequest, PrepareRequest
+from polaris_relay.protocol.custody_messages import ProcessResults
+from polaris_relay.protocol.network import Envelope
+from polaris_relay.protocol.publication_messages import AcceptRequest, CatchUpRequest, PrepareRequest
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
 from polaris_relay.testbed.simulation.counterexamples import LOST_VOTE, TWO_BATCHES, commit_in_group
 from polaris_relay.testbed.simulation.faults import COMMIT_ANNOUNCEMENTS

@@ -10,8 +10,8 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment.topology import STANDARD_SITES
-from polaris_relay.model.config import Settings
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
 from polaris_relay.testbed.simulation.cluster import Scope, SimulatedCluster, SimulationOptions

@@ -10,14 +10,14 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from polaris_relay.model import publication_messages
+from polaris_relay.config.cluster import Settings
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.config import Settings
-from polaris_relay.model.custody_messages import ManifestDelivery
-from polaris_relay.model.network import Envelope
 from polaris_relay.model.partner import Partner, encode_token
-from polaris_relay.model.publication_messages import BatchTransfer, VoterHeartbeat
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.protocol import publication_messages
+from polaris_relay.protocol.custody_messages import ManifestDelivery
+from polaris_relay.protocol.network import Envelope
+from polaris_relay.protocol.publication_messages import BatchTransfer, VoterHeartbeat
 from polaris_relay.publication import proposer, voter
 from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope, SimulatedCluster, SimulationOptions

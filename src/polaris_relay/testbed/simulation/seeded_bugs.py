@@ -13,8 +13,8 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.receipts import ReceiptCalculator
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.custody_messages import Chunk, FileCustody
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.protocol.custody_messages import Chunk, FileCustody
 from polaris_relay.publication import proposer as proposer_module
 from polaris_relay.publication import voter as voter_module
 from polaris_relay.publication.acceptor import Acceptor

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.model.fits_header import CardValue, format_hdu
+from polaris_relay.fits.header import CardValue, format_hdu
 from polaris_relay.pipeline.jit import compile_loop
 from polaris_relay.pipeline.plugin import Pixels
 

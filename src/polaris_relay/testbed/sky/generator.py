@@ -17,8 +17,8 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from polaris_relay.fits.header import CardValue
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.model.fits_header import CardValue
 from polaris_relay.testbed.sky.fits_writer import encode_rice_file
 from polaris_relay.testbed.sky.rendering import Conditions, render_image
 

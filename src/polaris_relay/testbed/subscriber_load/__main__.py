@@ -10,8 +10,8 @@ import numpy as np
 import typer
 
 from polaris_relay.client.subscriber import GatewayAccess, get_gateway_access
-from polaris_relay.model.config_file import load_config
-from polaris_relay.model.stream import PACKET_STREAM_PATH, STREAM_PATH
+from polaris_relay.config.file import load_config
+from polaris_relay.gateway_api.stream import PACKET_STREAM_PATH, STREAM_PATH
 from polaris_relay.model.times import parse_time
 from polaris_relay.testbed.subscriber_load import SubscriberLoad, group_receive_times
 from polaris_relay.testbed.subscriber_load.mix import LoadFilter, create_standard_mix

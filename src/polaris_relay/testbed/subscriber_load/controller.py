@@ -13,10 +13,10 @@ from blake3 import blake3
 
 from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.subscriber import GatewayAccess
+from polaris_relay.gateway_api.stream import BATCH_PATH, PACKET_STREAM_PATH, STREAM_PATH
 from polaris_relay.model.alert_values import concatenate_detections, encode_alerts
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch
 from polaris_relay.model.records import decode_record
-from polaris_relay.model.stream import BATCH_PATH, PACKET_STREAM_PATH, STREAM_PATH
 from polaris_relay.runtime.rpc import RpcChannel
 from polaris_relay.testbed.subscriber_load.mix import LoadFilter
 from polaris_relay.testbed.subscriber_load.worker import LoadWorker, ReceivedBatch, SubscriberLog

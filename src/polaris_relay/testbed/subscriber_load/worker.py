@@ -22,10 +22,10 @@ from polaris_relay.client.event_stream import EventStream
 from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.subscriber import GatewayAccess
 from polaris_relay.client.tls_sessions import TlsContexts
+from polaris_relay.gateway_api.stream import BINARY_QUERY, BatchDelivery
+from polaris_relay.gateway_api.stream_codec import BlockDecoder, StreamDecoder, StreamRecord
 from polaris_relay.model.alerts import Packet
 from polaris_relay.model.errors import PolarisError
-from polaris_relay.model.stream import BINARY_QUERY, BatchDelivery
-from polaris_relay.model.stream_codec import BlockDecoder, StreamDecoder, StreamRecord
 from polaris_relay.runtime.host import raise_open_file_limit
 from polaris_relay.runtime.rpc import RpcChannel
 from polaris_relay.runtime.tasks import TaskSet

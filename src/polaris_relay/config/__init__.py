@@ -1,0 +1,1 @@
+"""The cluster configuration and its TOML form."""

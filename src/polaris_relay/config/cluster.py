@@ -1,0 +1,151 @@
+"""The cluster configuration. config.file reads and validates its TOML form."""
+
+import enum
+from typing import Annotated, Literal
+
+import msgspec
+
+from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
+from polaris_relay.model.identifiers import NodeRole
+
+CA_NAME = "ca"
+CLIENT_NAMES = ("admin", "ingest", "monitor", "reader")
+"""Certificate holders that are not nodes. Each name is also the holder's role."""
+
+PositiveFloat = Annotated[float, msgspec.Meta(gt=0, le=1e9)]
+PositiveInt = Annotated[int, msgspec.Meta(gt=0)]
+Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+
+
+class SiteRole(enum.StrEnum):
+    SOURCE = "source"
+    STANDBY = "standby"
+    PRIMARY = "primary"
+    ARCHIVE = "archive"
+
+
+class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    pass
+
+
+class Settings(_Table, frozen=True):
+    deadline_s: PositiveFloat = 60.0
+    failover_threshold_s: PositiveFloat = 1.0
+    """How far the primary site may be behind the standby site on an image, and still supply its batch."""
+    failover_threshold_s_per_gb: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 0.0
+    """The threshold of an image is at least this times its size."""
+    seal_timeout_s: PositiveFloat = 600.0
+    """Time without a new file after which an image is published without its missing files."""
+    link_timeout_s: PositiveFloat = 2.0
+    """Silence after which a link or a node counts as down."""
+    link_probe_mb: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 128.0
+    """Limit on the padding that measures a long link and opens its TCP windows when it connects."""
+    rate_control: bool = True
+    """Whether nodes pace chunks and restart BBR on long links. If false, TCP alone sets their rate."""
+    relay_replacement_timeout_s: PositiveFloat = 600.0
+    """Time after which a site fetches again everything that a dead relay held."""
+    watchdog_timeout_s: PositiveFloat = 30.0
+    """Time without progress in the event loop or a monitored thread after which a node exits."""
+    register_store_mb: PositiveFloat = 64.0
+    """Disk space that each ledger preallocates for its votes. On a full disk, an image takes about 0.4 MB."""
+    scrub_mb_per_s: PositiveFloat = 20.0
+    standby_mode: Literal["hot", "on_demand"] = "hot"
+    pipeline_id: str = "builtin-1"
+    """The pipeline version that images are pinned to until an operator activates another."""
+    credentials_directory: str = "credentials"
+
+
+class ObjectStoreConfig(_Table, frozen=True):
+    """An S3 bucket. Credentials come from the AWS credential chain of each node's process."""
+
+    bucket: str
+    prefix: str = ""
+    endpoint_url: str | None = None
+    """Defaults to Amazon S3."""
+    region: str | None = None
+    profile: str | None = None
+    """A profile of the AWS configuration and credential files."""
+    local_retention_days: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 30.0
+    """Time after readout for which an image also stays on the relays' disks."""
+    min_free_fraction: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.2
+    """Local copies are released earlier, oldest first, while a relay has less free space."""
+
+    @property
+    def key_prefix(self) -> str:
+        return f"{self.prefix.strip('/')}/".removeprefix("/")
+
+    @property
+    def url(self) -> str:
+        return f"s3://{self.bucket}/{self.key_prefix}"
+
+
+class SiteConfig(_Table, frozen=True):
+    role: SiteRole
+    object_store: ObjectStoreConfig | None = None
+
+
+class NodeConfig(_Table, frozen=True):
+    site: str
+    role: NodeRole
+    host: str
+    """Address for the nodes of the same site."""
+    port: Port
+    """Port for other nodes."""
+    http_port: Port
+    """HTTPS port for clients, health checks and metrics."""
+    data_directory: str
+    listen_host: str = "0.0.0.0"
+    public_host: str | None = None
+    """Address for clients. Defaults to `host`."""
+    link_addresses: dict[str, str] = {}
+    """This node's "host" or "host:port" on each link. Defaults to `host` and `port`."""
+    worker_count: PositiveInt | None = None
+    """Pipeline workers of a relay, or stream workers of a gateway. Defaults to the core count, which the
+    relays of one host divide."""
+    capacity_gb: PositiveFloat | None = None
+    """Limit on a relay's stored files. Defaults to the size of the file system."""
+    draining: bool = False
+    """A draining relay takes no new files, and its files move to the site's other relays."""
+    generation: Annotated[int, msgspec.Meta(ge=0, lt=2**31)] = 0
+    """How often the node has been replaced. See `security.generations`."""
+
+    @property
+    def url(self) -> str:
+        host = self.public_host or self.host
+        return f"https://[{host}]:{self.http_port}" if ":" in host else f"https://{host}:{self.http_port}"
+
+
+class LinkConfig(_Table, frozen=True):
+    sites: tuple[str, str]
+    """Nodes of the first site dial. "forward" is the direction from the first site to the second."""
+    cost: PositiveInt = 1
+    """Routing preference: files follow the cheapest live links. Ties go to the link listed first."""
+    role: Literal["relay", "gateway"] = "relay"
+    """Which nodes the link joins. A gateway link carries only committed batches, and no routed traffic."""
+
+
+class ClusterConfig(_Table, frozen=True):
+    """After loading, every path is absolute."""
+
+    sites: dict[str, SiteConfig]
+    nodes: dict[str, NodeConfig]
+    links: dict[str, LinkConfig]
+    settings: Settings = msgspec.field(default=Settings(), name="cluster")
+    pipelines: dict[str, dict[str, bool | int | float | str]] = {}
+    """Parameters by pipeline ID."""
+    keywords: KeywordMap = COMMON_KEYWORDS
+    format_version: Literal[1] = 1
+
+    def get_site(self, role: SiteRole) -> str:
+        """Return the one site whose role is source, standby or primary."""
+        return next(name for name, site in self.sites.items() if site.role is role)
+
+    def list_nodes(self, site: str, role: NodeRole) -> list[str]:
+        return [name for name, node in self.nodes.items() if node.site == site and node.role is role]
+
+    def list_ledgers(self, site: str) -> list[str]:
+        return self.list_nodes(site, NodeRole.LEDGER)
+
+    @property
+    def processing_sites(self) -> tuple[str, str]:
+        return self.get_site(SiteRole.PRIMARY), self.get_site(SiteRole.STANDBY)

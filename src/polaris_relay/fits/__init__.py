@@ -1,0 +1,1 @@
+"""FITS headers, keywords and whole-file compression, without numpy or astropy."""

@@ -1,0 +1,1 @@
+"""The routes, bodies and encodings that gateways and their clients share."""

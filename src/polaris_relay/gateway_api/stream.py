@@ -1,0 +1,216 @@
+"""The subscriber protocol: routes, events and JSON bodies. docs/gateway-api.md describes it in full.
+
+Invariants:
+- A stream opens with a Heartbeat that carries its cursor, so `start=latest` is resumable at once.
+- A cursor takes effect once its batch is complete: a stream that is cut anywhere resumes without a gap.
+- A failure is an HTTP status with an ErrorBody, or a final StreamFailure. It is never part of a batch.
+
+model.stream_codec encodes and decodes the binary form.
+"""
+
+import enum
+
+import msgspec
+
+from polaris_relay.gateway_api.sky_selections import WatchlistMatch
+from polaris_relay.model.alert_fields import SCHEMA_VERSION
+from polaris_relay.model.batch import DetectorStatus, TimeSource
+from polaris_relay.model.batch_outcome import BatchOutcome
+
+STREAM_PATH = "/v1/batches/stream"
+"""Query: start=earliest|latest|ISO_TIME, filter=EXPR, format=sse|avro, codec=deflate|zstandard."""
+PACKET_STREAM_PATH = "/v1/packets/stream"
+"""The Avro form of STREAM_PATH, with the Packet of each alert ahead of its batch. For broker tokens."""
+STANDBY_PATHS = {STREAM_PATH: "/v1/batches/standby", PACKET_STREAM_PATH: "/v1/packets/standby"}
+"""By stream, a WebSocket with the same request. The gateway sends each Announcement as JSON text.
+
+When the client sends a cursor as text, the Avro stream from that cursor follows in binary messages.
+"""
+BATCH_PATH = "/v1/images/{image_id}/batch"
+"""Query: filter, codec, format=json|avro|record. `avro` is a stream of one batch, with an empty cursor."""
+IMAGES_PATH = "/v1/images"
+"""Query: since=ISO_TIME, until=ISO_TIME, limit=N. Returns a list of ImageListing, newest readout first."""
+CUTOUT_PATH = "/v1/alerts/{alert_id}/cutouts/{kind}"
+"""`kind` is science, reference or difference. Query: format=fits|png."""
+STATUS_PATH = "/v1/status"
+"""Returns the Heartbeat of a stream that starts at `latest`."""
+SCHEMA_PATH = "/v1/schemas/{name}"
+"""`name` is alert, packet or stream."""
+OPENAPI_PATH = "/v1/openapi.json"
+TICKETS_PATH = "/v1/stream-tickets"
+"""POST. Returns a StreamTicket."""
+REVOCATIONS_PATH = "/v1/revocations"
+
+CURSOR_HEADER = "Last-Event-ID"
+"""Resumes either form of the stream, and overrides `start`. A cursor is opaque ASCII."""
+SCHEMA_VERSION_HEADER = "Polaris-Schema-Version"
+"""The latest schema version that the client reads. It is a header because gateways ignore unknown headers."""
+STREAM_VERSION = 4
+"""The latest value of that header. Versions 2 and 3 lack the fields that `gateway_api.stream_codec` lists."""
+BINARY_QUERY = {"format": "avro", "codec": "zstandard"}
+"""Selects the form that gateway_api.stream_codec.StreamDecoder reads."""
+MAX_FILTER_LENGTH = 4096
+FILTER_LENGTH_MESSAGE = (
+    f"a filter has at most {MAX_FILTER_LENGTH} characters; for many positions, use a watch list (--watchlist)"
+)
+HEARTBEAT_INTERVAL_S = 1.0
+"""An idle stream carries a Heartbeat this often, and at once when `is_current` changes."""
+SILENCE_TIMEOUT_S = 2.0
+"""Time without a byte after which a client tries another gateway."""
+STANDBY_INTERVAL_S = 5.0
+"""An idle standby connection carries an Announcement this often."""
+OVERLOAD_DELAY_S = 2.0
+"""A `Heartbeat.delivery_delay_s` that a stream reports. A client does not return to such a gateway."""
+
+
+class DetectorProblem(msgspec.Struct, frozen=True, omit_defaults=True):
+    detector: str
+    status: DetectorStatus
+    """OK if the alerts are complete, and `reason` explains a null or substituted value."""
+    reason: str | None
+    extension: str | None = None
+    """Set if the problem concerns only this image extension."""
+
+
+class BatchEnvelope(msgspec.Struct, frozen=True):
+    image_id: str
+    batch_digest: str
+    """BLAKE3 of the committed batch (BATCH_PATH with format=record), whatever the filter."""
+    readout_time: str
+    """ISO 8601, UTC."""
+    publication_time: str
+    late: bool
+    processing_site: str
+    alert_count: int
+    """Alerts that passed the filter."""
+    total_alert_count: int
+    alerts_digest: str
+    """BLAKE3 of the concatenated Avro records of the alerts that passed the filter."""
+    detector_problems: list[DetectorProblem]
+    """Every detector or extension that lacks alerts or values."""
+    empty_reason: str | None
+    parent_image_id: str | None = None
+    """Set for a supplementary image, whose alerts the batch of that image lacks."""
+    time_source: TimeSource | None = None
+    """READOUT if the time of any detector did not come from its header. None if the batch does not say."""
+    matches: list[WatchlistMatch] | None = None
+    """In the order of the alerts, and nearest first for each. None without a watch list."""
+    reference_id: str | None = None
+    """The reference that was subtracted. None if there was none."""
+    pipeline_id: str | None = None
+    """The pipeline that produced the alerts. None if it did not run."""
+    field: str | None = None
+    """The sky field that the camera reported."""
+
+
+class Checkpoint(msgspec.Struct, frozen=True):
+    """Follows each batch in the binary form."""
+
+    cursor: str
+    pending_count: int
+    """Committed batches that the gateway has yet to send on this stream, or to fetch first."""
+    deadline_monotonic: float | None = None
+    """The deadline of the batch on the clock of `Heartbeat.monotonic_time`.
+
+    A response with one batch has no Heartbeat, and its clock is 0 at the request.
+    """
+
+
+class Heartbeat(msgspec.Struct, frozen=True, omit_defaults=True):
+    cursor: str | None
+    """None if it equals the previous cursor on this stream."""
+    pending_count: int
+    gateway: str
+    is_current: bool
+    """False while the gateway cannot learn of new batches. The client should try the others."""
+    gateway_urls: list[str]
+    """The other gateways of every site, except those that this one knows to be down."""
+    standby_urls: list[str]
+    """Those of `gateway_urls` that are at other sites, and so do not fail together with this gateway."""
+    monotonic_time: float | None = None
+    """The gateway's monotonic clock in seconds. Only the binary form has it."""
+    delivery_delay_s: float | None = None
+    """The time for which a fresh batch waited in the gateway before its delivery began.
+
+    A stream has it only directly after a batch that waited for OVERLOAD_DELAY_S or more. STATUS_PATH has the
+    longest delay of the last two fresh batches.
+    """
+    load: int | None = None
+    """This gateway's open streams for each stream worker."""
+    gateway_loads: list[int | None] | None = None
+    """For each of `gateway_urls`, its `load`, or None unless it is known to be current."""
+
+
+class Announcement(msgspec.Struct, frozen=True):
+    is_current: bool
+    image_ids: list[str]
+    """Fresh batches that this gateway has held for some time, and that a working gateway has delivered."""
+    delivery_delay_s: float = 0.0
+    """As in the reply of STATUS_PATH."""
+
+
+class StreamFailure(msgspec.Struct, frozen=True):
+    """The last event of a stream that the gateway ends."""
+
+    status: int
+    """The equivalent HTTP status. 429 and 5xx are retryable."""
+    error: str
+
+
+class BatchDelivery(msgspec.Struct, frozen=True):
+    """A batch and its Checkpoint, after the check of `alerts_digest`."""
+
+    envelope: BatchEnvelope
+    records: bytes
+    """Input of `model.alerts.decode_alerts`, with `envelope.alert_count`."""
+    cursor: str
+    pending_count: int
+    deadline_monotonic: float | None = None
+    schema_version: int = SCHEMA_VERSION
+    """The version of `records`."""
+
+
+class StreamTicket(msgspec.Struct, frozen=True):
+    ticket: str
+    """Replaces the Authorization header as the query parameter `ticket` of this gateway's STREAM_PATH."""
+    lifetime_s: int
+
+
+class BatchState(enum.StrEnum):
+    PUBLISHED = "published"
+    PENDING = "pending"
+    """The image is sealed, and this gateway has no batch for it yet."""
+
+
+class FrameType(enum.StrEnum):
+    SCIENCE = "science"
+    CALIBRATION = "calibration"
+
+
+class ImageListing(msgspec.Struct, frozen=True):
+    image_id: str
+    readout_time: str
+    state: BatchState
+    batch_digest: str | None = None
+    alert_count: int | None = None
+    processing_site: str | None = None
+    publication_time: str | None = None
+    commit_time: str | None = None
+    outcome: BatchOutcome | None = None
+    """Counts of the detectors that are failed, skipped, missing or truncated, each with a reason."""
+    failover_reason: str | None = None
+    partial: bool = False
+    """A declared file is missing or abandoned."""
+    missing_file_count: int = 0
+    field: str | None = None
+    band: str | None = None
+    frame_type: FrameType | None = None
+    midpoint_mjd_tai: float | None = None
+    """The middle of the exposure by its headers. None until a detector with a time card is processed."""
+    reference_id: str | None = None
+    """The reference that was subtracted. Like the next two fields, it is None until there is a batch."""
+    pipeline_id: str | None = None
+    parent_image_id: str | None = None
+    """Set for a supplementary image, which has the files of that image."""
+    repaired_statuses: tuple[DetectorStatus, ...] = ()
+    """The statuses in `outcome` whose detectors have got their alerts from later supplementary images."""

@@ -1,0 +1,39 @@
+"""The listed form of a batch header. It adds fields that the commit protocol neither sends nor compares."""
+
+from msgspec.structs import replace
+
+from polaris_relay.model.api import BatchInputs, BatchSummary
+from polaris_relay.model.batch import CommittedBatch, TimeSource
+from polaris_relay.model.batch_outcome import summarize_outcome
+from polaris_relay.model.manifest import BatchManifest
+from polaris_relay.protocol.publication_messages import BatchHeader
+
+
+def get_batch_inputs(manifest: BatchManifest) -> BatchInputs:
+    """The reference and the pipeline are None if nothing was subtracted."""
+    if any(entry.reference for entry in manifest.batch_entries):
+        return BatchInputs(manifest.reference_id, manifest.pipeline_id, manifest.parent_image_id)
+    return BatchInputs(parent_image_id=manifest.parent_image_id)
+
+
+def create_listed_header(batch: CommittedBatch, commit_time: float | None) -> BatchHeader:
+    header = BatchHeader.from_batch(batch)
+    manifest, content = batch.manifest, batch.decode_batch()
+    dated = (result for result in content.results if result.time_source is not TimeSource.READOUT)
+    summary = replace(
+        header.summary,
+        commit_time=commit_time,
+        outcome=summarize_outcome(manifest, content),
+        failover_reason=batch.failover_reason,
+        exposure=manifest.exposure,
+        midpoint_mjd_tai=next(filter(None, (result.midpoint_mjd_tai for result in dated)), None),
+        inputs=get_batch_inputs(manifest),
+    )
+    return replace(header, summary=summary)
+
+
+def remove_listing_fields(header: BatchHeader) -> BatchHeader:
+    """Return the header that `BatchHeader.from_batch` gives for the same batch."""
+    listed = header.summary
+    summary = BatchSummary(listed.digest, listed.alert_count, listed.processing_site, listed.publication_time)
+    return replace(header, summary=summary)

@@ -1,0 +1,254 @@
+"""Messages of the commit protocol (between voters) and of batch replication (ledgers and gateways)."""
+
+from typing import Annotated
+
+import msgspec
+
+from polaris_relay.model.api import BatchSummary
+from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.camera_clock import ClockSample
+from polaris_relay.model.partner import Partner
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.protocol.network import Message, Priority
+
+MAX_BATCHES_PER_REQUEST = 32
+COMMIT_PROTOCOL_VERSION = 2
+"""Version 1 is that of releases 0.3 and 0.4. Neither version decodes the other's votes."""
+
+
+class BatchHeader(msgspec.Struct, frozen=True, array_like=True):
+    """Identifies a register value without its bytes: equal headers imply equal values."""
+
+    sequence: SequenceNumber
+    image_id: str
+    readout_time: float
+    summary: BatchSummary
+
+    @classmethod
+    def from_batch(cls, batch: CommittedBatch) -> "BatchHeader":
+        manifest = batch.manifest
+        alert_count = batch.decode_batch().alert_count
+        summary = BatchSummary(batch.digest, alert_count, batch.processing_site, batch.publication_time)
+        return cls(manifest.sequence, manifest.object_id, manifest.exposure.readout_time, summary)
+
+
+class Ballot(msgspec.Struct, frozen=True, order=True, array_like=True):
+    round: Annotated[int, msgspec.Meta(ge=0, lt=2**62)]
+    site: str
+    owner: bytes
+    """Starts with the proposer's incarnation."""
+
+
+NO_BALLOT = Ballot(0, "", b"")
+
+
+class Proposal(msgspec.Struct, frozen=True, array_like=True):
+    ballot: Ballot
+    header: BatchHeader
+
+
+class Register(msgspec.Struct, frozen=True, array_like=True):
+    """One voter's state for an image whose committed batch it does not durably hold."""
+
+    image_id: str
+    promised: Ballot = NO_BALLOT
+    accepted: Proposal | None = None
+    value: CommittedBatch | None = None
+    """The bytes of `accepted`. Omitted in a CatchUpReply."""
+    decision: BatchHeader | None = None
+    """The committed value, learned in a catch-up from a voter whose copy of it was quarantined."""
+
+    @property
+    def accepted_ballot(self) -> Ballot:
+        return self.accepted.ballot if self.accepted else NO_BALLOT
+
+
+class VoterHeartbeat(Message, frozen=True):
+    """Periodic and on change: from each ledger to its siblings, and from an active one to every ledger."""
+
+    incarnation: bytes
+    is_active: bool = False
+    """The sender is the active replica of its site."""
+    live_siblings: dict[str, bytes] = msgspec.field(default_factory=dict)
+    """The incarnation of each sibling that the sender hears."""
+    site_size: int = 1
+    is_recovered: bool = False
+    is_writable: bool = True
+    """False while the sender cannot store batches or manifests."""
+    protocol_version: int = 1
+
+
+class ContactProbe(Message, frozen=True):
+    """From a summit ledger, periodically, to find out which site can be the partner of new images."""
+
+    probe_time: float
+    """On the sender's monotonic clock."""
+
+
+class ContactReply(Message, frozen=True):
+    probe_time: float
+    can_vote: bool = False
+    """Whether the sender has caught up with the summit."""
+    site_size: int = 1
+
+
+class Origin(msgspec.Struct, frozen=True, array_like=True):
+    """The process that created a request or a reply of a vote or a catch-up."""
+
+    ledger: str
+    incarnation: bytes
+    generation: int
+    site_size: int
+    """The number of ledgers at its site."""
+    generations: dict[str, int]
+    """The generation of each voter that it knows to have been replaced."""
+
+
+class PrepareRequest(Message, frozen=True):
+    origin: Origin
+    number: int
+    """Unique for the origin's incarnation. A reply echoes both, as `number` and `requester`."""
+    partner: Partner | None
+    """Determines the sites of the ballot's quorum."""
+    image_id: str
+    ballot: Ballot
+
+
+class AcceptRequest(Message, frozen=True):
+    """A ledger that gets the bytes from another site forwards the request to its siblings."""
+
+    origin: Origin
+    number: int
+    partner: Partner | None
+    proposal: Proposal
+    batch: CommittedBatch | None
+    """None in a repeat."""
+
+    @property
+    def image_id(self) -> str:
+        return self.proposal.header.image_id
+
+
+class PrepareReply(Message, frozen=True):
+    origin: Origin
+    number: int
+    requester: bytes
+    image_id: str
+    accepted: Proposal | None
+
+
+class AcceptReply(Message, frozen=True):
+    origin: Origin
+    number: int
+    requester: bytes
+    image_id: str
+    is_accepted: bool
+    """False when the voter would accept, but has not received the bytes."""
+
+
+class VoteRejection(Message, frozen=True):
+    origin: Origin
+    number: int
+    requester: bytes
+    image_id: str
+    promised: Ballot
+
+
+VoteRequest = PrepareRequest | AcceptRequest
+VoteReply = PrepareReply | AcceptReply | VoteRejection
+
+
+class ResultProgress(Message, frozen=True):
+    """From the primary site to the standby site: how many of an image's results it has."""
+
+    image_id: str
+    result_count: int
+
+
+class Candidate(Message, frozen=True):
+    """The result of the processing site that does not propose the image, for the site that does.
+
+    The sender's siblings get it too, so that each can publish it on a CommitNotice.
+    """
+
+    batch: CommittedBatch
+    age_s: float | None
+
+
+class CandidateQuery(Message, frozen=True):
+    """Follows a Candidate until the commit. The answer is a CommitNotice, a CandidateRequest or nothing."""
+
+    image_id: str
+
+
+class CandidateRequest(Message, frozen=True):
+    image_id: str
+
+
+class RegisterRequest(Message, frozen=True):
+    """Asks for a voter's register with its accepted bytes."""
+
+    image_id: str
+    priority: Priority
+
+
+class RegisterReply(Message, frozen=True):
+    register: Register
+
+
+class CatchUpRequest(Message, frozen=True):
+    origin: Origin
+    number: int
+    site: str
+    """The site that the origin catches up with. A replacement also sends the request to its siblings."""
+
+
+class CatchUpReply(Message, frozen=True):
+    """A snapshot of a voter's whole state, without batch bytes."""
+
+    origin: Origin
+    number: int
+    requester: bytes
+    site: str
+    registers: list[Register]
+    batches: SequenceSet
+    is_joining: bool = False
+    """The sender is a sibling that has not joined `site` either, and the snapshot is empty."""
+
+
+class CommitNotice(Message, frozen=True):
+    """Announces a commit to a voter that probably holds the bytes."""
+
+    header: BatchHeader
+    age_s: float | None
+    commit_time: float | None = None
+
+
+class BatchAdvertisement(Message, frozen=True):
+    """Periodic. Lists the committed batches that the sender can deliver."""
+
+    fingerprint: bytes
+    sequences: SequenceSet | None
+    """The whole set, or the additions to one that the receiver has acknowledged. None if that is current."""
+    acknowledged: bytes
+    """Fingerprint of the receiver's set as the sender knows it."""
+    is_current: bool
+    """The sender learns of new commits from a ledger."""
+    is_following: bool
+    """The sender is a gateway that asks the receiver to push each new batch."""
+    clock_sample: ClockSample | None = None
+
+    @property
+    def is_heartbeat(self) -> bool:
+        return not self.sequences
+
+
+class BatchRequest(Message, frozen=True):
+    sequences: Annotated[list[SequenceNumber], msgspec.Meta(max_length=MAX_BATCHES_PER_REQUEST)]
+
+
+class BatchTransfer(Message, frozen=True):
+    batch: CommittedBatch
+    age_s: float | None
+    """None when the sender has no monotonic age, as after a restart."""
+    commit_time: float | None = None

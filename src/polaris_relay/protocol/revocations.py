@@ -1,0 +1,115 @@
+"""The grow-only set of revoked tokens, replicated among all nodes. A reader's certificate has a token's ID.
+
+Invariants: only a revocation with a valid signature enters the set, and none ever leaves it. Gateways
+query their peers; after one exchange both sides hold the union. A wiped node therefore recovers the set
+from any one peer.
+"""
+
+import logging
+from collections.abc import Callable
+from pathlib import Path
+
+from blake3 import blake3
+
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.errors import AuthenticationError, CorruptDataError, PolarisError
+from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.model.records import decode_record, encode_record
+from polaris_relay.protocol.gateway_messages import GatewayStatus, RevocationQuery, RevocationUpdate
+from polaris_relay.protocol.network import Envelope, Message, Priority
+from polaris_relay.runtime.durable import write_atomically
+from polaris_relay.security.tokens import (
+    REVOCATION_AUDIENCE,
+    read_public_keys,
+    read_revocations,
+    verify_claims,
+)
+
+logger = logging.getLogger(__name__)
+
+
+class RevocationSet:
+    def __init__(
+        self, config: ClusterConfig, node_name: str, send: Callable[[str, Message, Priority], None]
+    ) -> None:
+        self._send = send
+        self._public_keys = read_public_keys(config)
+        self._path = Path(config.nodes[node_name].data_directory, "revocations.record")
+        self._peers = [name for name, node in config.nodes.items() if name != node_name]
+        self._token_ids: dict[str, str] = {}
+        """By signed revocation."""
+        site = config.nodes[node_name].site
+        self._remote_peers = {
+            name
+            for name in self._peers
+            if config.nodes[name].site != site and config.nodes[name].role is not NodeRole.RELAY
+        }
+        self.has_remote_reply = False
+        """Whether another site has answered. This site's other disks may have been lost with this one."""
+        stored = self._read_file()
+        self._stored_count = len(stored)
+        self._merge_revocations([*stored, *read_revocations(config).values()])
+
+    @property
+    def token_ids(self) -> frozenset[str]:
+        return frozenset(self._token_ids.values())
+
+    def add_revocation(self, revocation: str) -> None:
+        """Raises AuthenticationError unless the cluster's key signed `revocation`."""
+        if revocation not in self._token_ids:
+            self._insert_revocation(revocation)
+            self._write_file()
+            self.query_peers()
+
+    def query_peers(self) -> None:
+        query = RevocationQuery(self._compute_digest())
+        for peer in self._peers:
+            self._send(peer, query, Priority.CONTROL)
+
+    def query_gateway(self, name: str, status: GatewayStatus) -> None:
+        self._send(name, RevocationQuery(self._compute_digest(), status), Priority.CONTROL)
+
+    def handle_message(self, envelope: Envelope) -> None:
+        match envelope.message:
+            case RevocationQuery(digest, status):
+                self._write_file()
+                differs = digest != self._compute_digest()
+                update = RevocationUpdate(list(self._token_ids) if differs else [], is_complete=differs)
+                if differs or status is None:  # Every gateway sends its own status, so one needs no reply.
+                    self._send(envelope.source, update, Priority.BULK if differs else Priority.CONTROL)
+            case RevocationUpdate(revocations, is_complete):
+                self.has_remote_reply |= envelope.source in self._remote_peers
+                self._merge_revocations(revocations)
+                if is_complete and (missing := sorted(self._token_ids.keys() - revocations)):
+                    self._send(envelope.source, RevocationUpdate(missing, is_complete=False), Priority.BULK)
+
+    def _compute_digest(self) -> bytes:
+        return blake3("".join(sorted(self.token_ids)).encode()).digest(16)
+
+    def _insert_revocation(self, revocation: str) -> None:
+        self._token_ids[revocation] = verify_claims(
+            revocation, self._public_keys, REVOCATION_AUDIENCE
+        ).token_id
+
+    def _merge_revocations(self, revocations: list[str]) -> None:
+        for revocation in revocations - self._token_ids.keys():
+            try:
+                self._insert_revocation(revocation)
+            except AuthenticationError as error:
+                logger.warning("ignoring a revocation: %s", error)
+        self._write_file()
+
+    def _read_file(self) -> list[str]:
+        try:
+            return decode_record(self._path.read_bytes(), list[str])
+        except (OSError, CorruptDataError):
+            return []
+
+    def _write_file(self) -> None:
+        """Store the set if it has changed. After a failure, the next message retries."""
+        try:
+            if self._stored_count != len(self._token_ids):
+                write_atomically(self._path, encode_record(list(self._token_ids)))
+                self._stored_count = len(self._token_ids)
+        except (OSError, PolarisError) as error:
+            logger.warning("cannot store revocations: path=%s: %s", self._path, error)

@@ -1,0 +1,76 @@
+"""The order in which queues serve objects, the alert deadline, and the rule for slow relays. Sans-I/O."""
+
+import math
+from collections.abc import Hashable
+from typing import Generic, NamedTuple, Self, TypeVar
+
+from cachetools import FIFOCache
+
+from polaris_relay.config.cluster import Settings
+from polaris_relay.protocol.custody_messages import Urgency
+
+MAX_TRACKED_OBJECTS = 16_384
+MIN_STRAGGLER_GRACE_S = 1.5
+
+_Key = TypeVar("_Key", bound=Hashable)
+
+
+def is_within_deadline(age_s: float, settings: Settings) -> bool:
+    """Return whether alerts are on time `age_s` seconds after their image's readout."""
+    return age_s < settings.deadline_s
+
+
+class SchedulingKey(NamedTuple):
+    """Queues serve the lowest key first: the most urgent class, and in it the oldest readout."""
+
+    urgency: Urgency
+    readout_monotonic: float
+
+    @property
+    def is_fresh(self) -> bool:
+        return self.urgency is Urgency.FRESH
+
+    def demote_to(self, urgency: Urgency) -> Self:
+        """Return a key that is at most as urgent as `urgency`."""
+        return self._replace(urgency=max(self.urgency, urgency))
+
+    def apply_deadline(self, settings: Settings, now: float) -> Self:
+        """Return the key at time `now`. A fresh object becomes UNPROCESSED at its deadline."""
+        is_on_time = is_within_deadline(now - self.readout_monotonic, settings)
+        return self if is_on_time else self.demote_to(Urgency.UNPROCESSED)
+
+
+class ReadoutTracker(Generic[_Key]):
+    """The readout times of recent objects on this host's monotonic clock.
+
+    Each message implies a slightly different time. The first one stands, so an object's files sort together.
+    """
+
+    def __init__(self) -> None:
+        self._times: FIFOCache[_Key, float] = FIFOCache(MAX_TRACKED_OBJECTS)
+
+    def record_readout(self, key: _Key, readout_monotonic: float) -> float:
+        """Return the time that stands."""
+        return self._times.setdefault(key, readout_monotonic)
+
+    def get_readout(self, key: _Key) -> float | None:
+        return self._times.get(key)
+
+    def get_age_s(self, key: _Key, now: float) -> float | None:
+        return now - self._times[key] if key in self._times else None
+
+
+class StragglerDetector:
+    """Once half of the relays have finished their share of an image, the others get as long again."""
+
+    def __init__(self) -> None:
+        self._timeout_time = math.inf
+
+    def record_progress(self, idle_count: int, busy_count: int, share_duration_s: float, now: float) -> None:
+        """`share_duration_s` is the time that the `idle_count` relays have needed for their shares."""
+        if idle_count >= busy_count:
+            self._timeout_time = min(self._timeout_time, now + max(share_duration_s, MIN_STRAGGLER_GRACE_S))
+
+    def has_timed_out(self, now: float) -> bool:
+        """Return whether the relays that are still busy are stragglers."""
+        return now >= self._timeout_time

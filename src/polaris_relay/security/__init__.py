@@ -1,0 +1,1 @@
+"""Who a peer is: certificates, node generations and subscriber tokens."""

@@ -1,0 +1,99 @@
+"""Which holder of each node name is the current one.
+
+A replacement takes over a node's name with the next *generation*, which its certificate states. Whoever has
+seen a generation of a name refuses every earlier one from then on.
+
+What a host has learned is stored as empty files in the `membership` subdirectory of its credentials
+directory. That is outside every data directory, so a rolled-back or emptied disk does not undo it. Files are
+only ever added, so the processes of a host share the directory without locks.
+"""
+
+import logging
+import threading
+from collections.abc import Mapping
+
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.errors import ConfigError
+from polaris_relay.runtime.durable import write_atomically
+from polaris_relay.security.credentials import get_credential_path
+
+MEMBERSHIP_DIRECTORY_NAME = "membership"
+
+logger = logging.getLogger(__name__)
+
+
+class MembershipRecords:
+    """A grow-only set of facts about nodes. The file NODE.FACT exists for each."""
+
+    def __init__(self, config: ClusterConfig) -> None:
+        self.directory = get_credential_path(config, MEMBERSHIP_DIRECTORY_NAME)
+        self._stored_names: set[str] = set()
+        self._has_warned = False
+
+    def list_facts(self, node_name: str) -> list[str]:
+        return [path.suffix[1:] for path in self.directory.glob(f"{node_name}.*")]
+
+    def store_fact(self, node_name: str, fact: str) -> bool:
+        """Return whether the fact is durable. The first failure is logged."""
+        file_name = f"{node_name}.{fact}"
+        if file_name not in self._stored_names:
+            try:
+                write_atomically(self.directory / file_name, b"")
+            except OSError as error:
+                if not self._has_warned:
+                    logger.error("cannot store a membership record: directory=%s: %s", self.directory, error)
+                self._has_warned = True
+                return False
+            self._stored_names.add(file_name)
+        return True
+
+
+class GenerationTable:
+    """A ledger's transport and its state machine share one table, from two threads."""
+
+    def __init__(self, config: ClusterConfig, records: MembershipRecords | None = None) -> None:
+        self.records = records or MembershipRecords(config)
+        self._lock = threading.Lock()
+        self._config = config
+        self._generations = {
+            name: max([node.generation, *map(int, filter(str.isdecimal, self.records.list_facts(name)))])
+            for name, node in config.nodes.items()
+        }
+
+    def get_generation(self, node_name: str) -> int:
+        return self._generations.get(node_name, 0)
+
+    def get_site_generations(self, site: str) -> dict[str, int]:
+        """Return the generation of each ledger of `site` that has been replaced."""
+        ledgers = self._config.list_ledgers(site)
+        return {name: self._generations[name] for name in ledgers if self._generations[name]}
+
+    def accept_generation(self, node_name: str, generation: int) -> bool:
+        """Record that `node_name` has reached `generation`, and return whether that is its newest."""
+        if node_name in self._generations and generation > self._generations[node_name]:
+            logger.info("node replaced: name=%s generation=%d", node_name, generation)
+            with self._lock:
+                self._generations[node_name] = max(generation, self._generations[node_name])
+            self.records.store_fact(node_name, str(generation))
+        return generation >= self.get_generation(node_name)
+
+    def merge_generations(self, generations: Mapping[str, int]) -> None:
+        for name, generation in generations.items():
+            self.accept_generation(name, generation)
+
+    def store_generations(self, generations: Mapping[str, int]) -> bool:
+        """Return whether a restart of this process will still know all of `generations`."""
+        return all(
+            generation <= self._config.nodes[name].generation
+            or self.records.store_fact(name, str(generation))
+            for name, generation in generations.items()
+        )
+
+    def validate_own_generation(self, node_name: str) -> None:
+        """Raise ConfigError if this host is configured as a holder of `node_name` that has been replaced."""
+        configured, newest = self._config.nodes[node_name].generation, self._generations[node_name]
+        if configured < newest:
+            raise ConfigError(
+                f"{node_name} has been replaced: this host has generation={configured}, and the cluster has "
+                f"generation={newest}; disable the node on this host"
+            )

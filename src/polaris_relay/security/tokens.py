@@ -1,0 +1,159 @@
+"""Subscriber tokens and their revocations: JWTs signed with the cluster's Ed25519 key.
+
+A gateway needs only the public key to verify either, so both work during a partition. The audience claim
+separates the two and carries the format version. The issuing host records each in `tokens/` of the
+credentials directory; a token itself is never stored.
+"""
+
+import re
+import secrets
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated
+
+import jwt
+import msgspec
+from blake3 import blake3
+
+from polaris_relay.config.cluster import ClusterConfig, PositiveInt
+from polaris_relay.model.errors import (
+    AuthenticationError,
+    ConfigError,
+    InvalidInputError,
+    NotFoundError,
+)
+from polaris_relay.runtime.durable import write_atomically
+from polaris_relay.security.credentials import (
+    TOKEN_PRIVATE_KEY_FILE,
+    TOKEN_PUBLIC_KEY_FILE,
+    TRUSTED_TOKEN_KEYS_FILE,
+    get_credential_path,
+)
+
+DEFAULT_LIFETIME_S = 365 * 86_400
+DEFAULT_MAX_STREAMS = 20
+DEFAULT_REQUESTS_PER_S = 50
+TOKEN_AUDIENCE = "polaris-subscriber-v1"
+REVOCATION_AUDIENCE = "polaris-revocation-v1"
+_ALGORITHM = "EdDSA"
+
+
+class TokenClaims(
+    msgspec.Struct, frozen=True, rename={"token_id": "jti", "subject": "sub", "expiry_time": "exp"}
+):
+    token_id: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{16}$")]
+    subject: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
+    expiry_time: int
+    max_streams: PositiveInt
+    """Open streams at one gateway."""
+    requests_per_s: PositiveInt
+    """Sustained request rate at one gateway."""
+    is_broker: bool
+    """Whether the token may open the full-packet stream."""
+
+
+def _read_keys(config: ClusterConfig, name: str) -> list[jwt.Key]:
+    path = get_credential_path(config, name)
+    try:
+        return [jwt.Key.load(pem, _ALGORITHM) for pem in split_pem_blocks(path.read_bytes()) or [b""]]
+    except (OSError, ValueError, jwt.InvalidKeyError) as error:
+        raise ConfigError(f"cannot read the token key {path}: {error}") from error
+
+
+def split_pem_blocks(content: bytes) -> list[bytes]:
+    return [block + b"\n" for block in re.findall(rb"(?s)-----BEGIN .*?-----END [A-Z ]+-----", content)]
+
+
+def get_trusted_keys_name(config: ClusterConfig) -> str:
+    has_rotated = get_credential_path(config, TRUSTED_TOKEN_KEYS_FILE).exists()
+    return TRUSTED_TOKEN_KEYS_FILE if has_rotated else TOKEN_PUBLIC_KEY_FILE
+
+
+def read_public_keys(config: ClusterConfig) -> list[jwt.Key]:
+    return _read_keys(config, get_trusted_keys_name(config))
+
+
+def compute_holder_id(holder_name: str) -> str:
+    """Return the token ID whose revocation also revokes every certificate of `holder_name`."""
+    return blake3(holder_name.encode()).hexdigest(8)
+
+
+def _get_registry_directory(config: ClusterConfig) -> Path:
+    return get_credential_path(config, "tokens")
+
+
+def _sign_claims(config: ClusterConfig, claims: TokenClaims, audience: str) -> str:
+    payload = msgspec.to_builtins(claims) | {"aud": audience}
+    return jwt.encode(payload, _read_keys(config, TOKEN_PRIVATE_KEY_FILE)[0], _ALGORITHM)
+
+
+def verify_claims(signed_claims: str, public_keys: Sequence[jwt.Key], audience: str) -> TokenClaims:
+    """Check the signature and `audience`. The caller checks `expiry_time`, also on open streams."""
+    for key in public_keys:
+        try:
+            payload = jwt.decode(signed_claims, key, [_ALGORITHM], {"verify_exp": False}, audience=audience)
+            return msgspec.convert(payload, TokenClaims)
+        except jwt.InvalidSignatureError:
+            continue
+        except (jwt.InvalidTokenError, msgspec.ValidationError, UnicodeError) as error:
+            raise AuthenticationError(f"invalid token: {error}") from error
+    raise AuthenticationError("invalid token: its signature is from another cluster's key, or a retired one")
+
+
+def issue_token(
+    config: ClusterConfig,
+    subject: str,
+    *,
+    lifetime_s: float = DEFAULT_LIFETIME_S,
+    max_streams: int = DEFAULT_MAX_STREAMS,
+    requests_per_s: int = DEFAULT_REQUESTS_PER_S,
+    is_broker: bool = False,
+    token_id: str | None = None,
+) -> str:
+    """Record a new token's claims and return the token."""
+    expiry_time = int(time.time() + lifetime_s)
+    claims = TokenClaims(
+        token_id or secrets.token_hex(8), subject, expiry_time, max_streams, requests_per_s, is_broker
+    )
+    record = msgspec.json.encode(claims)
+    try:
+        token = _sign_claims(config, msgspec.json.decode(record, type=TokenClaims), TOKEN_AUDIENCE)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid token claims: {error}") from error
+    directory = _get_registry_directory(config)
+    directory.mkdir(mode=0o700, exist_ok=True)
+    write_atomically(directory / f"{claims.token_id}.json", record)
+    (directory / f"{claims.token_id}.outdated").unlink(missing_ok=True)
+    return token
+
+
+def list_tokens(config: ClusterConfig) -> list[TokenClaims]:
+    paths = sorted(_get_registry_directory(config).glob("*.json"))
+    return [msgspec.json.decode(path.read_bytes(), type=TokenClaims) for path in paths]
+
+
+def mark_tokens_outdated(config: ClusterConfig) -> None:
+    """Record that an earlier key than the signing one has signed every token so far."""
+    for claims in list_tokens(config):
+        write_atomically(_get_registry_directory(config) / f"{claims.token_id}.outdated", b"")
+
+
+def list_outdated_ids(config: ClusterConfig) -> set[str]:
+    return {path.stem for path in _get_registry_directory(config).glob("*.outdated")}
+
+
+def revoke_token(config: ClusterConfig, token_id: str) -> str:
+    """Record and return the signed revocation of `token_id`. The caller sends it to the gateways."""
+    directory = _get_registry_directory(config)
+    claims = next((claims for claims in list_tokens(config) if claims.token_id == token_id), None)
+    if claims is None:
+        raise NotFoundError(f"unknown token ID {token_id[:40]!r}: {directory} has no record of it")
+    revocation = _sign_claims(config, claims, REVOCATION_AUDIENCE)
+    write_atomically(directory / f"{token_id}.revoked", revocation.encode())
+    return revocation
+
+
+def read_revocations(config: ClusterConfig) -> dict[str, str]:
+    """Return the recorded revocations by token ID."""
+    return {path.stem: path.read_text() for path in _get_registry_directory(config).glob("*.revoked")}
