@@ -29,10 +29,14 @@ looked healthy. Why the kernel lost its round-trip estimate is unknown; the rest
 After a restart of that relay, 180 images were repaired in a minute. The fix does not depend on the cause: a session ends when a written transfer
 stays unacknowledged for 60 s. It is tested with streams that discard their frames, and has not run in a night.
 
+**Neither the scoring nor the subscribers' comparison of contents finished**, because batch records were fetched at one a second. The guesses were
+a token's budget and decoding, but the log had 1.03 s for empty batches too. That is the client's wait before it tries a second gateway: its first
+was silent, and only streams remembered a failure. Requests now try an overtaken gateway last for a minute, and the comparison uses a process for
+each core. With the first of three gateways paused, 200 batches of 500 subscribers were compared in 4.7 s on ten cores.
+
 Also seen, and not investigated:
 
 - At 300 Mb/s, `main` completed almost no image for six minutes, although the link could carry 70% of them. Afterwards its backlog fell by only 100 images in six minutes.
-- Fetching batch records from the gateways ran at about one a second, so neither the scoring nor the subscribers' comparison of contents finished.
 - The galaxy-profile warning appeared for 280 of 189,000 detectors of a synthetic sky.
 
 ## Release 0.4: three ledgers a site, and hosts that die for good

@@ -114,3 +114,16 @@ async def test_gateway_without_a_route_from_the_subscriber_is_not_retried_at_onc
         connection.review_choice(is_needed=False)
         await asyncio.gather(*filter(None, [connection._attempt]))
     assert Counter(pool.polled_urls) == dict.fromkeys(URLS[1:], 1)
+
+
+async def test_requests_wait_for_a_silent_gateway_only_once(monkeypatch):
+    async def read_body(url, path, query):
+        requested_urls.append(url)
+        if url == MAIN_URLS[0]:
+            await asyncio.Event().wait()
+        return b"reply"
+
+    requested_urls, pool = [], GatewayPool(MAIN_URLS[:2], "token", None)
+    monkeypatch.setattr(pool, "_read_body", read_body)
+    assert [await pool.fetch_body("/", {}) for _ in range(3)] == [b"reply"] * 3
+    assert requested_urls == [MAIN_URLS[0], *[MAIN_URLS[1]] * 3]

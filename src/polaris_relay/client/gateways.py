@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 import random
+import time
 import urllib.request
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator, Mapping, Sequence
@@ -45,6 +47,8 @@ _REQUEST_STAGGER_S = 1.0
 _RECONNECTION_STAGGER_RANGE_S = (1.0, 3.0)
 """After a failure, a slow gateway is probably busy, and handshakes with its siblings would add load."""
 _QUERY_STAGGER_S = 5.0
+_DEMOTION_INTERVAL_S = 60.0
+"""Requests try a gateway last for this long after another one has overtaken it."""
 _CONNECTION_TIMEOUT_S = 10.0
 """Outlasts the queue of TLS handshakes at a gateway to which thousands of subscribers move at once."""
 _SOCKET_TIMEOUT = aiohttp.ClientWSTimeout(ws_close=0.001)
@@ -133,6 +137,7 @@ class GatewayPool:
         self._session: aiohttp.ClientSession | None = None
         self._connected_urls: set[str] = set()
         """The gateways that have ever answered."""
+        self._demotion_end_times: defaultdict[str, float] = defaultdict(lambda: -math.inf)
 
     def has_replaced_token(self) -> bool:
         """Return whether an open connection may have an older token than the next request would."""
@@ -248,12 +253,18 @@ class GatewayPool:
         urls: Sequence[str] = (),
     ) -> tuple[str, T]:
         async def send_checked_request(url: str) -> T:
+            started_urls.append(url)
             return await self._uploader.check_request(url, send_request(url))
 
-        return await self._uploader.race_with_uploads(
-            urls or self.ranking.list_urls(),
+        started_urls: list[str] = []
+        now = time.monotonic()
+        url, result = await self._uploader.race_with_uploads(
+            urls or sorted(self.ranking.list_urls(), key=lambda url: max(now, self._demotion_end_times[url])),
             lambda urls: _race_urls(urls, send_checked_request, discard_result, stagger_s),
         )
+        for overtaken_url in started_urls[: started_urls.index(url)]:
+            self._demotion_end_times[overtaken_url] = now + _DEMOTION_INTERVAL_S
+        return url, result
 
     async def _upload_selection(self, url: str, selection: SkySelection) -> None:
         async def generate_chunks() -> AsyncIterator[bytes]:

@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import multiprocessing
+import random
 import socket
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
+from concurrent.futures import ProcessPoolExecutor
 from typing import Self
 
 import numpy as np
@@ -17,9 +20,13 @@ from polaris_relay.gateway_api.stream import BATCH_PATH, PACKET_STREAM_PATH, STR
 from polaris_relay.model.alert_values import concatenate_detections, encode_alerts
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch
 from polaris_relay.model.records import decode_record
+from polaris_relay.runtime.host import get_core_count
 from polaris_relay.runtime.rpc import RpcChannel
 from polaris_relay.testbed.subscriber_load.mix import LoadFilter
 from polaris_relay.testbed.subscriber_load.worker import LoadWorker, ReceivedBatch, SubscriberLog
+
+_IMAGES_PER_CHECKING_PROCESS = 50
+"""Checking this many images takes longer than the start of a process."""
 
 
 class SubscriberLoad:
@@ -108,14 +115,26 @@ class SubscriberLoad:
         for log in logs:
             for batch in log.batches:
                 deliveries[batch.image_id].add((log.load_filter, batch))
+        process_count = min(len(deliveries) // _IMAGES_PER_CHECKING_PROCESS, get_core_count())
+        urls, token, ca_path = self._access
+        # The random order spreads the checks of several hosts over the gateways.
+        gateways = GatewayPool(random.sample(urls, len(urls)), token, ca_path)
         problems: list[str] = []
-        gateways = GatewayPool(*self._access)
-        try:
-            for image_id, variants in deliveries.items():
+
+        async def check_images(executor: ProcessPoolExecutor | None) -> None:
+            while deliveries:
+                image_id, variants = deliveries.popitem()
                 data = await gateways.fetch_body(BATCH_PATH.format(image_id=image_id), {"format": "record"})
-                problems += await asyncio.to_thread(_check_deliveries, data, variants)
-        finally:
-            await gateways.close()
+                loop = asyncio.get_running_loop()
+                problems.extend(await loop.run_in_executor(executor, _check_deliveries, data, variants))
+
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(gateways.close)
+            executor = None
+            if process_count > 1:
+                context = multiprocessing.get_context("spawn")
+                executor = stack.enter_context(ProcessPoolExecutor(process_count, context))
+            await asyncio.gather(*(check_images(executor) for _ in range(process_count + 1)))
         return problems
 
 
