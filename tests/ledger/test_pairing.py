@@ -110,3 +110,17 @@ def test_declared_file_that_arrives_under_another_name_pairs_by_its_header(tmp_p
     earlier = assign_files(declare_paths(ObjectKind.IMAGE, "first", 2), reference)
     assignments = assign_files(declare_paths(ObjectKind.IMAGE, "second", 1), reference, earlier)
     assert assignments["second0.fits"].reference.name == "template0.fits"
+
+
+def test_lone_late_file_does_not_take_the_only_reference_file_by_a_shared_value(tmp_path):
+    def declare_path(kind, name):
+        return create_declaration(ObjectKey(kind, "id"), [write_fits(tmp_path / name, DETECTOR="CCD")])
+
+    reference = seal_files(declare_path(ObjectKind.REFERENCE, "template.fits"))
+    early, late = (declare_path(ObjectKind.IMAGE, name) for name in ("left.fits", "right.fits"))
+    assignments = assign_files(late, reference, assign_files(early, reference))
+    assert assignments["left.fits"].reference.name == "template.fits"
+    assert assignments["right.fits"].reference is None
+    published = seal_files(early, reference).entries
+    (entry,) = pair_entries(seal_files(late).entries, reference, is_lone_image=False, published=published)
+    assert entry.reference is None

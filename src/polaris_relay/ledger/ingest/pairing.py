@@ -105,8 +105,10 @@ def _pair_files(
         values = (item[1] for item in enumerate(file.header_names) if value_counts[item] == 1)
         return next(filter(None, values), file.name)
 
-    # One earlier file with the same headers may be the same detector under another file name.
-    repeated = {file.header_names for file in files} & {file.header_names for file in others}
+    # One earlier file with the same headers is the same detector under another file name, if those headers
+    # distinguish the reference's files. A reference of one file cannot show that.
+    earlier_headers = {file.header_names for file in others if len(index.files) > 1}
+    repeated = {file.header_names for file in files} & earlier_headers
     detector_counts = value_counts - Counter(item for names in repeated for item in enumerate(names))
     labels = {file.name: choose_label(file) for file in files}
     label_counts = Counter([*labels.values(), *(file.detector for file in others)])
