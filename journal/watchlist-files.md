@@ -23,4 +23,6 @@ A map without `COORDSYS` is still read as equatorial, with a warning. The IceCub
 The code grew instead of shrinking, because no library joins split columns or carries `COOSYS`, `RADESYS` and the CDS descriptions to
 a table's columns. The readers were tried on 63 responses of VizieR, SIMBAD, NED, IRSA and Gaia from astroquery's test data and on
 about 45 coverage and sky maps from the CDS repositories. One file remains wrong: a single-row table of the Exoplanet Orbit Database,
-whose column `RA` has decimal hours and no unit. Numbers without a unit are degrees, and the check for hours needs ten rows.
+whose column `RA` has decimal hours and no unit. Numbers without a unit are degrees, and the refusal of hours needs ten rows.
+Refusing shorter lists would refuse `M 31,10.68,41.27`, and one single-row list in 15. Such a list is therefore read as degrees, with a warning
+that shows its first position in hours, minutes and seconds, where a factor of 15 is obvious.

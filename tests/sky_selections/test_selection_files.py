@@ -205,3 +205,13 @@ def test_map_of_counts_needs_a_level(tmp_path):
     with pytest.raises(InvalidInputError, match="'HITS' is neither a mask nor a probability"):
         read_region(path)
     assert list_cells(read_region(path, credible_level=1), 2) == list(range(1, 192))
+
+
+@pytest.mark.parametrize(
+    ("text", "is_ambiguous"),
+    [("ra,dec\n10.5,41.25", True), ("ra_deg,dec\n10.5,41.25", False), ("ra,dec\n10.5,41.25\n25,0", False)],
+)
+def test_right_ascensions_that_could_be_hours_are_shown_as_read(tmp_path, caplog, text, is_ambiguous):
+    (path := tmp_path / "list.csv").write_text(text)
+    assert read_watchlist(path, radius_arcsec=1).document.startswith(b'["row 1",10.5,41.25,')
+    assert ("00h42m00s +41d15m00s" in caplog.text and "ra_hour" in caplog.text) == is_ambiguous

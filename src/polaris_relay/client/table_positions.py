@@ -1,6 +1,7 @@
 """Converts the angles in a table's columns to degrees, and its positions to the ICRS."""
 
 import itertools
+import logging
 import re
 import unicodedata
 from typing import Any
@@ -15,6 +16,8 @@ from polaris_relay.client.table_files import FRAME_KEY, UNIT_KEY, list_header_fr
 from polaris_relay.model.errors import InvalidInputError
 
 Floats = NDArray[np.float64]
+
+logger = logging.getLogger(__name__)
 
 _UNITS = {
     "h+m+s*": "hms",
@@ -226,17 +229,21 @@ def _check_unnamed_parts(table: Table, ra_name: str, dec_name: str, row: Any) ->
 
 
 def _check_degrees(ra_name: str, ra: Floats, dec: Floats) -> None:
-    """Refuse positions that cover the sky in hours or radians, and only a narrow strip in degrees."""
-    if len(ra) < _MIN_ROWS_FOR_UNIT_CHECK:
+    """Warn if every position would also be valid in hours, and refuse a list that covers the sky only so."""
+    if ra.max() > 24 or ra.min() < -12:
         return
-    could_be_hours = ra.max() <= 24 and np.ptp(ra) > 12 and np.ptp(dec) > 30
-    could_be_radians = np.abs(ra).max() <= 2 * np.pi and np.ptp(ra) > np.pi and np.abs(dec).max() <= np.pi / 2
-    if could_be_hours or could_be_radians:
-        unit = "hour" if could_be_hours else "rad"
-        raise InvalidInputError(
-            f"column {ra_name!r} has no unit, and its values are at most {ra.max():g}: "
-            f"give the position columns units, or names such as ra_deg or ra_{unit}"
-        )
+    fits_radians = np.abs(ra).max() <= 2 * np.pi and np.abs(dec).max() <= np.pi / 2
+    description = f"column {ra_name!r} has no unit, and its values are at most {ra.max():g}"
+    names = "ra_deg, ra_hour or ra_rad" if fits_radians else "ra_deg or ra_hour"
+    advice = f"give the position columns units, or names such as {names}"
+    covers_sky = np.ptp(ra) > np.pi if fits_radians else np.ptp(ra) > 12 and np.ptp(dec) > 30
+    if covers_sky and len(ra) >= _MIN_ROWS_FOR_UNIT_CHECK:
+        raise InvalidInputError(f"{description}: {advice}")
+    position = SkyCoord(ra[0], dec[0], unit="deg").to_string("hmsdms", precision=0)
+    logger.warning(
+        "%s; reading them as degrees, so the first position is %s. To state the unit, %s",
+        *(description, position, advice),
+    )
 
 
 def _format_frame(system: object, equinox: object) -> str:
