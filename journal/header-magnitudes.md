@@ -66,3 +66,9 @@ tried. In those DECam headers, `MAGZERO` is `MAGZPT` plus the duration's term, s
 ambiguous. `PHOTFLAM` was also applied to pixels in `erg/s/cm2/Angstrom`, whose `/s` passed for a count rate.
 
 A card that is wrong, with nothing in the header against it, shows only through the reference's zero point and the stars.
+
+## A lone `MAGZERO`
+
+A `MAGZERO` that is per second, with no comment and no second card, still gave wrong magnitudes in silence. Null magnitudes would have
+removed the right ones of every per-count file that 0.4.0 read. The value is kept, and a problem entry gives the correction for the other
+reading. A second card or the other image's zero point removes the entry, and replaces the value if they disagree.

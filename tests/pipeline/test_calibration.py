@@ -1,3 +1,5 @@
+import re
+
 import numpy as np
 import pytest
 
@@ -141,3 +143,25 @@ def test_sip_coefficients_that_ctype_does_not_declare_are_named():
     assert calibration.dec == pytest.approx([-30, -30])
     (problem,) = calibration.problems
     assert "A_ORDER" in problem and "CTYPE1='RA---TAN'" in problem
+
+
+@pytest.mark.parametrize(
+    ("science", "reference", "expected", "reasons"),
+    [
+        ({"MAGZERO": 25.0}, {}, 15, ["science image, MAGZERO=.*add 5.00 .*zero_point_per_second"]),
+        ({}, {"MAGZERO": 25.0}, 15, ["reference image, MAGZERO="]),
+        ({"MAGZERO": 25.0}, {"MAGZERO": 25.0}, 15, ["science image, MAGZERO="]),
+        ({"MAGZERO": 25.0}, {"FLUXMAG0": 1e12}, 20, ["use the second"]),
+        ({"MAGZERO": 25.0}, {"FLUXMAG0": 1e10}, 15, []),
+        ({"MAGZERO": 25.0, "FLUXMAG0": 1e10}, {}, 15, []),
+        ({"MAGZERO": 29.8, "MAGZPT": 25.0}, {}, 19.8, []),
+        ({"MAGZERO": 24.8, "MAGZPT": 25.0}, {}, 14.8, ["science image, MAGZERO="]),
+        ({"MAGZERO": 25.0, "BUNIT": "adu/s"}, {}, 15, []),
+        ({"MAGZERO": 25.0, "EXPTIME": 1}, {}, 15, []),
+    ],
+)
+def test_magzero_is_confirmed_or_named(science, reference, expected, reasons):
+    cards = TANGENT_WCS | {"EXPTIME": 100}
+    calibration = calibrate_pair(cards | science, cards | reference, flux_scales=np.ones(2))
+    assert calibration.magnitude == pytest.approx([expected] * 2)
+    assert all(re.search(*pair) for pair in zip(reasons, calibration.problems, strict=True))

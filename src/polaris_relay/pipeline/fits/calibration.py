@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from polaris_relay.fits.header import CardError
 from polaris_relay.pipeline.fits.reader import FitsFile, Hdu
 from polaris_relay.pipeline.fits.world_coordinates import Coordinates
-from polaris_relay.pipeline.fits.zero_points import read_zero_point
+from polaris_relay.pipeline.fits.zero_points import describe_assumed_zero_point, read_zero_point
 
 Column = NDArray[np.float64]
 FileImage = tuple[FitsFile, Hdu]
@@ -101,25 +101,10 @@ def _locate_sources(
     return np.full((len(positions), 2), np.nan), f"no ra and dec: {reason}"
 
 
-def _find_zero_points(
-    science: FileImage, reference: FileImage, flux_scales: Column | None
+def _combine_zero_points(
+    declared: float, reference_value: float, measured: Column, is_declared_assumed: bool
 ) -> tuple[Column | float, str | None]:
-    """Return the zero point of the science image at each detection."""
-    zero_points, errors = {}, []
-    for role, (file, hdu) in ("science", science), ("reference", reference):
-        try:
-            if role == "science" or flux_scales is not None:
-                zero_points[role] = read_zero_point(file.get_header(hdu), file.keywords)
-        except CardError as error:
-            errors.append(f"in the {role} image, {error}")
-    declared, reference_value = zero_points.get("science"), zero_points.get("reference")
-    if flux_scales is None or reference_value is None:
-        if declared is None:
-            return math.nan, f"no magnitude: {'; '.join(errors)}" if errors else None
-        return declared, None
-    measured = reference_value + 2.5 * np.log10(flux_scales)
-    if declared is None:
-        return measured, None
+    """Choose between the science header's value and the one from the reference's header and the stars."""
     # Under uneven cloud, the science image's card is an average of the measured values.
     if (
         measured.min() - _MAX_ZERO_POINT_DISAGREEMENT
@@ -128,11 +113,41 @@ def _find_zero_points(
     ):
         return measured if np.ptp(measured) > _MAX_ZERO_POINT_DISAGREEMENT else declared, None
     # A value that both headers share is nominal. It describes the image with less extinction.
-    is_measured_better = declared == reference_value and measured.max() < declared
+    is_measured_better = is_declared_assumed or (declared == reference_value and measured.max() < declared)
     return measured if is_measured_better else declared, (
         f"the zero point is {declared:.2f} by the science header, and {np.median(measured):.2f} by the "
         f"reference's header and the stars; magnitudes use the {'second' if is_measured_better else 'first'}"
     )
+
+
+def _find_zero_points(
+    science: FileImage, reference: FileImage, flux_scales: Column | None
+) -> tuple[Column | float, list[str | None]]:
+    """Return the zero point of the science image at each detection, and the problems."""
+    zero_points, assumptions, errors = {}, {}, []
+    for role, (file, hdu) in [("science", science), ("reference", reference)][
+        : 1 + (flux_scales is not None)
+    ]:
+        try:
+            if (zero_point := read_zero_point(header := file.get_header(hdu), file.keywords)) is not None:
+                zero_points[role] = zero_point
+                if assumption := describe_assumed_zero_point(header, file.keywords):
+                    assumptions[role] = f"magnitude may be wrong: in the {role} image, {assumption}"
+        except CardError as error:
+            errors.append(f"in the {role} image, {error}")
+    if not zero_points:
+        return math.nan, [f"no magnitude: {'; '.join(errors)}" if errors else None]
+    # One value that is not assumed either confirms the other or replaces it.
+    assumption = next(iter(assumptions.values())) if len(assumptions) == len(zero_points) else None
+    if flux_scales is None or "reference" not in zero_points:
+        return zero_points["science"], [assumption]
+    measured = zero_points["reference"] + 2.5 * np.log10(flux_scales)
+    if "science" not in zero_points:
+        return measured, [assumption]
+    values, disagreement = _combine_zero_points(
+        zero_points["science"], zero_points["reference"], measured, list(assumptions) == ["science"]
+    )
+    return values, [disagreement, assumption]
 
 
 def calibrate_sources(
@@ -153,11 +168,11 @@ def calibrate_sources(
     if len(positions) == 0:
         return Calibration(flux, flux, flux, flux, ())
     world, position_problem = _locate_sources(science, reference, positions, reference_positions)
-    zero_points, magnitude_problem = _find_zero_points(science, reference, flux_scales)
+    zero_points, magnitude_problems = _find_zero_points(science, reference, flux_scales)
     absolute_flux = np.where(flux == 0, np.nan, np.abs(flux)).astype(np.float64)
     magnitude = zero_points - 2.5 * np.log10(absolute_flux)
     error = np.where(
         np.isfinite(magnitude), _MAGNITUDE_PER_RELATIVE_FLUX * flux_error / absolute_flux, np.nan
     )
-    problems = tuple(filter(None, (position_problem, magnitude_problem)))
+    problems = tuple(filter(None, (position_problem, *magnitude_problems)))
     return Calibration(world[:, 0], world[:, 1], magnitude, error, problems)

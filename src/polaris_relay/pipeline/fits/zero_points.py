@@ -15,7 +15,9 @@ from polaris_relay.fits.keywords import KeywordMap, describe_absent_keywords, li
 from polaris_relay.pipeline.fits.exposure_time import read_duration_s
 
 _PIXEL_KEYWORDS = ("MAGZP", "MAGZERO", "PHOTZP")
-"""The archives that write these define them for the stored pixel values."""
+"""These are read for the stored pixel values, as most archives that write them define them."""
+_ASSUMED_KEYWORD = "MAGZERO"
+"""The one of _PIXEL_KEYWORDS that some archives define for one count per second."""
 _UNDEFINED_KEYWORDS = ("ZEROPT", "ZEROPNT", "ZP", "ZPT", "ZPMAG", "MAG_ZP", "ZP_AB")
 """These refer to one count in some files, and to one count per second in others."""
 _FLUX_KEYWORDS = ("BUNIT", "FLUXMAG0", "PHOTFLAM")
@@ -133,3 +135,24 @@ def read_zero_point(header: Header, keywords: KeywordMap) -> float | None:
                 f"{zero_point:.2f} and {values[0]:.2f}; set keywords.zero_point"
             )
     return zero_point
+
+
+def describe_assumed_zero_point(header: Header, keywords: KeywordMap) -> str | None:
+    """Return a problem if the valid zero point of `header` is read per count, and nothing confirms that."""
+    if keywords.zero_point or keywords.zero_point_per_second is not None:
+        return None
+    if (zero_point := header.get_number(_ASSUMED_KEYWORD)) is None:
+        return None
+    offset = _list_alternatives(zero_point, header, keywords)[-1] - zero_point
+    if not abs(offset) > _MAX_DISAGREEMENT:
+        return None
+    for keyword in {*_PIXEL_KEYWORDS, *_FLUX_KEYWORDS} - {_ASSUMED_KEYWORD}:
+        if len(_read_card(header, keyword, keywords)) == 1:
+            return None
+    # A value that exceeds the nominal one by about the duration's term already includes that term.
+    if abs(zero_point - offset - (header.get_number(_NOMINAL_KEYWORD) or math.inf)) < abs(offset) / 2:
+        return None
+    return (
+        f"{header.describe_card(_ASSUMED_KEYWORD)} is read as the magnitude of one count; if it is that of "
+        f"one count per second, add {offset:.2f} to the magnitudes; set keywords.zero_point_per_second"
+    )
