@@ -34,3 +34,25 @@ the alert differs significantly from a field of stars.
 A Moffat source at signal-to-noise 30 was added to 11 real DECam cutouts, at the header's `FWHM`, and to one of JWST. The five
 with ratios of 1.16 to 1.78 have the warning. The seven with ratios of 0.78 to 0.96 have none; why two of them are
 near 0.8 was not investigated, and their `FWHM` card may exceed the true width.
+
+## A more precise width
+
+The fit of a free width to the filtered image also fitted a background, and had an error of 2.2 over the signal-to-noise ratio. The
+statistical bound is 1 over that ratio, and the curvature of the filtered peak's logarithm reaches it from five pixels. Averaging
+its inverse, as a first version did, gave a long tail and 75% instead of 90% in the second row below.
+
+Each row has 300 noise realizations of one source of width 1.5 among ten equal sources.
+
+| Their width | Signal-to-noise | Flux over the truth | Warned before | Warned now |
+| --- | --- | --- | --- | --- |
+| 1.5 | 8, 15, 37 | 1.03, 1.01, 1.00 | 0% | 0.7%, 0.3%, 0.3% |
+| 2.0 | 14 | 1.29 | 0.3% | 90% |
+| 2.0 | 9 | 1.30 | 0% | 37% |
+| 2.0 | 36 | 1.28 | 86% | 100% |
+| 1.8 | 15 | 1.19 | 0% | 51% |
+| 3.0 | 7 | 1.66 | 0% | 67% |
+
+A bias without a warning is now at most about three times the alert's own error. The pixels hold no more information.
+
+The profile was also the median of all sources within 1.6 times the second moments of the narrowest, so galaxies a fifth wider
+outvoted three true stars. The limit is now 1.2 plus three measurement errors.

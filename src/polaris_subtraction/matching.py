@@ -152,11 +152,15 @@ def _estimate_ratio_errors(
     return np.asarray(np.hypot(science_errors, reference_errors))
 
 
-def _select_point_sources(after: Stars, before: Stars) -> NDArray[np.bool_]:
+def _select_point_sources(
+    after: Stars, before: Stars, ratio_errors: NDArray[np.float64]
+) -> NDArray[np.bool_]:
     """Select the narrowest sources. Galaxies, blends and stars that bleed are wider, and often brighter."""
     sizes = (after + before)[:, VARIANCE].max(axis=1)
-    narrow_size = np.sort(sizes)[:_MIN_POINT_SOURCE_COUNT][-1]
-    return np.asarray(sizes <= _MAX_POINT_SOURCE_RATIO * narrow_size)
+    narrow = np.argsort(sizes, kind="stable")[:_MIN_POINT_SOURCE_COUNT][-1]
+    # The relative error of a second moment is about that of the flux.
+    tolerances = _STAR_VARIANCE_TOLERANCE + 3 * np.hypot(ratio_errors, ratio_errors[narrow])
+    return np.asarray(sizes <= np.fmin(1 + tolerances, _MAX_POINT_SOURCE_RATIO) * sizes[narrow])
 
 
 def _count_point_sources(stars: Stars, psf_variance: Vector) -> int:
@@ -168,12 +172,13 @@ def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars)
     star_count = int(
         np.count_nonzero(np.minimum(after, before)[:, VARIANCE].min(axis=1) > MIN_RESOLVED_VARIANCE)
     )
-    point_sources = after[_select_point_sources(after, before)]
+    ratio_errors = _estimate_ratio_errors(skies, after, before)
+    point_sources = after[_select_point_sources(after, before, ratio_errors)]
     # The brighter half has the smaller measurement errors.
     count = max(len(after) // 2, 9)
     after, before = after[:count], before[:count]
     change = compute_median((after - before).T)
-    ratio_error = compute_median(_estimate_ratio_errors(skies, after, before))
+    ratio_error = compute_median(ratio_errors[:count])
     psf_variance = compute_median(point_sources[:count, VARIANCE].T)
     return Match(
         *skies,

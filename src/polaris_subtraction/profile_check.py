@@ -5,21 +5,17 @@ flux of a point source is too high. See journal/galaxy-profiles.md.
 """
 
 import math
-import sys
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
-from polaris_relay.pipeline.plugin import Pixels
 from polaris_subtraction.difference import Difference
 from polaris_subtraction.matching import Match
 from polaris_subtraction.saturation import Column
-from polaris_subtraction.stars import FLUX, measure_stars
 
 _CHECKED_PEAK_COUNT = 8
-_STAMP_RADIUS_SIGMA = 5
-_MAX_FLUX_BIAS = 0.07
-_RATIO_ERROR = 2.2
-"""Standard deviation of a flux ratio, times the peak's signal-to-noise ratio."""
+_MAX_FLUX_BIAS = 0.075
 _MEAN_BIAS_SIGMA = 2.7
 _SINGLE_BIAS_SIGMA = 4.5
 """One peak suffices at this significance, because the others may be residuals of the galaxies."""
@@ -29,18 +25,28 @@ _MIN_NEIGHBOR_RATIO = 0.1
 _MIN_CONFIRMING_STAR_COUNT = 3
 
 
-def _cut_stamp(pixels: Pixels, x: float, y: float, radius: int) -> tuple[Pixels, Column]:
-    """Return the pixels within `radius` of (`x`, `y`), and that position among them."""
+def _cut_stamp(pixels: NDArray[Any], x: float, y: float, radius: int) -> NDArray[Any]:
+    """Return the pixels within `radius` of (`x`, `y`)."""
     left, top = max(round(x) - radius, 0), max(round(y) - radius, 0)
-    return pixels[top : round(y) + radius + 1, left : round(x) + radius + 1], np.array([[x - left, y - top]])
+    return pixels[top : round(y) + radius + 1, left : round(x) + radius + 1]
 
 
-def _measure_flux_ratio(difference: Difference, x: float, y: float, score: float) -> float:
-    """Return the flux of a peak at its own width over its flux at the profile's width; NaN on failure."""
-    radius = int(_STAMP_RADIUS_SIGMA * difference.point_sigma) + 2
-    stamp, position = _cut_stamp(difference.score, x, y, radius)
-    source = measure_stars(stamp / np.float32(score), math.inf, sys.maxsize, position, 1)[0]
-    return float(source[FLUX] / (2 * math.pi * difference.point_sigma**2))
+def _measure_flux_ratio(difference: Difference, match: Match, x: float, y: float, score: float) -> float:
+    """Return the flux of a peak at the profile's width over its flux at its own width; NaN on failure.
+
+    The width comes from the curvature of the filtered peak, which is the most precise estimate of it.
+    """
+    stamp = _cut_stamp(difference.score, x, y, 1) / score
+    if stamp.shape != (3, 3) or not stamp.min() > 0:
+        return math.nan
+    is_undefined = difference.is_undefined
+    if is_undefined is not None and _cut_stamp(is_undefined, x, y, int(2 * difference.point_sigma)).any():
+        return math.nan
+    curvature_x, curvature_y = (
+        -math.log(line[0] * line[2] / line[1] ** 2) for line in (stamp[1], stamp[:, 1])
+    )
+    point_variance = difference.filter_variance + match.psf_variance
+    return (curvature_x + curvature_y) / float(np.sum(1 / point_variance))
 
 
 def _is_resolved(difference: Difference, x: float, y: float, score: float) -> bool:
@@ -50,8 +56,8 @@ def _is_resolved(difference: Difference, x: float, y: float, score: float) -> bo
         if score > 0
         else (difference.reference, difference.reference_origin)
     )
-    surroundings = _cut_stamp(pixels, x + left, y + top, int(2 * difference.point_sigma) + 2)[0]
-    core = _cut_stamp(pixels, x + left, y + top, 1)[0] - np.median(surroundings)
+    surroundings = _cut_stamp(pixels, x + left, y + top, int(2 * difference.point_sigma) + 2)
+    core = _cut_stamp(pixels, x + left, y + top, 1) - np.median(surroundings)
     return bool(core.min() > _MIN_NEIGHBOR_RATIO * core.max())
 
 
@@ -60,22 +66,24 @@ def describe_profile_bias(difference: Difference, match: Match, peaks: Column) -
     if peaks.size == 0 or match.point_source_count == 0:
         return None
     peaks = peaks[:, np.argsort(-np.abs(peaks[2]) / peaks[3], kind="stable")[:_CHECKED_PEAK_COUNT]]
-    ratios = np.array([_measure_flux_ratio(difference, *peak) for peak in peaks[:3].T.tolist()])
-    for index in np.flatnonzero(ratios < 1 - _MAX_FLUX_BIAS):
+    ratios = np.array([_measure_flux_ratio(difference, match, *peak) for peak in peaks[:3].T.tolist()])
+    for index in np.flatnonzero(ratios > 1 + _MAX_FLUX_BIAS):
         if not _is_resolved(difference, *peaks[:3, index].tolist()):
             ratios[index] = math.nan
     is_measured = np.isfinite(ratios)
     ratios, snrs = ratios[is_measured], (np.abs(peaks[2]) / peaks[3])[is_measured]
     if ratios.size:
+        # The standard deviation of a ratio, times its peak's signal-to-noise ratio.
+        ratio_error = difference.point_sigma**2 / (2 * math.sqrt(difference.filter_variance.prod()))
         estimates = [(np.average(ratios, weights=snrs**2), math.hypot(*snrs), _MEAN_BIAS_SIGMA)]
         estimates += [(ratio, snr, _SINGLE_BIAS_SIGMA) for ratio, snr in zip(ratios, snrs, strict=True)]
         for ratio, snr, sigma in estimates:
-            if ratio < 1 - max(_MAX_FLUX_BIAS, sigma * _RATIO_ERROR / snr):
+            if ratio > 1 + max(_MAX_FLUX_BIAS, sigma * ratio_error / snr):
                 return (
-                    f"psfFlux and magnitude may be too bright, by a factor of about {1 / ratio:.2f}: alerts "
+                    f"psfFlux and magnitude may be too bright, by a factor of about {ratio:.2f}: alerts "
                     "are narrower than the sources that gave the point-source profile, which may be galaxies"
                 )
-    is_confirming = (snrs >= _MIN_CONFIRMING_SNR) & (ratios > 1 - _MAX_FLUX_BIAS)
+    is_confirming = (snrs >= _MIN_CONFIRMING_SNR) & (ratios < 1 + _MAX_FLUX_BIAS)
     if match.point_source_count >= _MIN_CONFIRMING_STAR_COUNT or is_confirming.any():
         return None
     return (

@@ -73,8 +73,10 @@ def process_field(directory, source_count, source_sigma, change):
         (10, 3.0, 8000, "narrower than the sources"),
         (10, 3.0, -8000, "narrower than the sources"),
         (10, 1.8, 8000, "narrower than the sources"),
+        (10, 2.0, 1000, "narrower than the sources"),
         (1, 3.0, 2500, "narrower than the sources"),
-        (2, 2.0, 800, "fewer than 3 sources"),
+        (2, 2.0, 800, "narrower than the sources"),
+        (2, 1.7, 800, "fewer than 3 sources"),
         (10, 1.5, 1000, None),
         (10, 1.5, 8000, None),
         (1, 1.5, 8000, None),
@@ -100,3 +102,14 @@ def test_cosmic_ray_does_not_discredit_the_profile(tmp_path, track):
     change[200 : 200 + len(track), 150 : 150 + len(track)] = 3000 * track
     reply = process_field(tmp_path, 10, 2.0, change)
     assert len(get_detections(reply)) == 1 and not reply.result.problems
+
+
+def test_three_stars_give_the_profile_among_slightly_wider_galaxies(tmp_path):
+    stars = render_gaussians(SIDE, [(40 + 50 * index, 260, 20_000) for index in range(3)])
+    galaxies = render_gaussians(SIDE, [(30 + 25 * index, 60, 40_000) for index in range(10)], 1.8)
+    science, reference = (
+        stars + galaxies + np.random.default_rng(seed).normal(700, 9, stars.shape) for seed in (1, 2)
+    )
+    science += render_gaussians(SIDE, [(150.3, 200, 4000)])
+    (detection,) = get_detections(process_files(*write_pair(tmp_path, science, reference)))
+    assert detection["psfFlux"] == pytest.approx(4000, rel=0.06)
