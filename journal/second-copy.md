@@ -60,3 +60,23 @@ avoid it, but would leave everything unprotected after the archive is destroyed.
 One watermark for everything would take an archive that is 60% full to 85% on its first day. Images from before the upgrade stop at 50%.
 Readout time cannot identify them, because a client may give any, so the ledger stores the set of objects that it admitted itself. A ledger
 that loses its disk treats all as new, and those copies still yield to every other file.
+
+## One site, between images
+
+With 6 GB frames on 16 machines the archive had an image only after 25 to 60 s. The staggered timers (5 s, plus 10 s for each preceding site)
+then started `main` at about 32 s, `summit` at 34 s and `base` at 44 s, because none counted another's unfinished copy. That was three copies
+instead of one, and the first two began at the next readout ([real-size.md](real-size.md)).
+
+| Option | Verdict |
+| --- | --- |
+| Pause chunks to siblings in the transport while a large image arrives | Built first, and deleted. It had no measured gain, ended before a slow image did, and left all three copies. |
+| Longer timers, aimed at the gap after the *next* image | Leaves 20 s for the copy, and fits only one cadence. |
+| **Start after the image's own batch, at the one site that has announced it** | Built. The gap follows from the batches, so it needs no configured cadence. |
+
+The price is that a site which stalls after its announcement delays the copy until 40 s after "saved", instead of 15 s. A copy that `summit` made
+no longer moves to `main` on its way to the archive. Its release reads the first copies again, so it also waits for a gap.
+`test_one_site_copies_an_image_and_only_between_images` plays a 35 s cadence in the simulator. The effect on separate machines is not measured.
+
+A benchmark once listed a copy at `main` that was gone when it read it. A site deletes a surplus copy only after the owner has read its own, so
+the file was still there, on another relay. `polaris fetch` asks the relays in turn, and could miss a file that moved to one that it had already
+asked. It now asks those a second time.

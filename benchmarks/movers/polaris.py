@@ -119,8 +119,4 @@ async def _count_stored_bytes(operator: AsyncOperatorClient, site: str) -> int:
     request = Request("GET", "/metrics")
     relays = operator.config.list_nodes(site, NodeRole.RELAY)
     pages = await asyncio.gather(*(operator.connections.send_request(relay, request) for relay in relays))
-    stored_bytes, copied_bytes = (
-        sum(map(float, re.findall(rb"(?m)^polaris_%s_total\S* (\S+)" % name, b"\n".join(pages))))
-        for name in (b"stored_bytes", b"sibling_chunk_bytes")
-    )
-    return int(stored_bytes - copied_bytes)  # A second copy inside the site is no goodput.
+    return int(sum(map(float, re.findall(rb"(?m)^polaris_stored_bytes_total\S* (\S+)", b"\n".join(pages)))))

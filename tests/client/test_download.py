@@ -4,6 +4,12 @@ import signal
 import subprocess
 import sys
 
+from aiohttp import web
+
+from polaris_relay.client.download import _download_file, _Source
+from polaris_relay.client.operator import AsyncOperatorClient
+from tests.storage.samples import SampleFile
+
 KILLED_DOWNLOAD = """
 import os, signal, sys
 from pathlib import Path
@@ -20,3 +26,17 @@ with _create_file(Path(sys.argv[1], "partial")) as descriptor:
 def test_killed_download_leaves_only_complete_files(tmp_path):
     assert subprocess.run([sys.executable, "-c", KILLED_DOWNLOAD, tmp_path]).returncode == -signal.SIGKILL
     assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"complete": b"pixels"}
+
+
+async def test_file_that_moves_to_a_relay_already_asked_is_downloaded(config, serve_node, tmp_path):
+    sample, relays, asked = SampleFile(), ["summit-relay-0", "summit-relay-1"], []
+
+    async def get_file(request):
+        asked.append(request)
+        return web.Response(body=sample.content) if len(asked) == 3 else web.Response(status=404)
+
+    for relay in relays:
+        await serve_node(relay, [web.get("/v1/files/{path:.*}", get_file)])
+    async with AsyncOperatorClient(config) as client:
+        await _download_file(client, [_Source(relay, False) for relay in relays], sample.key, tmp_path / "a")
+    assert (tmp_path / "a").read_bytes() == sample.content

@@ -1,5 +1,6 @@
 """Second copies, and the order in which a site repairs its objects."""
 
+import math
 from collections import Counter
 
 import pytest
@@ -14,6 +15,7 @@ from polaris_relay.protocol.custody_messages import FileRequest, Urgency
 from polaris_relay.testbed.simulation import cluster as simulation
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions
+from polaris_relay.testbed.simulation.relay_process import RelayProcess
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 
 OCEAN_LINKS = ("base-main-primary", "base-main-backup", "base-archive")
@@ -92,6 +94,45 @@ def test_second_copy_is_made_in_an_outage_and_then_moves_to_the_archive(create_c
     assert find_second_copies(cluster, files) == [["archive"]] * 2
     assert [len(list_holders(cluster, file)) for file in files] == [5, 5]
     assert [get_status(cluster, site).second_copy_count for site in STANDARD_SITES] == [0, 0, 0, 1]
+
+
+def record_copy_times(cluster, files, copy_times, duration_s):
+    """Add the time at which each site first holds one of `files` twice."""
+    for _ in range(round(duration_s * 10)):
+        cluster.scheduler.advance_clock(0.1)
+        for sites in find_second_copies(cluster, files):
+            for site in sites:
+                copy_times.setdefault(site, cluster.scheduler.now)
+
+
+@pytest.mark.parametrize("arrival_s", [3.0, 10.0, 16.0, 28.0])
+def test_one_site_copies_an_image_and_only_between_images(create_cluster, monkeypatch, arrival_s):
+    """Each image reaches `main` `arrival_s` after its readout, and never reaches the archive."""
+    cluster, receive_chunk = create_cluster(), RelayProcess.receive_chunk
+    arrival_times = {}
+
+    def delay_chunk(relay, peer, chunk, *arguments):
+        delay_s = arrival_times.get(relay.site, 0.0) - cluster.scheduler.now
+        if delay_s < math.inf:
+            cluster.scheduler.call_later(
+                max(delay_s, 0.0), relay.create_callback(receive_chunk), relay, peer, chunk, *arguments
+            )
+
+    monkeypatch.setattr(RelayProcess, "receive_chunk", delay_chunk)
+    for _ in range(3):
+        readout_time, copy_times = cluster.scheduler.now, {}
+        arrival_times |= {"main": readout_time + arrival_s, "archive": math.inf}
+        files = save_images(cluster)
+        record_copy_times(cluster, files, copy_times, readout_time + 35.0 - cluster.scheduler.now)
+        ((site, copy_time),) = copy_times.items()
+        assert site in ("main", "summit") and copy_time < readout_time + 20.0
+
+
+def test_second_copy_is_made_within_a_minute_although_the_first_site_stalls(create_cluster):
+    cluster = create_cluster()
+    cluster.network.add_filter(FileRequest, source="archive-ledger")
+    files = save_images(cluster)
+    cluster.wait_until(lambda: all(find_second_copies(cluster, files)), "a second copy", 50.0)
 
 
 def test_second_copy_skips_sites_with_one_host_and_relays_of_the_same_host(create_cluster):

@@ -60,6 +60,14 @@ async def test_concurrent_overlapping_chunks_store_each_byte_once(open_store, tm
     assert not list((tmp_path / "partial").iterdir())
 
 
+@pytest.mark.parametrize("chunk_ranges", [[(0, 4)], [(0, 1), (1, 4)]])
+async def test_copy_from_a_sibling_does_not_count_as_stored_bytes(open_store, chunk_ranges):
+    store, sample = await open_store(), SampleFile()
+    for start_block, stop_block in chunk_ranges:
+        await store.write_chunk(*sample.create_chunk(start_block, stop_block), is_copy=True)
+    assert (store.counters["stored_bytes"], store.counters["copied_bytes"]) == (0, sample.key.size)
+
+
 async def test_transfer_resumes_after_restart(open_store):
     store, sample = await open_store(), SampleFile()
     await store.write_chunk(*sample.create_chunk(3, 4))

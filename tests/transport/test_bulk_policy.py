@@ -1,7 +1,6 @@
 import math
 
 import pytest
-from msgspec.structs import replace
 
 from polaris_relay.protocol.custody_messages import Urgency
 from polaris_relay.protocol.network import Priority
@@ -22,27 +21,6 @@ def test_bulk_chunks_wait_only_while_a_recent_image_arrives(peer, arrival_time, 
     node = VirtualNode("base-relay-0")
     node.scheduler.policy.handle_fresh_chunk(readout_time=0.0, now=arrival_time)
     node.handler.add_chunks(peer, [create_chunk(0, Urgency.BACKLOG)])
-    node.now = now
-    assert bool(node.take_frames(node.table.by_peer[peer][0])) is not is_paused
-
-
-@pytest.mark.parametrize(
-    ("peer", "file_bytes", "age_s", "now", "is_paused"),
-    [
-        ("base-relay-1", 32_000_000, 8.0, 0.9, True),
-        ("base-relay-1", 32_000_000, 8.0, 1.1, False),
-        ("base-relay-1", 32_000_000, 13.0, 0.1, False),
-        ("base-relay-1", 320_000, 0.5, 0.1, False),
-        (PEER, 32_000_000, 8.0, 0.9, False),
-    ],
-)
-def test_copies_inside_a_site_wait_for_a_large_fresh_image(peer, file_bytes, age_s, now, is_paused):
-    node, chunk = VirtualNode("base-relay-0"), create_chunk(0)
-    chunk = replace(chunk, file=replace(chunk.file, size=file_bytes), age_s=age_s)
-    summit_channel = node.table.by_peer["summit-relay-0"][0]
-    summit_channel.monitor.rtt_s = 0.002
-    node.scheduler.policy.handle_fresh_file(summit_channel, chunk, 0.0)
-    node.handler.add_chunks(peer, [create_chunk(1, Urgency.BACKLOG)])
     node.now = now
     assert bool(node.take_frames(node.table.by_peer[peer][0])) is not is_paused
 

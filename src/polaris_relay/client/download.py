@@ -112,8 +112,12 @@ def _rank_status(status: ObjectStatus) -> tuple[int, int, bool]:
 async def _download_file(
     client: AsyncOperatorClient, sources: list[_Source], file: FileKey, path: Path
 ) -> None:
-    """Try each of `sources`. In that shared list a working bucket moves first, and a failing source last."""
-    for source in list(sources):
+    """Try each of `sources`. In that shared list a working bucket moves first, and a failing source last.
+
+    A site may move the file to a relay that has already been asked, so those that lacked it are asked twice.
+    """
+    attempts, source_count = list(sources), len(sources)
+    for index, source in enumerate(attempts):
         relay_name, options = source.relay_name, {} if source.uses_object_store else {"local": "1"}
         query = {"size": file.size, "digest": file.digest.hex(), **options}
         request = Request("GET", f"/v1/files/{file.object_key}/{quote(file.name, safe='')}", query)
@@ -126,7 +130,8 @@ async def _download_file(
                 sources.insert(0, source)
             return
         except NotFoundError:
-            continue
+            if index < source_count:
+                attempts.append(source)
         except CorruptDataError as error:
             logger.warning("%s: %s; run `polaris verify`", relay_name, error)
         except RetryableError:

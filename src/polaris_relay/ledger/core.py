@@ -111,7 +111,7 @@ class LedgerCore:
         self.bucket = bucket = BucketContents(context.sets, now)
         self.share_queries = share_queries = ShareQueryTracker(context, holdings)
         self.second_copies = second_copies = SecondCopyPlanner(
-            context, manifests, holdings, inventories, context.sets
+            context, manifests, images, holdings, inventories, context.sets
         )
         self.losses = losses = LossDetector(context, images, holdings, inventories, context.replicas)
         self._custodian = Custodian(

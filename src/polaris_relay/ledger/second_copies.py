@@ -4,6 +4,10 @@ Sites are ranked: archives, primary, source, standby. An object's second copy be
 is reachable and has the object, two hosts and space. No message assigns it: each site decides from the
 current inventories. See journal/second-copy.md.
 
+A site starts a copy in the gap between two images, and only while no other site lists it as planned. It
+drops a plan that it has not started when a preceding site has one. So one site copies at a time, until an
+object has had no second copy for COPY_TIMEOUT_S.
+
 Invariants:
 - A site releases a second copy only for lack of space, or while a preceding site reports one, or any
   site reports the object in its object store.
@@ -11,12 +15,14 @@ Invariants:
 """
 
 import itertools
+import math
 from typing import NamedTuple
 
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
@@ -24,11 +30,14 @@ from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.custody_messages import Urgency
 
 PLAN_INTERVAL_S = 0.5
-ALERT_DELAY_S = 5.0
-"""No site copies a new object sooner, so that its alerts have the disks and the network to themselves."""
-DELAY_PER_SITE_S = 10.0
-"""Time for the object stores, and for each preceding site, to make the copy: MAX_PRECEDING_SITES at most."""
-MAX_PRECEDING_SITES = 3
+PLAN_DELAY_S = 5.0
+"""A site lists a copy as planned for this long before it starts, so that a preceding site can take it."""
+COPY_TIMEOUT_S = 40.0
+"""After this long a new object waits for no other site and no gap, because its copy is due at 60 s."""
+GAP_DURATION_S = 12.0
+"""Copies start only this soon after a batch, so that they end before the camera's next readout."""
+MAX_CADENCE_S = 60.0
+"""No further image is expected unless the last two batches, and the present, are at most this far apart."""
 RESTART_DELAY_S = 10.0
 """A second copy that is no longer reported is replaced this much later than a new one is made."""
 NEW_WINDOW_OBJECTS = 16
@@ -54,17 +63,31 @@ _REFILL_RESERVES = 2.0
 """Added to each limit while objects are evicted, so that their refill comes first."""
 
 
+class _ExpiringSet:
+    def __init__(self) -> None:
+        self._groups: list[tuple[float, SequenceSet]] = []
+
+    def add_sequences(self, sequences: SequenceSet, lifetime_s: float, now: float) -> None:
+        groups = [*self._groups, (now + lifetime_s, sequences)]
+        self._groups = [(end_time, group) for end_time, group in groups if group and end_time > now]
+
+    def get_sequences(self, now: float) -> SequenceSet:
+        return join_sequences(group for end_time, group in self._groups if end_time > now)
+
+
 class SecondCopyPlanner:
     def __init__(
         self,
         context: LedgerContext,
         manifests: ManifestIndex,
+        images: ImageTracker,
         holdings: SiteHoldings,
         inventories: InventoryExchange,
         sets: DurableSets,
     ) -> None:
         self._context = context
         self._manifests = manifests
+        self._images = images
         self._holdings = holdings
         self._inventories = inventories
         self._sets = sets
@@ -78,8 +101,10 @@ class SecondCopyPlanner:
             )
         self._once_protected = EMPTY_SEQUENCES
         self._candidates = self._superseded = self._stalled = EMPTY_SEQUENCES
-        self._delays: list[tuple[float, SequenceSet]] = []
-        """Candidates that are not copied before the given time."""
+        self._delayed, self._within_timeout = _ExpiringSet(), _ExpiringSet()
+        self._committed = self._releasable = EMPTY_SEQUENCES
+        self._batch_times = (-math.inf, -math.inf)
+        """When this ledger learned of the last two batches."""
         self._next_plan_time = context.start_time
         self.additions: dict[SequenceNumber, Urgency] = {}
         """The objects to copy now."""
@@ -94,8 +119,8 @@ class SecondCopyPlanner:
 
     @property
     def redundant(self) -> SequenceSet:
-        """The second copies that this site holds although a preceding site has one."""
-        return self._superseded & self._find_optional_copies()
+        """The second copies that a preceding site has too. Their release reads the first copies again."""
+        return self._releasable & self._superseded & self._find_optional_copies()
 
     @property
     def can_free_space(self) -> bool:
@@ -111,12 +136,26 @@ class SecondCopyPlanner:
         self._next_plan_time, self._stalled = now + PLAN_INTERVAL_S, stalled
         self._sets.second_copy_admitted = self._manifests.sequences - self._before_upgrade
         self._update_candidates(now)
+        if is_gap := self._detect_gap(now):
+            self._releasable = self._superseded
         previous, self.additions = self.additions, {}
         self.planned = self.releases = self.lacking_space = EMPTY_SEQUENCES
         if (spare_bytes := self._compute_spare_bytes(RELEASE_LIMIT)) < 0:
             self.releases, previous = self._select_releases(-spare_bytes), {}
         if self._context.placement.count_hosts(self._context.site, self._holdings.absent_relays) > 1:
-            self._select_additions(previous)
+            self._select_additions(previous, is_gap, now)
+
+    def _detect_gap(self, now: float) -> bool:
+        """Return whether work that starts now stays off the alert path. An archive is never on it."""
+        images = self._images
+        previous, self._committed = self._committed, self._manifests.images - images.without_known_batch
+        if self._committed - previous:
+            self._batch_times = (self._batch_times[1], now)
+        previous_time, last_time = self._batch_times
+        is_observing = max(last_time - previous_time, now - last_time) <= MAX_CADENCE_S
+        is_image_due = is_observing and now > last_time + GAP_DURATION_S
+        is_in_flight = any(sequence in images.without_known_batch for sequence in images.fresh_manifests)
+        return self._context.role is SiteRole.ARCHIVE or not (is_image_due or is_in_flight)
 
     def _update_candidates(self, now: float) -> None:
         context, inventories, holdings = self._context, self._inventories, self._holdings
@@ -134,36 +173,32 @@ class SecondCopyPlanner:
             other_sites = context.config.sites.keys() - {context.site}
             held &= join_sequences(inventories.get_inventory(site).receipts for site in other_sites)
         self.unprotected, candidates = held - protected, held - self._superseded
-        capable_count = sum(
-            context.placement.count_hosts(site, inventories.get_inventory(site).absent_relays) > 1
-            for site in self._preceding_sites
-            if site in inventories.reachable_sites
-        )
-        capable_count += any(
-            context.config.sites[site].object_store for site in (context.site, *inventories.reachable_sites)
-        )
-        due_time = now + ALERT_DELAY_S + DELAY_PER_SITE_S * min(capable_count, MAX_PRECEDING_SITES)
+        for site in set(self._preceding_sites).intersection(inventories.reachable_sites):
+            inventory = inventories.get_inventory(site)
+            if context.placement.count_hosts(site, inventory.absent_relays) > 1 and not inventory.is_full:
+                # A copy moves only once: not to this site while the object is on its way to a preceding one.
+                candidates -= protected - inventory.receipts
         added, self._candidates = candidates - self._candidates, candidates
-        self._delays += [
-            (due_time, added - self._once_protected),
-            (due_time + RESTART_DELAY_S, added & self._once_protected),
-        ]
-        self._delays = [
-            (end_time, delayed) for end_time, delayed in self._delays if delayed and end_time > now
-        ]
+        self._delayed.add_sequences(added - self._once_protected, PLAN_DELAY_S, now)
+        self._delayed.add_sequences(added & self._once_protected, PLAN_DELAY_S + RESTART_DELAY_S, now)
+        self._within_timeout.add_sequences(added, COPY_TIMEOUT_S, now)
         self._once_protected |= self._superseded | holdings.duplicated
 
-    def _select_additions(self, previous: dict[SequenceNumber, Urgency]) -> None:
-        """A new object does not rely on another site's plan, because its copy is due within a minute."""
-        inventories = self._inventories
+    def _select_additions(self, previous: dict[SequenceNumber, Urgency], is_gap: bool, now: float) -> None:
+        inventories, sites = self._inventories, self._context.config.sites
         plans = {site: inventories.get_inventory(site).duplicating for site in inventories.reachable_sites}
-        new = self._candidates - self._once_protected - self._before_upgrade
-        old = (
-            self._candidates
-            - new
-            - join_sequences(plans.get(s, EMPTY_SEQUENCES) for s in self._preceding_sites)
+        preceding_plans = join_sequences(plans.get(site, EMPTY_SEQUENCES) for site in self._preceding_sites)
+        uploads = join_sequences(
+            inventories.get_inventory(site).receipts
+            for site in (self._context.site, *inventories.reachable_sites)
+            if sites[site].object_store
         )
-        delayed = join_sequences(sequences for _, sequences in self._delays)
+        timed_out = self._candidates - self._within_timeout.get_sequences(now)
+        blocked = (join_sequences(plans.values()) | (uploads - timed_out)) if is_gap else self._candidates
+        delayed = self._delayed.get_sequences(now) | (blocked - (timed_out & self.unprotected))
+        new = self._candidates - self._once_protected - self._before_upgrade
+        old = self._candidates - new - preceding_plans
+        new -= preceding_plans - (timed_out & self.unprotected) - SequenceSet.from_numbers(previous)
         added_bytes = 0
         for candidates, limit, urgency, window_size in (
             (new, COPY_LIMIT, Urgency.BACKLOG, NEW_WINDOW_OBJECTS),

@@ -70,6 +70,7 @@ class RelayDriver:
     ) -> None:
         self._disk_history = disk_history
         self._node_name = node_name
+        self._site_relays = frozenset(config.list_nodes(config.nodes[node_name].site, NodeRole.RELAY))
         self._store = store
         self._pool = pool
         self._tasks = tasks
@@ -155,7 +156,7 @@ class RelayDriver:
             self._pool.prepare_worker(chunk.file.size)
         if chunk.forwarding is not None:
             self._store.set_forwarding(exit_on_error(self._core.is_forwarded)(chunk))
-        custody = await self._store.write_chunk(chunk, data)
+        custody = await self._store.write_chunk(chunk, data, is_copy=peer in self._site_relays)
         self._handle_chunk_stored(peer, chunk, custody, sent_time)
 
     @exit_on_error

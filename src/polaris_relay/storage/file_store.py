@@ -122,11 +122,11 @@ class FileStore:
     def counters(self) -> dict[str, int]:
         return self._store.counters.values.copy()
 
-    async def write_chunk(self, chunk: Chunk, data: ChunkData) -> FileCustody:
+    async def write_chunk(self, chunk: Chunk, data: ChunkData, *, is_copy: bool = False) -> FileCustody:
         """Verify and store `chunk`, and return every block now held. A failure is a refusal, not an error.
 
         The queued chunks of a file share one sync, and small files share the sync of their directory.
-        Queued fresh chunks are written oldest image first.
+        Queued fresh chunks are written oldest image first. `is_copy` means that a sibling sent the chunk.
         """
         pool, order, image_key = PoolName.BULK_WRITE, 0.0, None
         if chunk.urgency is Urgency.FRESH:
@@ -138,6 +138,7 @@ class FileStore:
             pool,
             self._whole_files.write_chunks if is_whole else self._store.write_chunks,
             (chunk, data),
+            is_copy,
             batch_key=(image_key if is_small else chunk.file, chunk.urgency),
             payload_bytes=chunk.size,
             limit_key=None if is_small else chunk.file,

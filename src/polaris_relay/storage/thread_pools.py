@@ -63,7 +63,7 @@ THREAD_COUNTS = {
 class Call:
     function: Callable[..., Any]
     arguments: tuple[Any, ...]
-    """The only argument of a batch is the list of its items."""
+    """The first argument of a batch is the list of its items."""
     futures: list["asyncio.Future[Any]"]
     """A batch has one future for each item."""
     batch_key: Hashable = None
@@ -134,20 +134,20 @@ class ThreadPools:
     def submit_item(
         self,
         name: PoolName,
-        function: Callable[[list[Item]], list[T]],
+        function: Callable[[list[Item], *Arguments], list[T]],
         item: Item,
-        *,
+        *arguments: *Arguments,
         batch_key: Hashable = None,
         payload_bytes: int = 0,
         limit_key: Hashable = None,
         max_running_count: float = math.inf,
         order: float,
     ) -> "asyncio.Future[T]":
-        """Add `item` to a queued call of `function` with the same `batch_key`, or queue a new call.
+        """Add `item` to a queued call of `function` with the same `arguments` and `batch_key`, or queue one.
 
         The first item of a batch sets its `order`.
         """
-        key = (function, batch_key)
+        key = (function, arguments, batch_key)
         future: asyncio.Future[T] = self._loop.create_future()
         call = self._open_batches.get(key)
         if (
@@ -159,7 +159,7 @@ class ThreadPools:
                 name,
                 Call(
                     function,
-                    ([item],),
+                    ([item], *arguments),
                     [future],
                     key,
                     payload_bytes,

@@ -1,57 +1,38 @@
 """Decides when pixels give way to more urgent work. Sans-I/O. journal/bulk-pause.md has the measurements.
 
 Class order alone is not enough: bulk that has started shares the link's queue and the relay's event loop with
-whatever comes later. So the policy has four levels:
+whatever comes later. So the policy has three levels:
 
 - While this relay receives a new image, it starts no bulk chunk to any peer.
-- While a large new image crosses a short link to or from this relay, it starts no bulk chunk to a sibling.
 - While any relay of the site has urgent transfers on a link, nothing of class BULK is written to that link.
 - While a batch is unacknowledged on a link that is slow, the chunks that TCP already has are throttled.
 
-Invariant: an image pauses bulk only within MAX_ARRIVAL_PAUSE_S of its readout, and bulk to siblings only
-within MAX_SIBLING_PAUSE_S, so that a second copy is still complete within its minute.
+Invariant: an image pauses bulk only within MAX_ARRIVAL_PAUSE_S of its readout.
 """
 
 import math
 
-from polaris_relay.protocol.custody_messages import Chunk
 from polaris_relay.protocol.network import Priority
-from polaris_relay.transport.capacity import LONG_RTT_S
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelTable
 
 MAX_ARRIVAL_PAUSE_S = 3.0
 PROCESSING_PAUSE_S = 0.25
 """Time after a fresh chunk in which the next one arrives, or the pipeline finishes a stand-in file."""
-MAX_SIBLING_PAUSE_S = 15.0
-SIBLING_PAUSE_S_PER_BYTE = 0.4e-6
-"""By the size of one file: 13 s for a real-size detector, and no noticeable time for a stand-in."""
-SIBLING_PAUSE_GAP_S = 1.0
-"""Time after a fresh chunk in which the relay's last chunks arrive and the slower siblings finish."""
 
 
 class BulkPolicy:
     def __init__(self, table: ChannelTable) -> None:
         self._table = table
-        self._pause_end_time = self._sibling_pause_end_time = -math.inf
+        self._pause_end_time = -math.inf
 
     def handle_fresh_chunk(self, readout_time: float, now: float) -> None:
         """Record the arrival of a fresh chunk from another relay."""
         end_time = min(now + PROCESSING_PAUSE_S, readout_time + MAX_ARRIVAL_PAUSE_S)
         self._pause_end_time = max(self._pause_end_time, end_time)
 
-    def handle_fresh_file(self, channel: Channel, chunk: Chunk, now: float) -> None:
-        """Record that the fresh `chunk` is being sent or received on `channel`."""
-        if channel.rtt_s <= LONG_RTT_S:
-            duration_s = min(chunk.file.size * SIBLING_PAUSE_S_PER_BYTE, MAX_SIBLING_PAUSE_S)
-            end_time = now + min(SIBLING_PAUSE_GAP_S, duration_s - chunk.age_s)
-            self._sibling_pause_end_time = max(self._sibling_pause_end_time, end_time)
-
     def is_relay_paused(self, now: float) -> bool:
         return now < self._pause_end_time
-
-    def are_siblings_paused(self, now: float) -> bool:
-        return now < self._sibling_pause_end_time
 
     def is_link_paused(self, channel: Channel, now: float) -> bool:
         link = channel.spec.link

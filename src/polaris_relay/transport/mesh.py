@@ -89,7 +89,7 @@ class Mesh:
         self._urgent_links: list[str] = []
         self._stalled_channels: set[Channel] = set()
         self._is_view_pending = False
-        self._bulk_pauses = (False, False)
+        self._is_bulk_paused = False
 
     async def start(self) -> None:
         """Listen and start dialing. Returns before any peer is connected."""
@@ -202,11 +202,8 @@ class Mesh:
             self._handle_fragment(channel, header, frame.payload, now)
         elif isinstance(header, ChunkHeader) and self._receiver and self._is_relay(peer):
             sent_time = channel.monitor.convert_peer_time(header.sent_time, now)
-            if channel.spec.link is None:
-                self._router.counters["sibling_chunk_bytes"] += len(frame.payload)
             if header.chunk.urgency.priority is Priority.FRESH:
                 self._scheduler.policy.handle_fresh_chunk(sent_time - header.chunk.age_s, now)
-                self._scheduler.policy.handle_fresh_file(channel, header.chunk, now)
             writes = header.split_payload(frame.payload)
             return all(self._receiver.accept_chunk(peer, chunk, data, sent_time) for chunk, data in writes)
         elif isinstance(header, LinkReport) and self._is_relay(peer):
@@ -323,9 +320,8 @@ class Mesh:
         for channel in self._table.channels:
             if channel.session_id is not None:
                 self._check_channel(channel, now)
-        policy = self._scheduler.policy
-        if self._bulk_pauses != (pauses := (policy.is_relay_paused(now), policy.are_siblings_paused(now))):
-            self._bulk_pauses = pauses
+        if self._is_bulk_paused != (is_paused := self._scheduler.policy.is_relay_paused(now)):
+            self._is_bulk_paused = is_paused
             self._request_scheduling(self._table.by_peer)
         self._table.sample_link_rates(now)
         stalled_channels = {channel for channel in self._table.channels if channel.monitor.is_stalled}

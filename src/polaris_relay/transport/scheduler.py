@@ -156,10 +156,7 @@ class Scheduler:
     def _take_transfer(self, channel: Channel, priority: Priority, now: float) -> Transfer | None:
         if self._handler is None or priority < Priority.FRESH:
             return None
-        if priority is Priority.BULK and (
-            self.policy.is_relay_paused(now)
-            or (channel.spec.link is None and self.policy.are_siblings_paused(now))
-        ):
+        if priority is Priority.BULK and self.policy.is_relay_paused(now):
             return None
         peer = channel.spec.peer
         pending_priority = self._handler.get_pending_priority(peer)
@@ -168,8 +165,6 @@ class Scheduler:
             channel.limits.bulk_chunk_bytes if priority is Priority.BULK else channel.limits.chunk_bytes
         )
         if is_pending and (chunk := self._handler.take_chunk(peer, max_bytes, priority)):
-            if priority is Priority.FRESH:
-                self.policy.handle_fresh_file(channel, chunk, now)
             chunks, total_bytes = [chunk], chunk.size
             while (
                 chunk.file.block_count == 1

@@ -77,14 +77,14 @@ class ChunkStore:
             directory, capacity_bytes, lambda: self.index.summary.used_bytes + self.partials.total_bytes
         )
 
-    def write_chunks(self, writes: Sequence[ChunkWrite]) -> list[FileCustody]:
+    def write_chunks(self, writes: Sequence[ChunkWrite], is_copy: bool = False) -> list[FileCustody]:
         """Store chunks of one file and one urgency with one sync, and return the answer to each."""
         file, accepts_transit = writes[0][0].file, is_needed_for_alerts(writes[0][0].urgency)
         validities = [is_chunk_valid(chunk, data) for chunk, data in writes]
         custody_by_validity = {}
         with self.locks.get_lock(file):
             if valid_writes := list(itertools.compress(writes, validities)):
-                custody = self._write_durably(file, valid_writes)
+                custody = self._write_durably(file, valid_writes, is_copy)
                 if accepts_transit and not custody.is_complete:
                     custody = self._write_to_transit(file, valid_writes, custody)
                 custody_by_validity[True] = custody
@@ -200,7 +200,6 @@ class ChunkStore:
         """Install the files that are not held yet, and return their source paths."""
         with self.locks.lock_files(item.file for item in verified_files):
             installed = self.complete.install_files(verified_files)
-            self.counters.increment("stored_bytes", sum(item.file.size for item in installed))
             for item in installed:
                 if self.partials.may_exist(item.file):
                     self.partials.delete_partial(item.file)
@@ -223,7 +222,7 @@ class ChunkStore:
         self.faults.record_fault(file.object_key, file.name, error)
         return Refusal.STORAGE_FAILURE
 
-    def _write_durably(self, file: FileKey, writes: list[ChunkWrite]) -> FileCustody:
+    def _write_durably(self, file: FileKey, writes: list[ChunkWrite], is_copy: bool = False) -> FileCustody:
         total_bytes = sum(chunk.size for chunk, _ in writes)
         try:
             if not self.partials.get_loaded(file) and self.complete.find_path(file):
@@ -233,7 +232,7 @@ class ChunkStore:
             written_bytes = partial.write_chunks(
                 writes, self.forwarding_cache if self.is_forwarding else None
             )
-            self.counters.increment("stored_bytes", written_bytes)
+            self.counters.add_written_bytes(written_bytes, is_copy=is_copy)
             self.counters.increment("duplicate_bytes", total_bytes - written_bytes)
             return self._finalize_partial(partial) or self._get_durable_custody(file)
         except _STORAGE_ERRORS as error:

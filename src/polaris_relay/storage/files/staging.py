@@ -32,6 +32,8 @@ class WritePolicy(NamedTuple):
     """Whether large writes bypass the page cache."""
     is_forwarded: bool = True
     """Whether the content stays in memory for the next hop."""
+    is_copy: bool = False
+    """Whether the content comes from a relay of the same site."""
 
 
 UPLOAD_POLICY = WritePolicy()
@@ -113,6 +115,7 @@ def install_staged_files(store: ChunkStore, staged_files: Sequence[StagedFile]) 
     for staged, _ in written:
         if staged._path in installed_paths:
             staged._is_installed = True
+            store.counters.add_written_bytes(staged.file.size, is_copy=staged._policy.is_copy)
             store.forwarding_cache.rename_key(staged, staged.file)
 
 
@@ -155,7 +158,7 @@ class WholeFileWriter:
             )
         return errors
 
-    def write_chunks(self, writes: Sequence[ChunkWrite]) -> list[FileCustody]:
+    def write_chunks(self, writes: Sequence[ChunkWrite], is_copy: bool = False) -> list[FileCustody]:
         """Store chunks that are whole files. A known or failed file takes the path of partial chunks."""
         store = self._store
         whole_files = {
@@ -166,6 +169,7 @@ class WholeFileWriter:
                     chunk.urgency,
                     is_direct=not store.is_read_by_workers(chunk),
                     is_forwarded=store.is_forwarding and chunk.forwarding is not None,
+                    is_copy=is_copy,
                 ),
             )
             for index, (chunk, data) in enumerate(writes)
@@ -176,7 +180,7 @@ class WholeFileWriter:
         return [
             FileCustody(chunk.file, chunk.blocks)
             if index in stored_indexes
-            else store.write_chunks([(chunk, data)])[0]
+            else store.write_chunks([(chunk, data)], is_copy)[0]
             for index, (chunk, data) in enumerate(writes)
         ]
 
