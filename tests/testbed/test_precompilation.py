@@ -1,4 +1,4 @@
-from polaris_relay.pipeline.processes import ForkServer
+from polaris_relay.pipeline.processes import create_fork_server
 from polaris_relay.testbed.precompilation import compile_pipeline
 
 
@@ -9,7 +9,7 @@ async def test_relay_compiles_nothing_after_precompilation(tmp_path, monkeypatch
     monkeypatch.setenv("NUMBA_CACHE_DIR", str(tmp_path))
     await compile_pipeline()
     assert (expected_files := list_cache_files())
-    fork_server = ForkServer()
-    (await fork_server.fork_worker(0)).close()
+    fork_server = create_fork_server()
+    (await fork_server.fork_worker(0))[0].close()
     await fork_server.stop()
     assert list_cache_files() == expected_files

@@ -15,8 +15,8 @@ from polaris_relay.gateway.peer_gateways import STATUS_INTERVAL_S
 from polaris_relay.gateway.sky_selections.files import MemoryDirectory
 from polaris_relay.gateway.state import GatewayState
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.node.gateway_fork_server import ForkServer
 from polaris_relay.node.gateway_supervisor import WorkerSupervisor
+from polaris_relay.runtime.fork_server import ForkServer
 from polaris_relay.runtime.host import get_core_count
 from polaris_relay.transport.mesh import Mesh
 
@@ -38,12 +38,10 @@ async def serve_gateway(config: ClusterConfig, node_name: str, fork_server: Fork
     async with contextlib.AsyncExitStack() as stack:
         _create_listener(node, reuse_port=False).close()  # Fails if another gateway has the port.
         stack.callback(MemoryDirectory(Path(node.data_directory)).delete_files)
-        supervisors = [
-            WorkerSupervisor(
-                config, fork_server, backend, stack.enter_context(_create_listener(node, reuse_port=True))
-            )
-            for _ in range(node.worker_count or get_core_count())
-        ]
+        supervisors = []
+        for index in range(node.worker_count or get_core_count()):
+            listener = stack.enter_context(_create_listener(node, reuse_port=True))
+            supervisors.append(WorkerSupervisor(config, fork_server, index, backend, listener))
         await backend.replica.open()
         stack.push_async_callback(backend.replica.close)
         stack.callback(backend.queries.close)

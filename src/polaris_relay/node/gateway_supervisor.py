@@ -3,15 +3,13 @@
 import asyncio
 import contextlib
 import logging
-import os
-import signal
 import socket
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch, UpdateReceiver
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.node.gateway_fork_server import ForkServer
+from polaris_relay.runtime.fork_server import ForkServer
 from polaris_relay.runtime.rpc import RpcChannel
 
 _RESTART_DELAY_S = 0.2
@@ -24,12 +22,17 @@ logger = logging.getLogger(__name__)
 
 class WorkerSupervisor:
     def __init__(
-        self, config: ClusterConfig, fork_server: ForkServer, backend: GatewayBackend, listener: socket.socket
+        self,
+        config: ClusterConfig,
+        fork_server: ForkServer,
+        index: int,
+        backend: GatewayBackend,
+        listener: socket.socket,
     ) -> None:
         """Connections wait in the backlog of `listener` while its worker restarts."""
         self._config = config
         self._fork_server = fork_server
-        self._pid = 0
+        self._index = index
         self._backend = backend
         self._listener = listener
         self._state = GatewayState()
@@ -52,24 +55,18 @@ class WorkerSupervisor:
             await asyncio.sleep(_RESTART_DELAY_S)
 
     async def _run_worker(self) -> None:
-        own_socket, worker_socket = socket.socketpair()
-        with worker_socket, contextlib.ExitStack() as on_failure:
-            on_failure.enter_context(own_socket)
-            ring_descriptor = self._backend.cutouts.ring.descriptor
-            descriptors = self._listener.fileno(), worker_socket.fileno(), ring_descriptor
-            self._pid = await self._fork_server.fork_worker(descriptors, self._pid)
-            on_failure.pop_all()
-        self._backend.processes.add_worker(self._pid)
+        """The fork server kills a hung worker when it starts the replacement."""
+        descriptors = self._listener.fileno(), self._backend.cutouts.ring.descriptor
+        connection, pid = await self._fork_server.fork_worker(self._index, *descriptors)
+        self._backend.processes.add_worker(pid)
         try:
-            channel = await RpcChannel.open(own_socket)
+            channel = await RpcChannel.open(connection)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(channel.serve_object(self._backend))
                 await self._send_updates(channel)
         finally:
-            self._backend.processes.remove_worker(self._pid)
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(self._pid, signal.SIGKILL)
-            await self._backend.close_worker_streams(self._pid)
+            self._backend.processes.remove_worker(pid)
+            await self._backend.close_worker_streams(pid)
 
     async def _send_updates(self, channel: RpcChannel) -> None:
         """Raises RetryableError when the worker has exited or hangs."""

@@ -1,14 +1,13 @@
 """A stream worker process of a gateway. It exits when its socket to the main process closes.
 
-Run as a program, this module is the fork server that starts the workers.
+Run as a program, this module is the fork server that starts the workers. It creates their TLS context, so
+they share its session ticket keys, which Python has no function to set.
 """
 
 import asyncio
 import importlib
-import pickle
 import socket
 import ssl
-import sys
 from functools import partial
 
 from aiohttp import web
@@ -26,12 +25,12 @@ from polaris_relay.gateway_api.cursor import MAX_CURSOR_LENGTH
 from polaris_relay.model.api import NodeStatus
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.node.garbage_collection import start_periodic_collection
-from polaris_relay.node.gateway_fork_server import serve_fork_requests
 from polaris_relay.node.http_server import refuse_replaced_nodes
-from polaris_relay.node.logs import configure_logging
+from polaris_relay.node.logs import configure_logging, exit_after_crash
 from polaris_relay.node.main import run_under_watchdog
 from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.monitoring import add_monitoring_routes
+from polaris_relay.runtime.fork_server import RunWorker, serve_fork_requests
 from polaris_relay.runtime.rpc import RpcChannel
 from polaris_relay.security.credentials import create_server_context
 from polaris_relay.security.generations import GenerationTable
@@ -44,11 +43,11 @@ async def serve_subscribers(
     config: ClusterConfig,
     node_name: str,
     context: ssl.SSLContext,
+    connection: socket.socket,
     listener_fd: int,
-    channel_fd: int,
     ring_fd: int,
 ) -> None:
-    backend = await RpcChannel.open(socket.socket(fileno=channel_fd))
+    backend = await RpcChannel.open(connection)
     feed = WorkerState(config, node_name, backend, SharedRing(ring_fd))
     totals = TotalsCollector()
     totals.replace_default_collectors()
@@ -89,8 +88,7 @@ async def serve_subscribers(
         announcer.cancel()
 
 
-def main() -> None:
-    config, node_name, log_level, descriptor = pickle.load(sys.stdin.buffer)
+def load_worker(config: ClusterConfig, node_name: str, log_level: str) -> RunWorker:
     configure_logging(node_name, log_level)
     record_process_metrics(config, node_name)
     context = create_server_context(config, node_name, require_client_certificate=False)
@@ -98,14 +96,17 @@ def main() -> None:
     # In a worker, this import would stop all streams for 0.5 s at the first watch list.
     importlib.import_module("cdshealpix")
 
-    def run_worker(*descriptors: int) -> None:
-        run_under_watchdog(
-            lambda: serve_subscribers(config, node_name, context, *descriptors),
-            config.settings.watchdog_timeout_s,
-        )
+    def run_worker(connection: socket.socket, *descriptors: int) -> None:
+        try:
+            run_under_watchdog(
+                lambda: serve_subscribers(config, node_name, context, connection, *descriptors),
+                config.settings.watchdog_timeout_s,
+            )
+        except BaseException as error:
+            exit_after_crash(error)
 
-    serve_fork_requests(descriptor, run_worker)
+    return run_worker
 
 
 if __name__ == "__main__":
-    main()
+    serve_fork_requests(load_worker)

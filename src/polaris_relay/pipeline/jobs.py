@@ -1,7 +1,7 @@
 """Messages between a relay and its worker processes: length-prefixed MessagePack on a socket pair.
 
-A worker sends its process ID when it is ready, and then one reply for each job. An integer from the relay is
-a number of bytes to prefault, and has no reply. A string is the ID of a pipeline to import, and has a reply.
+A worker sends one reply for each job. An integer from the relay is a number of bytes to prefault, and has no
+reply. A string is the ID of a pipeline to import, and has a reply.
 Before each extension of a mosaic, a worker sends the index of that extension.
 """
 
@@ -18,10 +18,6 @@ from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.pipeline.cutout_types import CutoutPosition, Cutouts
 
 FRAME_LENGTH = struct.Struct("<I")
-FORK_SERVER_READY = b"\0"
-"""From the fork server once it has started. Any other message is the text of the error that stopped it."""
-FORK_REQUEST = struct.Struct("<I")
-"""To the fork server: the index of the worker to start or replace, sent with that worker's socket."""
 
 
 class CorruptInputError(CorruptDataError):

@@ -23,7 +23,7 @@ from polaris_relay.model.errors import ConfigError, InvalidInputError, Retryable
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.pipeline.cutout_types import MAX_CUTOUTS_PER_CALL, CutoutPosition, Cutouts
 from polaris_relay.pipeline.jobs import CorruptInputError, FailureKind, Job, Reply
-from polaris_relay.pipeline.processes import ForkServer, WorkerProcess
+from polaris_relay.pipeline.processes import WorkerProcess, create_fork_server
 from polaris_relay.pipeline.registry import BUILTIN_PIPELINE_ID, list_pipeline_ids
 from polaris_relay.runtime.tasks import TaskSet
 
@@ -66,7 +66,7 @@ class WorkerPool:
             for name, table in self._parameters.items()
             if TIMEOUT_PARAMETER in table
         }
-        self._fork_server = ForkServer()
+        self._fork_server = create_fork_server()
         self._workers = [WorkerProcess(self._fork_server, index) for index in range(worker_count)]
         self._idle_workers: list[WorkerProcess] = []
         """A stack: under light load, the same few workers stay in the processor's caches."""

@@ -2,33 +2,17 @@
 
 import asyncio
 import contextlib
-import os
-import socket
-import subprocess
-import sys
 import time
 from pathlib import Path
 
 import msgspec
 
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.pipeline.jobs import (
-    FORK_REQUEST,
-    FORK_SERVER_READY,
-    FRAME_LENGTH,
-    FailureKind,
-    Job,
-    Reply,
-    encode_frame,
-)
+from polaris_relay.pipeline.jobs import FRAME_LENGTH, FailureKind, Job, Reply, encode_frame
+from polaris_relay.runtime.fork_server import ForkServer
 
-_START_TIMEOUT_S = 180.0
-"""The first start after an installation compiles the pixel loops, possibly on a busy machine."""
-_FORK_TIMEOUT_S = 20.0
-_STOP_TIMEOUT_S = 2.0
 _PREFAULT_INTERVAL_S = 60.0
 """Below the idle time after which a worker releases its memory."""
-_MAX_ERROR_BYTES = 600
 _READ_BUFFER_BYTES = 4 * 1024**2
 
 _WORKER_ENVIRONMENT = {
@@ -43,65 +27,8 @@ _WORKER_ENVIRONMENT = {
 _reply_decoder: msgspec.msgpack.Decoder[Reply | int] = msgspec.msgpack.Decoder(Reply | int)
 
 
-class ForkServer:
-    """Starts pipeline.fork_server on demand, and again after it has died."""
-
-    def __init__(self) -> None:
-        self._running: tuple[subprocess.Popen[bytes], socket.socket] | None = None
-        self._lock = asyncio.Lock()
-
-    async def fork_worker(self, worker_index: int) -> socket.socket:
-        """Kill the worker `worker_index`, if any, and return a connection to its replacement."""
-        async with self._lock:
-            if self._running is None or _is_closed_by_peer(self._running[1]):
-                await self.stop()
-                self._running = await self._start_process()
-            connection, worker_end = socket.socketpair()
-            with worker_end:
-                socket.send_fds(self._running[1], [FORK_REQUEST.pack(worker_index)], [worker_end.fileno()])
-            return connection
-
-    @staticmethod
-    async def _start_process() -> tuple[subprocess.Popen[bytes], socket.socket]:
-        control, server_end = socket.socketpair()
-        control.setblocking(False)
-        with server_end:
-            command = [sys.executable, "-P", "-m", "polaris_relay.pipeline.fork_server"]
-            process = subprocess.Popen(
-                command, stdin=server_end.fileno(), env=os.environ | _WORKER_ENVIRONMENT
-            )
-        try:
-            async with asyncio.timeout(_START_TIMEOUT_S):
-                message = await asyncio.get_running_loop().sock_recv(control, _MAX_ERROR_BYTES)
-            if message != FORK_SERVER_READY:
-                cause = message.decode(errors="replace") or "the fork server exited during its start"
-                raise RetryableError(f"cannot start the pipeline workers: {cause}")
-        except BaseException:
-            process.kill()
-            process.wait()
-            control.close()
-            raise
-        return process, control
-
-    async def stop(self) -> None:
-        """End the fork server and all its workers."""
-        if self._running is None:
-            return
-        (process, control), self._running = self._running, None
-        control.close()
-        try:
-            await asyncio.to_thread(process.wait, _STOP_TIMEOUT_S)
-        except subprocess.TimeoutExpired:
-            process.kill()
-            await asyncio.to_thread(process.wait)
-
-
-def _is_closed_by_peer(control: socket.socket) -> bool:
-    """A killed fork server closes `control` before its exit status is available."""
-    try:
-        return not control.recv(1, socket.MSG_PEEK)
-    except OSError as error:
-        return not isinstance(error, BlockingIOError)
+def create_fork_server() -> ForkServer:
+    return ForkServer("polaris_relay.pipeline.fork_server", "the pipeline workers", _WORKER_ENVIRONMENT)
 
 
 async def _read_frame(reader: asyncio.StreamReader) -> bytes:
@@ -138,16 +65,8 @@ class WorkerProcess:
         if self._streams is not None and not self._streams[0].at_eof():
             return self._streams
         self.disconnect()
-        try:
-            connection = await self._fork_server.fork_worker(self._index)
-            self._streams = await asyncio.open_unix_connection(sock=connection, limit=_READ_BUFFER_BYTES)
-            async with asyncio.timeout(_FORK_TIMEOUT_S):
-                self._process_id = msgspec.msgpack.decode(await _read_frame(self._streams[0]))
-        except (OSError, EOFError) as error:
-            self.disconnect()
-            if isinstance(error, TimeoutError):
-                await self._fork_server.stop()
-            raise RetryableError(f"cannot start pipeline worker {self._index}: {error!r}") from error
+        connection, self._process_id = await self._fork_server.fork_worker(self._index)
+        self._streams = await asyncio.open_unix_connection(sock=connection, limit=_READ_BUFFER_BYTES)
         return self._streams
 
     def disconnect(self) -> None:

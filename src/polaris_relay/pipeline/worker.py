@@ -5,7 +5,6 @@ import ctypes
 import functools
 import logging
 import mmap
-import os
 import select
 import socket
 from collections.abc import Callable
@@ -80,8 +79,7 @@ def _release_memory_if_idle(connection: socket.socket) -> None:
 
 
 def serve_jobs(connection: socket.socket) -> None:
-    """Send the process ID, then reply to the jobs on `connection` until the relay closes it."""
-    connection.sendall(encode_frame(os.getpid()))
+    """Reply to the jobs on `connection` until the relay closes it."""
     # Reads are unbuffered, because `select` would not see a job that was read along with a prefault request.
     while prefix := connection.recv(FRAME_LENGTH.size, socket.MSG_WAITALL):
         request = _request_decoder.decode(connection.recv(FRAME_LENGTH.unpack(prefix)[0], socket.MSG_WAITALL))

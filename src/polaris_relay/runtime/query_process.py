@@ -7,7 +7,6 @@ the node knows the secret of that server, and both ends run the same code, so ar
 
 import asyncio
 import contextlib
-import ctypes
 import gc
 import logging
 import os
@@ -28,6 +27,7 @@ from aiohttp import web
 
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.http_errors import create_http_error
+from polaris_relay.runtime.fork_server import end_with_parent
 from polaris_relay.runtime.http import create_error_middleware
 
 _HOST = "127.0.0.1"
@@ -36,7 +36,6 @@ _NICENESS = 19
 _AUTOGROUP_ATTEMPTS = 50
 _AUTOGROUP_INTERVAL_S = 0.1
 """Linux accepts one change of an autogroup in this time from all unprivileged processes together."""
-_PR_SET_PDEATHSIG = 1
 _COLLECTION_THRESHOLD = 100_000
 """Allocations between garbage collections. A listing creates about this many objects, and no cycle."""
 _LISTEN_BACKLOG = 4096
@@ -136,9 +135,8 @@ def serve_queries(create_target: Callable[..., object]) -> None:
     """
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # A terminal sends it to the parent too.
     descriptor, secret, arguments = pickle.load(sys.stdin.buffer)
-    if sys.platform == "linux":
-        # The thread below can wait long for a core, and a restarted node must find this process gone.
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    # The thread below can wait long for a core, and a restarted node must find this process gone.
+    end_with_parent()
     lower_cpu_priority()  # After the imports, which would take minutes at this priority on a busy host.
     gc.freeze()
     gc.set_threshold(_COLLECTION_THRESHOLD)
