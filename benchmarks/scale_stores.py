@@ -18,7 +18,6 @@ from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
 
-from polaris_relay.client.local_files import compute_file_key
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.custody.placement import Placement
 from polaris_relay.ledger.durable_sets import DurableSets
@@ -30,6 +29,7 @@ from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet, create_epoch
 from polaris_relay.model.shares import ShareClaims
 from polaris_relay.protocol.publication_messages import BatchHeader
+from polaris_relay.runtime.local_files import compute_file_key
 from polaris_relay.storage.batch_store import FileBatchStore, get_batch_path
 from polaris_relay.storage.catalog import SqliteCatalog
 from polaris_relay.storage.files.file_index import FileIndex, IndexEntry, ObjectRow, Summary

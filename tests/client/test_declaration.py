@@ -5,7 +5,7 @@ from unittest.mock import ANY
 import pytest
 
 from polaris_relay.client.declaration import create_declaration, list_input_files
-from polaris_relay.client.fits_files import is_truncated
+from polaris_relay.fits.files import is_truncated
 from polaris_relay.model.api import DeclaredFile
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind

@@ -1,7 +1,7 @@
 import pytest
 
 from polaris_relay.client.declaration import create_declaration
-from polaris_relay.client.fits_files import is_truncated
+from polaris_relay.fits.files import is_truncated
 from polaris_relay.fits.keywords import KeywordMap, validate_keyword_map
 from polaris_relay.model.errors import ConfigError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind

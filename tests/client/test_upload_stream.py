@@ -12,7 +12,6 @@ from aiohttp import web
 from blake3 import blake3
 
 from polaris_relay.client.connections import ConnectionPool, Request
-from polaris_relay.client.local_files import LocalFile
 from polaris_relay.model.errors import ConflictError, InvalidInputError, RetryableError
 from polaris_relay.node import upload_stream
 from polaris_relay.node.upload_stream import UploadStreamServer
@@ -20,6 +19,7 @@ from polaris_relay.protocol.upload_messages import UPLOAD_PART_BYTES, UPLOAD_STR
 from polaris_relay.runtime import framing
 from polaris_relay.runtime.framing import RawFrame
 from polaris_relay.runtime.http import create_error_middleware
+from polaris_relay.runtime.local_files import LocalFile
 from polaris_relay.runtime.memory_budget import MemoryBudget, MemoryUse
 from tests.client.conftest import FileSink
 from tests.polling import wait_until

@@ -10,23 +10,20 @@ from pathlib import Path
 
 import msgspec
 
-from polaris_relay.client.fits_files import read_extension_headers, read_fits_header
-from polaris_relay.client.local_files import read_fingerprint
+from polaris_relay.fits.description import describe_files
+from polaris_relay.fits.files import read_fits_headers
 from polaris_relay.fits.header import Header
 from polaris_relay.fits.keywords import (
     COMMON_KEYWORDS,
-    DETECTOR_RANGE_SEPARATOR,
     HeaderLabel,
     KeywordMap,
     find_band,
     find_field,
-    list_detector_names,
-    shorten_label,
 )
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import MAX_FILE_BYTES, ObjectKey, validate_identifier
-from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure, HeaderNames
+from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure
 
 logger = logging.getLogger(__name__)
 
@@ -85,9 +82,7 @@ def create_declaration(
     readout_time = time.time() if readout_time is None else readout_time
     if reference_id is not None:
         validate_identifier(reference_id, "reference ID")
-    headers = {path: header for path in files if (header := read_fits_header(path)) is not None}
-    header_names = _list_header_names(headers, keywords)
-    detectors = _find_detectors(header_names, keywords, object_key)
+    headers = read_fits_headers(files)
 
     def find_label(name: str, find: Callable[[Header, KeywordMap], HeaderLabel]) -> str | None:
         labels = [find(header, keywords) for header in headers.values()]
@@ -106,74 +101,12 @@ def create_declaration(
         exposure = msgspec.convert(exposure_fields, Exposure)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid exposure of {object_key}: {error}") from error
-    fingerprints, sizes = zip(*map(read_fingerprint, files), strict=True) if files else ((), ())
-    declared_files = [
-        DeclaredFile(
-            path.name,
-            path in headers,
-            detectors.get(path),
-            _trim_names(header_names.get(path, [])),
-            fingerprint,
-        )
-        for path, fingerprint in zip(files, fingerprints, strict=True)
-    ]
-    return Declaration(object_key, exposure, declared_files, reference_id, total_bytes=sum(sizes))
+    declared_files, total_bytes = describe_files(object_key, files, headers, keywords)
+    return Declaration(object_key, exposure, declared_files, reference_id, total_bytes=total_bytes)
 
 
 def _find_frame_type(header: Header, _keywords: KeywordMap) -> HeaderLabel:
     return HeaderLabel(next(filter(None, map(header.get_text, _FRAME_TYPE_KEYWORDS)), None))
-
-
-def _trim_names(names: list[str | None]) -> HeaderNames:
-    return tuple(names[: max((index + 1 for index, name in enumerate(names) if name), default=0)])
-
-
-def _list_mosaic_names(path: Path, header: Header, keywords: KeywordMap) -> list[str | None]:
-    """Like `list_detector_names`, but a name that differs between extensions becomes "FIRST..LAST"."""
-    names = list_detector_names(header, keywords)
-    primary_names = list_detector_names(Header(header.cards), keywords)
-    if names == primary_names:
-        return names
-    columns = zip(
-        *(list_detector_names(item, keywords) for item in read_extension_headers(path)), strict=True
-    )
-    for index, column in enumerate(columns):
-        values = list(dict.fromkeys(filter(None, column)))
-        if primary_names[index] is None and len(values) > 1:
-            names[index] = shorten_label(values[0] + DETECTOR_RANGE_SEPARATOR + values[-1])
-    return names
-
-
-def _list_header_names(headers: dict[Path, Header], keywords: KeywordMap) -> dict[Path, list[str | None]]:
-    candidates = {path: list_detector_names(header, keywords) for path, header in headers.items()}
-    # Reading every extension of every file would delay the upload, so only the largest file is checked.
-    largest = max(headers, key=lambda path: path.stat().st_size, default=None)
-    if largest and _list_mosaic_names(largest, headers[largest], keywords) != candidates[largest]:
-        return {path: _list_mosaic_names(path, header, keywords) for path, header in headers.items()}
-    return candidates
-
-
-def _find_detectors(
-    candidates: dict[Path, list[str | None]], keywords: KeywordMap, key: ObjectKey
-) -> dict[Path, str]:
-    """Name each file's detector by the first candidate that distinguishes it from the other files.
-
-    A lone mosaic needs no range of CCDs to pair with its reference, so that candidate is skipped.
-    """
-    detectors: dict[Path, str] = {}
-    for names in zip(*candidates.values(), strict=True):
-        if len(names) == 1 and DETECTOR_RANGE_SEPARATOR in (names[0] or ""):
-            continue
-        values = {path: name for path, name in zip(candidates, names, strict=True) if name}
-        counts = Counter([*values.values(), *detectors.values()])
-        detectors = {path: value for path, value in values.items() if counts[value] == 1} | detectors
-    if keywords.detector and (unnamed := [path.name for path in candidates if path not in detectors]):
-        logger.warning(
-            "detector of %s: keywords.detector=%r is absent or not unique in %d files, such as %s; "
-            "using their file names",
-            *(key, keywords.detector, len(unnamed), unnamed[0]),
-        )
-    return detectors
 
 
 def _choose_common_value(labels: Sequence[HeaderLabel], subject: str) -> str | None:

@@ -14,7 +14,6 @@ from urllib.parse import quote
 from blake3 import blake3
 
 from polaris_relay.client.connections import Request
-from polaris_relay.client.local_files import READ_BYTES, compute_file_key
 from polaris_relay.client.operator import AsyncOperatorClient, select_replies
 from polaris_relay.client.progress import ProgressCallback, run_with_progress
 from polaris_relay.config.cluster import SiteRole
@@ -28,6 +27,7 @@ from polaris_relay.model.errors import (
 )
 from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
 from polaris_relay.runtime.durable import TEMPORARY_SUFFIX, write_at_offset
+from polaris_relay.runtime.local_files import READ_BYTES, compute_file_key
 
 logger = logging.getLogger(__name__)
 

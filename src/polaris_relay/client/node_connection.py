@@ -8,7 +8,6 @@ from typing import TypeVar, cast
 
 import msgspec
 
-from polaris_relay.client.local_files import LocalFile
 from polaris_relay.config.cluster import NodeConfig
 from polaris_relay.model.errors import PolarisError, ProtocolError
 from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_error, get_error_type
@@ -25,6 +24,7 @@ from polaris_relay.protocol.wire import decode_untrusted
 from polaris_relay.runtime.blocking_sockets import FrameSocket, detach_tls, interrupt_calls
 from polaris_relay.runtime.buffers import allocate_buffer
 from polaris_relay.runtime.framing import RawFrame
+from polaris_relay.runtime.local_files import LocalFile
 from polaris_relay.security.credentials import get_peer_generation
 from polaris_relay.security.generations import GenerationTable
 

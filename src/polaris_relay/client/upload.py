@@ -14,13 +14,13 @@ from pathlib import Path
 from weakref import WeakValueDictionary
 
 from polaris_relay.client.connections import ConnectionPool, UnreachableError
-from polaris_relay.client.local_files import LocalFile
 from polaris_relay.client.progress import ProgressCallback, run_with_progress
 from polaris_relay.model.api import Upload
 from polaris_relay.model.errors import ConflictError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.protocol.scheduling import StragglerDetector
 from polaris_relay.protocol.upload_messages import MAX_BATCH_FILES
+from polaris_relay.runtime.local_files import LocalFile
 
 logger = logging.getLogger(__name__)
 

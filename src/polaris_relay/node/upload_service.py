@@ -10,23 +10,21 @@ from typing import TypeVar, TypeVarTuple
 
 from cachetools import TTLCache
 
-from polaris_relay.client.declaration import create_declaration
-from polaris_relay.client.local_files import compute_file_key
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.errors import PolarisError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.node.migration import find_unlogged_files
 from polaris_relay.protocol.ingest_messages import (
     DeclarationQuery,
     DeclarationReport,
     ObjectClosed,
-    UnloggedFile,
     UploadQuery,
     create_upload_report,
 )
 from polaris_relay.protocol.network import Envelope, Message, Priority
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.file_store import FileStore
-from polaris_relay.storage.files.layout import StoreLayout, list_directory
+from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.storage.upload_log import LogEntry, UploadLog
 
 logger = logging.getLogger(__name__)
@@ -132,7 +130,9 @@ class UploadService:
         unlogged_files = []
         if names := set(query.missing_names) - {file.name for _, file in entries}:
             creation_time = await self._run_in_thread(self._log.get_creation_time)
-            unlogged_files = await asyncio.to_thread(self._find_older_files, key, names, creation_time)
+            unlogged_files = await asyncio.to_thread(
+                find_unlogged_files, self._layout, self._keywords, key, names, creation_time
+            )
         files = {file for _, file in entries} | {item.file for item in unlogged_files}
         custodies = await self._store.get_custody(files, accepts_transit=False) if files else []
         held_files = {custody.file for custody in custodies if custody.is_complete}
@@ -144,16 +144,3 @@ class UploadService:
             has_write_errors=key in self._failing_objects,
         )
         self._send(ledger, report, Priority.CONTROL)
-
-    def _find_older_files(self, key: ObjectKey, names: set[str], unix_time: float) -> list[UnloggedFile]:
-        """Describe the files among `names` that were stored before `unix_time`, as their camera did."""
-        directory = self._layout.get_object_directory(key)
-        paths = [directory / name for name in sorted(list_directory(directory))]
-        older_names = {path.name for path in paths if path.name in names and path.stat().st_mtime < unix_time}
-        # A detector's label depends on the other files' headers, so all stored files are described.
-        descriptions = create_declaration(key, paths, keywords=self._keywords).files if older_names else []
-        return [
-            UnloggedFile(compute_file_key(key, directory / description.name), description)
-            for description in descriptions
-            if description.name in older_names
-        ]

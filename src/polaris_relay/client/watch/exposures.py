@@ -11,9 +11,9 @@ from pathlib import Path
 
 import msgspec
 
-from polaris_relay.client.fits_files import FITS_SUFFIX_PATTERN
 from polaris_relay.client.watch.identity import HeaderIdentity
 from polaris_relay.client.watch.scanner import WatchedFile
+from polaris_relay.fits.files import FITS_SUFFIX_PATTERN
 
 ListReferenceFiles = Callable[[WatchedFile], Collection[str]]
 """Returns the names of the image files in the reference of a science file. Empty if it has none."""

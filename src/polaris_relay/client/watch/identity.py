@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from polaris_relay.client.fits_files import FITS_SUFFIX_PATTERN, hash_image_data, read_fits_header
+from polaris_relay.fits.files import FITS_SUFFIX_PATTERN, hash_image_data, read_fits_header
 from polaris_relay.fits.keywords import KeywordMap, list_detector_names, list_keywords
 
 _TIME_KEYWORD_PATTERN = re.compile(

@@ -22,7 +22,7 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from polaris_relay.client.fits_files import is_truncated
+from polaris_relay.fits.files import is_truncated
 from polaris_relay.runtime.durable import open_descriptor
 
 logger = logging.getLogger(__name__)

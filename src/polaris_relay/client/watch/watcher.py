@@ -23,7 +23,6 @@ import msgspec
 
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
-from polaris_relay.client.local_files import compute_file_key
 from polaris_relay.client.watch.file_names import link_files
 from polaris_relay.client.watch.heartbeat import send_heartbeats
 from polaris_relay.client.watch.journal import PendingFile, PendingImage, WatchJournal
@@ -39,6 +38,7 @@ from polaris_relay.model.errors import (
 )
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.runtime.local_files import compute_file_key
 
 logger = logging.getLogger(__name__)
 

@@ -1,4 +1,4 @@
-"""Reads and hashes the client's own files."""
+"""Reads and hashes files that no store manages, such as a camera's."""
 
 import contextlib
 import os
@@ -14,8 +14,6 @@ from polaris_relay.runtime.buffers import allocate_buffer
 from polaris_relay.runtime.durable import open_descriptor
 
 READ_BYTES = 1024 * 1024
-_SAMPLE_BYTES = 8192
-_FINGERPRINT_BYTES = 8
 
 
 class LocalFile:
@@ -86,14 +84,3 @@ class LocalFile:
 def compute_file_key(object_key: ObjectKey, path: Path) -> FileKey:
     file = LocalFile(path)
     return FileKey(object_key, path.name, file.size, file.compute_digest())
-
-
-def read_fingerprint(path: Path) -> tuple[bytes, int]:
-    """Return a hash of the size, the start and the middle of `path`, and the size. The middle is noise."""
-    try:
-        with path.open("rb", buffering=0) as file:
-            size = os.fstat(file.fileno()).st_size
-            samples = [os.pread(file.fileno(), _SAMPLE_BYTES, offset) for offset in (0, size // 2)]
-    except OSError as error:
-        raise InvalidInputError(f"cannot read {path}: {error.strerror}") from error
-    return blake3(b"".join([size.to_bytes(8), *samples])).digest(_FINGERPRINT_BYTES), size

@@ -6,13 +6,12 @@ and parsing time (journal/ingest-client.md).
 
 import contextlib
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from io import BufferedIOBase, BufferedReader, FileIO
 from pathlib import Path
 
 from blake3 import blake3
 
-from polaris_relay.client.local_files import READ_BYTES
 from polaris_relay.fits.compression import is_compressed, open_decompressor
 from polaris_relay.fits.header import (
     FITS_BLOCK_BYTES,
@@ -26,6 +25,7 @@ from polaris_relay.model.identifiers import MAX_FILE_BYTES
 
 FITS_SUFFIX_PATTERN = re.compile(r"(\.(fits|fit|fts)(\.fz)?|\.fz)(\.gz|\.bz2)?$", re.IGNORECASE)
 
+_READ_BYTES = 1024 * 1024
 _BUFFER_BYTES = 10 * FITS_BLOCK_BYTES
 """Most headers take one read. During an upload, each system call costs a wait for the interpreter lock."""
 _PRIMARY_SIGNATURE = b"SIMPLE  ="
@@ -48,6 +48,11 @@ def read_fits_header(path: Path) -> Header | None:
             if header.data_bytes == 0:
                 header.parent = _read_header(file, b"")
     return header
+
+
+def read_fits_headers(paths: Iterable[Path]) -> dict[Path, Header]:
+    """Return the header of each FITS file among `paths`."""
+    return {path: header for path in paths if (header := read_fits_header(path)) is not None}
 
 
 def read_extension_headers(path: Path) -> Iterator[Header]:
@@ -88,8 +93,8 @@ def hash_image_data(path: Path) -> tuple[bytes, bytes, bool]:
             has_tiles = header.get_text("ZIMAGE") == "T"
             is_tile_compressed |= has_tiles
             is_image = has_tiles or header.get_text("XTENSION") in (None, "IMAGE")
-            for offset in range(0, header.data_bytes, READ_BYTES):
-                if not (block := file.read(min(READ_BYTES, header.data_bytes - offset))):
+            for offset in range(0, header.data_bytes, _READ_BYTES):
+                if not (block := file.read(min(_READ_BYTES, header.data_bytes - offset))):
                     raise EOFError
                 (image_hasher if is_image else other_hasher).update(block)
             file.read(round_up_to_block(header.data_bytes) - header.data_bytes)
