@@ -4,12 +4,12 @@ import math
 from dataclasses import dataclass
 from typing import Any
 
-import cv2
 import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.pipeline.jit import compile_loop
 from polaris_relay.pipeline.plugin import Pixels
+from polaris_subtraction.neighborhoods import filter_maximum, filter_median
 
 _SIGMA_PER_MEDIAN_DEVIATION = 1.4826
 _SKY_SAMPLES_PER_AXIS = 64
@@ -21,7 +21,6 @@ _CLIP_SIGMA = 3.5
 _SIGNIFICANT_NOISE_RATIO = 1.2
 """A cell's own noise estimate is used above this multiple of the image's; below, it is sampling error."""
 _MIN_SATURATION_SIGMA = 50
-_NEIGHBORHOOD = np.ones((3, 3), np.uint8)
 
 
 @dataclass(frozen=True)
@@ -107,7 +106,12 @@ def _compute_cell_medians(samples: NDArray[np.float64]) -> NDArray[np.float32]:
 
 
 def _reject_outlier_cells(cells: NDArray[Any]) -> NDArray[np.float64]:
-    return cv2.medianBlur(cells.astype(np.float32), 3).astype(np.float64)
+    return filter_median(cells.astype(np.float32)).astype(np.float64)
+
+
+def _repeat_border(cells: NDArray[np.float64]) -> NDArray[np.float64]:
+    rows, columns = (np.arange(-1, length + 1) for length in cells.shape)
+    return cells.take(rows, 0, mode="clip").take(columns, 1, mode="clip")
 
 
 def _estimate_levels(samples: NDArray[np.float64]) -> NDArray[np.float64]:
@@ -124,8 +128,7 @@ def _estimate_levels(samples: NDArray[np.float64]) -> NDArray[np.float64]:
     flattened = samples - ramps[0][size:-size, None] - ramps[1][size:-size]
     levels = _reject_outlier_cells(_compute_cell_medians(flattened))
     ramp_y, ramp_x = (ramp.reshape(-1, size).mean(axis=1) for ramp in ramps)
-    padded = cv2.copyMakeBorder(levels, 1, 1, 1, 1, cv2.BORDER_REPLICATE)
-    return np.asarray(padded + ramp_y[:, None] + ramp_x, np.float64)
+    return np.asarray(_repeat_border(levels) + ramp_y[:, None] + ramp_x, np.float64)
 
 
 @compile_loop
@@ -144,6 +147,13 @@ def _subtract_levels(pixels: Pixels, levels: NDArray[np.float64]) -> None:
         line = pixels[row]
         for column in range(width):
             line[column] -= above[column] + (below[column] - above[column]) * fraction
+
+
+def interpolate_cells(cells: NDArray[np.float64], shape: tuple[int, ...]) -> Pixels:
+    """Return an image of `shape` that is bilinear between the centers of a regular grid of `cells`."""
+    pixels = np.zeros(shape, np.float32)
+    _subtract_levels(pixels, -_repeat_border(cells))
+    return pixels
 
 
 @compile_loop
@@ -169,9 +179,8 @@ def _estimate_noise(samples: NDArray[np.float64]) -> NDArray[np.float64]:
     deviations = np.abs(samples)
     noise = _reject_outlier_cells(_SIGMA_PER_MEDIAN_DEVIATION * _compute_cell_medians(deviations))
     for _ in range(2):
-        limits = cv2.resize(_CLIP_SIGMA * noise, samples.shape[::-1], interpolation=cv2.INTER_NEAREST)
-        is_source = cv2.dilate((deviations > limits).view(np.uint8), _NEIGHBORHOOD)
-        moments = _measure_cell_moments(samples, np.asarray(is_source, np.uint8))
+        limits = (_CLIP_SIGMA * noise).repeat(_CELL_SAMPLES_PER_AXIS, 1).repeat(_CELL_SAMPLES_PER_AXIS, 0)
+        moments = _measure_cell_moments(samples, filter_maximum(deviations > limits).view(np.uint8))
         counts, (means, mean_squares) = moments[0], moments[1:] / np.maximum(moments[0], 1)
         is_measured = counts >= min(_MIN_CELL_SAMPLES, counts.max())
         # Crowded sources of one sign bias the level of every cell alike, which is not noise.
@@ -179,7 +188,7 @@ def _estimate_noise(samples: NDArray[np.float64]) -> NDArray[np.float64]:
         noise = np.sqrt(np.maximum(mean_squares - means**2, 0) + (means - bias) ** 2)
         typical = compute_median(noise[is_measured])
         noise = _reject_outlier_cells(np.where(is_measured, noise, typical))
-    highest_nearby = cv2.dilate(noise, _NEIGHBORHOOD)
+    highest_nearby = filter_maximum(noise)
     return np.where(highest_nearby > _SIGNIFICANT_NOISE_RATIO * typical, highest_nearby, typical)
 
 

@@ -1,11 +1,10 @@
 """Variation of the flux scale across an image, as thin cloud or vignetting causes it."""
 
-import cv2
 import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.pipeline.plugin import Pixels
-from polaris_subtraction.background import compute_median
+from polaris_subtraction.background import compute_median, interpolate_cells
 from polaris_subtraction.stars import FLUX, Stars, get_points
 from polaris_subtraction.surfaces import Shape, Surface, fit_surface
 
@@ -56,5 +55,5 @@ def apply_flux_variation(pixels: Pixels, sky_level: float, variation: Surface, o
     )
     factors = variation((origin + x + 1j * y[:, None]).ravel()).reshape(len(y), len(x))
     pixels -= sky_level
-    pixels *= cv2.resize(factors.astype(np.float32), pixels.shape[::-1])
+    pixels *= interpolate_cells(factors, pixels.shape)
     pixels += sky_level

@@ -192,7 +192,7 @@ def test_plugins_can_register_the_reference(tmp_path):
 
 def test_warm_up_starts_no_thread_and_leaves_nothing_to_compile(tmp_path):
     program = """
-import gc, sys, cv2, numba
+import gc, sys, numba
 from pathlib import Path
 from polaris_relay.pipeline.warm_up import load_compiled_code
 from tests.pipeline.frames import process_files
@@ -201,10 +201,11 @@ load_compiled_code()
 expected = [loop.signatures for loop in loops]
 assert process_files(*map(Path, sys.argv[1:])).result
 assert [loop.signatures for loop in loops] == expected
-assert cv2.getNumThreads() == 1
+assert len(list(Path("/proc/self/task").iterdir())) == 1
 """
     paths = write_field(tmp_path, {"angle": 30, "scale": 1.6}, "absent")
-    subprocess.run([sys.executable, "-c", program, *paths], check=True, cwd=Path(__file__).parents[2])
+    command = ["env", "OPENBLAS_NUM_THREADS=1", sys.executable, "-c", program, *paths]
+    subprocess.run(command, check=True, cwd=Path(__file__).parents[2])
 
 
 def test_five_stars_register_a_reference_without_a_wcs(tmp_path):

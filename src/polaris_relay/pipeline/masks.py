@@ -6,7 +6,6 @@ See journal/pixels-that-are-not-sky.md.
 import math
 import re
 
-import cv2
 import numpy as np
 from numpy.typing import NDArray
 
@@ -75,6 +74,29 @@ def _list_runs(pixels: Pixels) -> NDArray[np.int64]:
     return starts[:count]
 
 
+@compile_loop
+def _fill_regions(pixels: Pixels, starts: NDArray[np.int64], value: np.float32) -> None:
+    """Set the pixels of `value` that are connected to one of the flat indexes `starts` to NaN."""
+    height, width = pixels.shape
+    pending = list(starts)
+    while pending:
+        row, left = divmod(pending.pop(), width)
+        line, right = pixels[row], left
+        if line[left] != value:
+            continue
+        while left > 0 and line[left - 1] == value:
+            left -= 1
+        while right < width and line[right] == value:
+            right += 1
+        line[left:right] = math.nan
+        for neighbor in range(max(row - 1, 0), min(row + 2, height)):
+            for column in range(left, right):
+                if pixels[neighbor, column] == value and (
+                    column == left or pixels[neighbor, column - 1] != value
+                ):
+                    pending.append(neighbor * width + column)
+
+
 def _sample_noise(pixels: Pixels) -> Pixels | None:
     """Return (left neighbor, pixel, right neighbor) columns of pixels that differ from both neighbors.
 
@@ -104,10 +126,7 @@ def _mask_padding(pixels: Pixels) -> None:
         # Runs of a value that also surrounds the noise are the sky of an image with few counts.
         if np.mean((sample[0] == value) & (sample[2] == value)) > _MAX_SKY_SHARE:
             continue
-        region_count, labels = cv2.connectedComponents((pixels == value).view(np.uint8), connectivity=4)
-        is_padding = np.zeros(region_count, np.bool_)
-        is_padding[labels.ravel()[starts[run_values == value]]] = True
-        pixels[is_padding[np.asarray(labels, np.int32)]] = np.nan
+        _fill_regions(pixels, starts[run_values == value], value)
 
 
 def mask_non_sky_pixels(image: Image) -> None:

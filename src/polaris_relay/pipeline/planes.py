@@ -5,8 +5,8 @@ See journal/extension-selection.md.
 
 from dataclasses import dataclass
 
-import cv2
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from polaris_relay.pipeline.plugin import Pixels
@@ -38,14 +38,17 @@ class PixelSummary:
 def summarize_pixels(pixels: Pixels) -> PixelSummary:
     signs = np.nan_to_num(np.sign(np.diff(pixels[:: max(len(pixels) // _SAMPLE_ROW_COUNT, 1)])))
     sample = pixels[:_MAX_SAMPLE_SIDE, :_MAX_SAMPLE_SIDE]
-    size = [max(length // _BIN_PIXELS, 1) for length in sample.shape[::-1]]
-    bins = np.asarray(cv2.resize(sample, size, interpolation=cv2.INTER_AREA), np.float32)
+    height, width = (min(length, _BIN_PIXELS) for length in sample.shape)
+    sample = sample[: len(sample) // height * height, : sample.shape[1] // width * width]
+    rows = sample.reshape(-1, height, sample.shape[1]).sum(axis=1)
+    bins = np.sum([rows[:, start::width] for start in range(width)], axis=0)
     is_finite = np.isfinite(bins)
     bins[~is_finite] = np.median(bins[is_finite]) if is_finite.any() else 0
     # The CCDs of one camera share their overscan columns and rows, which must not count as common sources.
     bins -= np.median(bins, axis=0)
     bins -= np.median(bins, axis=1, keepdims=True)
-    deviations = np.abs(bins - cv2.medianBlur(bins, 5)).ravel()
+    surroundings = sliding_window_view(np.pad(bins, 2, "edge"), (5, 5)).reshape(bins.size, -1)
+    deviations = np.abs(bins.ravel() - np.sort(surroundings)[:, 12])
     sigma = 1.4826 * np.median(deviations)
     return PixelSummary(
         signs.astype(np.int8),

@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-import cv2
 import numpy as np
 
 from polaris_relay.pipeline.builtin import compile_loops
@@ -13,9 +12,10 @@ from polaris_relay.pipeline.plugin import Header, Image
 
 
 def load_compiled_code() -> None:
-    cv2.setNumThreads(0)  # A process that forks must not start OpenCV's threads.
     heap = np.frombuffer(bytes(16), np.uint8)
     rice.decode_tiles(heap, np.array([[8, 0]]), 1, 32, 32, 0, np.empty(1, np.float32))
-    mask_non_sky_pixels(Image(np.zeros((1, 1), np.float32), np.inf, Header({}), Path(), 0))
+    padded_noise = np.sin(np.arange(1024, dtype=np.float32) ** 2).reshape(32, 32)
+    padded_noise[0] = 0
+    mask_non_sky_pixels(Image(padded_noise, np.inf, Header({}), Path(), 0))
     load_leap_seconds()
     compile_loops()

@@ -3,12 +3,12 @@
 import math
 from dataclasses import replace
 
-import cv2
 import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.pipeline.plugin import Image, Pixels
 from polaris_subtraction.matching import Match
+from polaris_subtraction.neighborhoods import filter_median
 from polaris_subtraction.surfaces import Points
 
 
@@ -16,7 +16,8 @@ def bin_pixels(pixels: Pixels, factor: int) -> Pixels:
     """Return the mean of each whole block of `factor` x `factor` pixels; NaN if one of them is NaN."""
     height, width = (length // factor for length in pixels.shape)
     blocks = pixels[: height * factor, : width * factor]
-    return np.asarray(cv2.resize(blocks, (width, height), interpolation=cv2.INTER_AREA), np.float32)
+    rows = blocks.reshape(height, factor, -1).sum(axis=1)
+    return np.asarray(sum(rows[:, start::factor] for start in range(factor)) / factor**2, np.float32)
 
 
 def bin_image(image: Image, factor: int) -> Image:
@@ -26,7 +27,7 @@ def bin_image(image: Image, factor: int) -> Image:
         return image.compute_sky_positions(factor * positions + (factor - 1) / 2)
 
     is_undefined = ~np.isfinite(image.pixels)
-    pixels = np.asarray(cv2.medianBlur(np.where(is_undefined, -np.inf, image.pixels), 3), np.float32)
+    pixels = filter_median(np.where(is_undefined, -np.inf, image.pixels))
     pixels[np.isinf(pixels)] = math.nan
     return replace(image, pixels=bin_pixels(pixels, factor), compute_sky_positions=compute_sky_positions)
 

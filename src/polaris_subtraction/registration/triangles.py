@@ -1,13 +1,14 @@
 """Finds the rotation, flip, scale and offset between two lists of stars from their similar triangles."""
 
 import itertools
+import math
 
-import cv2
 import numpy as np
 from numpy.typing import NDArray
 
+from polaris_relay.pipeline.jit import compile_loop
+from polaris_subtraction.neighborhoods import filter_maximum
 from polaris_subtraction.registration.transforms import Transform
-from polaris_subtraction.stars import get_positions
 from polaris_subtraction.surfaces import Points
 
 _BRIGHTEST_COUNTS = (10, 20, 40, 80, 160)
@@ -17,12 +18,18 @@ _MAX_SCALE = 5.0
 _VERIFICATION_CELLS_PER_AXIS = 512
 
 
+@compile_loop
 def find_nearest(points: Points, candidates: Points) -> NDArray[np.intp]:
-    """Return the index of the nearest of `candidates` for each of `points`. Neither may be empty."""
-    queries, rows = (get_positions(item).astype(np.float32) for item in (points, candidates))
-    return np.asarray(
-        cv2.batchDistance(queries, rows, cv2.CV_32F, normType=cv2.NORM_L2SQR, K=1)[1][:, 0], np.intp
-    )
+    """Return the index of the nearest of `candidates` for each of `points`. `candidates` is not empty."""
+    nearest = np.zeros(len(points), np.intp)
+    for row in range(len(points)):
+        lowest = math.inf
+        for index in range(len(candidates)):
+            step = candidates[index] - points[row]
+            distance_squared = step.real * step.real + step.imag * step.imag
+            if distance_squared < lowest:
+                lowest, nearest[row] = distance_squared, index
+    return nearest
 
 
 def _list_triangles(stars: Points) -> Points:
@@ -57,7 +64,7 @@ def _count_coincidences(predictions: Points, targets: Points) -> NDArray[np.intp
 
     has_target = np.zeros((size, size), np.uint8)
     has_target[get_cells(targets)] = 1
-    return np.asarray(cv2.dilate(has_target, np.ones((3, 3)))[get_cells(predictions)].sum(axis=1), np.intp)
+    return np.asarray(filter_maximum(has_target)[get_cells(predictions)].sum(axis=1), np.intp)
 
 
 def find_similarity(sources: Points, targets: Points) -> Transform:

@@ -1,9 +1,10 @@
 """Renders a list of point sources as pixels, with sky noise and photon noise."""
 
+import functools
 import math
 from dataclasses import dataclass
+from statistics import NormalDist
 
-import cv2
 import numpy as np
 from numpy.typing import NDArray
 
@@ -47,11 +48,19 @@ def _add_gaussians(pixels: Pixels, sources: NDArray[np.float64], sigma: float, f
                 stamp[row, column] += weight * profile[column]
 
 
+@functools.cache
+def _list_normal_quantiles() -> Pixels:
+    """Drawing from this table is several times faster than numpy's normal distribution."""
+    return np.array(list(map(NormalDist().inv_cdf, (np.arange(2**16) + 0.5) / 2**16)), np.float32)
+
+
 @compile_loop
-def _add_sky_and_noise(pixels: Pixels, deviates: Pixels, sky_level: float, sky_variance: float) -> None:
+def _add_sky_and_noise(
+    pixels: Pixels, quantiles: Pixels, indexes: NDArray[np.uint16], sky_level: float, sky_variance: float
+) -> None:
     for index in range(pixels.size):
         variance = np.float32(sky_variance + pixels[index] * (1 / _GAIN))
-        pixels[index] += sky_level + deviates[index] * np.sqrt(variance)
+        pixels[index] += sky_level + quantiles[indexes[index]] * np.sqrt(variance)
 
 
 def render_image(
@@ -62,9 +71,8 @@ def render_image(
     observed = conditions.transform_sources(sources)
     _add_gaussians(pixels, observed, conditions.psf_sigma, 1 - _HALO_FLUX_SHARE)
     _add_gaussians(pixels, observed, conditions.psf_sigma * _HALO_WIDTH_RATIO, _HALO_FLUX_SHARE)
-    # OpenCV's generator is four times faster than numpy's, and its state is per thread.
-    deviates = np.empty_like(pixels)
-    cv2.setRNGSeed(int(rng.integers(1, 2**31)))
-    cv2.randn(deviates, np.zeros(1), np.ones(1))
-    _add_sky_and_noise(pixels.ravel(), deviates.ravel(), conditions.sky_level, conditions.pixel_noise**2)
+    indexes = rng.bit_generator.random_raw(pixels.size // 4 + 1).view(np.uint16)
+    _add_sky_and_noise(
+        pixels.ravel(), _list_normal_quantiles(), indexes, conditions.sky_level, conditions.pixel_noise**2
+    )
     return pixels
