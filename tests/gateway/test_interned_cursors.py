@@ -10,8 +10,8 @@ def test_batches_that_a_refilling_gateway_lacks_count_as_pending():
     table.set_state(
         GatewayState(held=SequenceSet.from_numbers(sequences[2:]), known=SequenceSet.from_numbers(sequences))
     )
-    position = table.intern_cursor(Cursor())
-    backlog = table.get_backlog(position)
+    cursor = table.intern_cursor(Cursor())
+    backlog = table.get_backlog(cursor)
     assert (backlog.next_sequence, backlog.batch_count) == (sequences[2], 3)
-    backlog = table.get_backlog(table.advance_position(position, sequences[2]))
+    backlog = table.get_backlog(table.advance_cursor(cursor, sequences[2]))
     assert (backlog.next_sequence, backlog.batch_count) == (None, 2)

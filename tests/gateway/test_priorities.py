@@ -16,12 +16,12 @@ from polaris_relay.gateway import packets
 from polaris_relay.gateway import subscription as subscription_module
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.encoding import get_avro_format, get_event_stream_format
-from polaris_relay.gateway.feed import WorkerState
 from polaris_relay.gateway.filters import compile_filter
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import GatewayState, ServedBatch
 from polaris_relay.gateway.subscription import Subscription
 from polaris_relay.gateway.tls_transport import TlsTransport
+from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.gateway_api.cursor import Cursor
 from polaris_relay.gateway_api.stream import BatchDelivery, Heartbeat
 from polaris_relay.gateway_api.stream_codec import LATEST_SCHEMA, StreamDecoder
@@ -42,7 +42,7 @@ class Worker:
         backend = Mock(call_method=self.call_backend)
         self.failing_image_ids = set()
         """Only the first request for their cutouts succeeds."""
-        self.feed = WorkerState(config, "main-gateway-0", backend, Mock(read_value=bytes))
+        self.worker_state = WorkerState(config, "main-gateway-0", backend, Mock(read_value=bytes))
         self.output = bytearray()
         self.transport = Mock(spec=TlsTransport, write=self.output.extend)
         self.transport.is_closing.return_value = False
@@ -53,7 +53,7 @@ class Worker:
         if method is GatewayBackend.get_batch:
             return self.batches[argument]
         if method is GatewayBackend.get_tasks:
-            return {"D000": (await self.feed.get_batch(argument)).batch.image_id}
+            return {"D000": (await self.worker_state.get_batch(argument)).batch.image_id}
         if argument in self.failing_image_ids and len(positions) < packets._ALERTS_PER_REQUEST:
             raise RetryableError("no reachable relay")
         return [[b"science", b"reference", b"difference"]] * len(positions)
@@ -75,20 +75,25 @@ class Worker:
             create_random_batch(image_id, alert_count, 0, 1), sequence, time.time()
         )
         self.batches[sequence] = served = ServedBatch.from_batch(batch, time.monotonic())
-        held, fresh = SequenceSet.from_numbers(self.batches), self.feed.state.fresh + (sequence,) * is_fresh
-        await self.feed.apply_update(GatewayState(held, held, fresh, is_current=True), [served] * is_fresh)
+        held, fresh = (
+            SequenceSet.from_numbers(self.batches),
+            self.worker_state.state.fresh + (sequence,) * is_fresh,
+        )
+        await self.worker_state.apply_update(
+            GatewayState(held, held, fresh, is_current=True), [served] * is_fresh
+        )
 
     async def open_stream(self, packet_format=None):
         request = Mock(transport=self.transport, version=(1, 0))
-        position, stream_format = (
-            self.feed.positions.intern_cursor(Cursor()),
+        cursor, stream_format = (
+            self.worker_state.cursors.intern_cursor(Cursor()),
             packet_format or get_event_stream_format(False),
         )
         stream = Subscription(
-            self.feed,
+            self.worker_state,
             request,
             CLAIMS,
-            position,
+            cursor,
             AlertSelector(compile_filter("")),
             stream_format,
             packet_format,
@@ -104,7 +109,7 @@ class Worker:
 
     @contextlib.asynccontextmanager
     async def block_replay(self):
-        async with self.feed.scheduler.get_account(CLAIMS, is_bulk=True).acquire_bulk_slot():
+        async with self.worker_state.scheduler.get_account(CLAIMS, is_bulk=True).acquire_bulk_slot():
             yield
 
 
@@ -114,7 +119,7 @@ async def worker(tmp_path):
     config = replace(plan_cluster(ClusterOptions()).config, settings=settings)
     create_credentials(config)
     worker = Worker(config)
-    worker.tasks.append(asyncio.create_task(worker.feed.scheduler.run_jobs()))
+    worker.tasks.append(asyncio.create_task(worker.worker_state.scheduler.run_jobs()))
     yield worker
     for task in worker.tasks:
         assert task.cancel()
@@ -136,10 +141,12 @@ async def test_fresh_batch_completes_a_stalled_replay_that_waits_for_a_slot(work
     worker.transport.get_write_buffer_size = lambda: len(worker.output) > 10_000 and not is_reading.is_set()
     await worker.add_batch("stored", is_fresh=False, alert_count=500)
     await worker.open_stream()
-    await wait_until(lambda: worker.feed.counters["stalled_deliveries"])
+    await wait_until(lambda: worker.worker_state.counters["stalled_deliveries"])
     async with worker.block_replay():
         is_reading.set()
-        await wait_until(lambda: worker.feed.scheduler.get_account(CLAIMS, is_bulk=True).waiting_count == 2)
+        await wait_until(
+            lambda: worker.worker_state.scheduler.get_account(CLAIMS, is_bulk=True).waiting_count == 2
+        )
         await worker.add_batch("fresh", is_fresh=True)
         await wait_until(lambda: worker.list_image_ids() == ["stored", "fresh"])
 
@@ -191,11 +198,11 @@ async def test_batch_that_waits_in_the_worker_is_reported_on_the_stream_and_in_t
     advance_clock(100)
     await wait_until(worker.list_reported_delays)
     assert worker.list_image_ids() == ["delayed"]
-    assert worker.list_reported_delays()[0] == worker.feed.create_status().delivery_delay_s >= 100
+    assert worker.list_reported_delays()[0] == worker.worker_state.create_status().delivery_delay_s >= 100
     for image_id in ("second", "third"):
         await worker.add_batch(image_id, is_fresh=True)
     await wait_until(lambda: len(worker.list_image_ids()) == 3)
-    assert worker.feed.create_status().delivery_delay_s < 100
+    assert worker.worker_state.create_status().delivery_delay_s < 100
 
 
 async def test_delay_of_a_late_connection_or_a_slow_reader_is_not_reported(
@@ -213,11 +220,11 @@ async def test_delay_of_a_late_connection_or_a_slow_reader_is_not_reported(
     is_reading.set()
     await wait_until(lambda: len(worker.list_image_ids()) == 2)
     assert not worker.list_reported_delays()
-    assert worker.feed.create_status().delivery_delay_s < 100
+    assert worker.worker_state.create_status().delivery_delay_s < 100
 
 
 async def test_late_flag_is_set_if_the_deadline_passes_during_encoding(worker, advance_clock, monkeypatch):
-    select_alerts, worker.feed._deadline_s = AlertSelector.select_alerts, 10
+    select_alerts, worker.worker_state._deadline_s = AlertSelector.select_alerts, 10
     monkeypatch.setattr(
         AlertSelector, "select_alerts", lambda *arguments: advance_clock(10) or select_alerts(*arguments)
     )

@@ -120,7 +120,7 @@ async def test_catalog_query_waits_only_for_the_budget_of_its_own_token(monkeypa
     monkeypatch.setattr(limits, "time", clock)
 
     async def run_query(token):
-        async with limiter.acquire_query_turn(create_claims(token)):
+        async with limiter.acquire_query_slot(create_claims(token)):
             pass
 
     await run_query("costly")

@@ -111,7 +111,7 @@ class GatewayBackend:
         return sequence
 
     async def find_sequences_before(self, claims: TokenClaims, readout_time: float) -> SequenceSet:
-        async with self._limiter.acquire_query_turn(claims):
+        async with self._limiter.acquire_query_slot(claims):
             return await self.replica.find_sequences_before(readout_time)
 
     async def prepare_query(self, state: GatewayState) -> tuple[QueryAddress, StoreSnapshot]:

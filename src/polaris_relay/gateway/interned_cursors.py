@@ -23,7 +23,7 @@ class Backlog(msgspec.Struct, frozen=True):
 
 
 class InternedCursor(msgspec.Struct, eq=False, weakref=True):
-    cursor: Cursor
+    value: Cursor
     text: str
     backlog: Backlog = Backlog()
     backlog_version: int = -1
@@ -32,12 +32,12 @@ class InternedCursor(msgspec.Struct, eq=False, weakref=True):
 
 class CursorTable:
     def __init__(self) -> None:
-        self._positions: WeakValueDictionary[str, InternedCursor] = WeakValueDictionary()
+        self._cursors: WeakValueDictionary[str, InternedCursor] = WeakValueDictionary()
         self._state = GatewayState()
         self._version = 0
         self._known_epochs: frozenset[int] = frozenset()
         self._latest: InternedCursor | None = None
-        self.advance_position = lru_cache(maxsize=64)(self._advance_position)
+        self.advance_cursor = lru_cache(maxsize=64)(self._advance_cursor)
 
     def set_state(self, state: GatewayState) -> None:
         self._state = state
@@ -47,30 +47,30 @@ class CursorTable:
 
     def intern_cursor(self, cursor: Cursor) -> InternedCursor:
         text = encode_cursor(cursor, self._known_epochs)
-        return self._positions.setdefault(text, InternedCursor(cursor, text))
+        return self._cursors.setdefault(text, InternedCursor(cursor, text))
 
-    def find_position(self, text: str) -> InternedCursor | None:
-        return self._positions.get(text)
+    def find_cursor(self, text: str) -> InternedCursor | None:
+        return self._cursors.get(text)
 
-    def parse_position(self, text: str) -> InternedCursor:
-        position = self._positions.get(text) or InternedCursor(decode_cursor(text, self._known_epochs), text)
-        return self._positions.setdefault(text, position)
+    def parse_cursor(self, text: str) -> InternedCursor:
+        cursor = self._cursors.get(text) or InternedCursor(decode_cursor(text, self._known_epochs), text)
+        return self._cursors.setdefault(text, cursor)
 
-    def get_latest_position(self) -> InternedCursor:
+    def get_latest_cursor(self) -> InternedCursor:
         self._latest = self._latest or self.intern_cursor(Cursor(self._state.known))
         return self._latest
 
-    def get_backlog(self, position: InternedCursor) -> Backlog:
-        if position.backlog_version != self._version:
-            pending = self._state.held - position.cursor.received
+    def get_backlog(self, cursor: InternedCursor) -> Backlog:
+        if cursor.backlog_version != self._version:
+            pending = self._state.held - cursor.value.received
             fresh = [sequence for sequence in self._state.fresh if sequence in pending]
-            batch_count = len(self._state.known - position.cursor.received)
-            position.backlog = Backlog(
+            batch_count = len(self._state.known - cursor.value.received)
+            cursor.backlog = Backlog(
                 next(iter(fresh or pending), None), batch_count, len(pending) > len(fresh), tuple(fresh)
             )
-            position.backlog_version = self._version
-        return position.backlog
+            cursor.backlog_version = self._version
+        return cursor.backlog
 
-    def _advance_position(self, position: InternedCursor, sequence: SequenceNumber) -> InternedCursor:
-        cursor = position.cursor
-        return self.intern_cursor(Cursor(cursor.received.with_number(sequence), cursor.start_time_ms))
+    def _advance_cursor(self, cursor: InternedCursor, sequence: SequenceNumber) -> InternedCursor:
+        value = cursor.value
+        return self.intern_cursor(Cursor(value.received.with_number(sequence), value.start_time_ms))

@@ -50,7 +50,7 @@ class TokenLimiter:
         self._query_counts: Counter[str] = Counter()
 
     @contextlib.asynccontextmanager
-    async def acquire_query_turn(self, claims: TokenClaims) -> AsyncIterator[None]:
+    async def acquire_query_slot(self, claims: TokenClaims) -> AsyncIterator[None]:
         """Admit one catalog query of the token at a time, within its budget.
 
         Queries share the store with the replication of fresh batches, so they never exceed the budget.

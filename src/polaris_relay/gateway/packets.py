@@ -13,8 +13,8 @@ from numpy.typing import NDArray
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.cutouts import CutoutSpans
 from polaris_relay.gateway.encoding import EncodedBatch
-from polaris_relay.gateway.feed import WorkerState
 from polaris_relay.gateway.scheduler import Account
+from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.model.alert_values import get_detections
 from polaris_relay.model.alerts import parse_alert_id
 from polaris_relay.model.batch import DetectorResult
@@ -40,19 +40,19 @@ def _list_positions(result: DetectorResult, indexes: list[int]) -> tuple[AlertPo
     )
 
 
-async def fetch_alert_cutouts(feed: WorkerState, alert_id: str, account: Account) -> list[bytes]:
+async def fetch_alert_cutouts(worker: WorkerState, alert_id: str, account: Account) -> list[bytes]:
     image_id, detector, index = parse_alert_id(alert_id)
     async with account.acquire_bulk_slot():
-        sequence = await feed.backend.call_method(GatewayBackend.find_sequence, image_id)
-        results = (await feed.get_batch(sequence)).batch.results
-        task = (await feed.backend.call_method(GatewayBackend.get_tasks, sequence)).get(detector)
+        sequence = await worker.backend.call_method(GatewayBackend.find_sequence, image_id)
+        results = (await worker.get_batch(sequence)).batch.results
+        task = (await worker.backend.call_method(GatewayBackend.get_tasks, sequence)).get(detector)
     result = next((result for result in results if result.detector == detector), None)
     if result is None or task is None or index >= result.alert_count:
         raise NotFoundError(f"the batch of image {image_id} has no alert {alert_id[:350]!r}")
-    (spans,) = await feed.backend.call_method(
+    (spans,) = await worker.backend.call_method(
         GatewayBackend.locate_cutouts, task, _list_positions(result, [index])
     )
-    return list(map(feed.cutout_ring.read_value, spans))
+    return list(map(worker.cutout_ring.read_value, spans))
 
 
 def _group_alerts(
@@ -105,7 +105,7 @@ class PacketProgress:
 
 
 async def generate_packets(
-    feed: WorkerState,
+    worker: WorkerState,
     batch: EncodedBatch,
     indexes: NDArray[np.intp],
     records: list[bytes],
@@ -115,10 +115,10 @@ async def generate_packets(
 
     Raises RetryableError while cutouts are unavailable, and omits them after CUTOUT_TIMEOUT_S.
     """
-    tasks = await feed.backend.call_method(GatewayBackend.get_tasks, batch.served.sequence)
+    tasks = await worker.backend.call_method(GatewayBackend.get_tasks, batch.served.sequence)
     groups = list(_group_alerts(batch, indexes[progress.sent_count :], records[progress.sent_count :]))
     unstarted = (
-        asyncio.create_task(feed.backend.call_method(GatewayBackend.locate_cutouts, tasks[name], positions))
+        asyncio.create_task(worker.backend.call_method(GatewayBackend.locate_cutouts, tasks[name], positions))
         for name, positions, _ in groups
     )
     requests: deque[asyncio.Task[list[CutoutSpans]]] = deque()
@@ -132,7 +132,7 @@ async def generate_packets(
                     progress.check_failure(error)
                     yield record, [None] * len(CUTOUT_KINDS), error
                 else:  # A cutout that the ring has evicted is always requested again.
-                    yield record, list(map(feed.cutout_ring.read_value, spans)), None
+                    yield record, list(map(worker.cutout_ring.read_value, spans)), None
             requests.popleft()
     finally:
         for request in requests:

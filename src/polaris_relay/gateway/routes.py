@@ -13,7 +13,6 @@ from aiohttp import WSMsgType, web
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.browser_access import allow_cross_origin_requests
 from polaris_relay.gateway.encoding import AvroFormat, StreamFormat, get_avro_format, get_event_stream_format
-from polaris_relay.gateway.feed import WorkerState
 from polaris_relay.gateway.filters import compile_filter
 from polaris_relay.gateway.interned_cursors import InternedCursor
 from polaris_relay.gateway.openapi import (
@@ -26,6 +25,7 @@ from polaris_relay.gateway.packets import fetch_alert_cutouts
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.subscription import Subscription, get_transport
+from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.gateway_api import stream
 from polaris_relay.gateway_api.alert_search import ALERT_PATH, ALERTS_PATH, CONE_SEARCH_PATH
 from polaris_relay.gateway_api.cursor import MAX_CURSOR_LENGTH, Cursor
@@ -57,15 +57,15 @@ _DEFAULT_ERROR_STATUS = 503
 """A corrupt record is a fault of this gateway, so the subscriber tries another."""
 _STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}
 """The second turns off the response buffer of nginx, which would hold back the events."""
-_FEED = web.AppKey("feed", WorkerState)
+_WORKER = web.AppKey("worker", WorkerState)
 _routes = web.RouteTableDef()
 
 
-def create_application(feed: WorkerState) -> web.Application:
+def create_application(worker: WorkerState) -> web.Application:
     app = web.Application(
         middlewares=[create_error_middleware(_DEFAULT_ERROR_STATUS)], client_max_size=_MAX_BODY_BYTES
     )
-    app[_FEED] = feed
+    app[_WORKER] = worker
     app.add_routes(_routes)
     allow_cross_origin_requests(app)
     return app
@@ -74,37 +74,37 @@ def create_application(feed: WorkerState) -> web.Application:
 class _Admission(NamedTuple):
     """A request whose token, rate and parameters are valid."""
 
-    feed: WorkerState
+    worker: WorkerState
     claims: TokenClaims
     query: dict[str, str]
     """The query parameters, with their defaults."""
 
     def get_account(self, *, is_bulk: bool) -> Account:
-        return self.feed.scheduler.get_account(self.claims, is_bulk=is_bulk)
+        return self.worker.scheduler.get_account(self.claims, is_bulk=is_bulk)
 
 
 async def _admit_request(request: web.Request, path: str, *, checks_query: bool = True) -> _Admission:
     """Check the token and its rate, and check the query against the description of the route `path`."""
-    feed = request.app[_FEED]
+    worker = request.app[_WORKER]
     schemas = get_query_schemas(path)
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
     if scheme.lower() == "bearer":
-        claims = feed.authenticate_token(token.strip())
+        claims = worker.authenticate_token(token.strip())
     elif "ticket" in schemas and "ticket" in request.query:
-        feed.check_claims(claims := feed.tickets.verify_ticket(request.query["ticket"]))
+        worker.check_claims(claims := worker.tickets.verify_ticket(request.query["ticket"]))
     else:
         raise AuthenticationError("expected the header 'Authorization: Bearer TOKEN'")
-    if not feed.state.is_ready:
+    if not worker.state.is_ready:
         raise RetryableError("the gateway is starting")
-    await feed.backend.call_method(GatewayBackend.admit_request, claims)
-    feed.scheduler.admit_request(claims)
+    await worker.backend.call_method(GatewayBackend.admit_request, claims)
+    worker.scheduler.admit_request(claims)
     query = {name: str(schema["default"]) for name, schema in schemas.items() if "default" in schema}
     for name, value in request.query.items() if checks_query else ():
         schema = schemas[_check_choice("query parameter", name, schemas)]
         if len(request.query.getall(name)) > 1:
             raise InvalidInputError(f"query parameter {name!r} is repeated")
         query[name] = _check_choice(name, value, schema.get("enum", [value]))
-    return _Admission(feed, claims, query)
+    return _Admission(worker, claims, query)
 
 
 def _check_choice(name: str, value: str, choices: Collection[str]) -> str:
@@ -120,11 +120,11 @@ def _choose_schema(request: web.Request) -> StreamSchema:
 
 
 async def _create_selector(admission: _Admission) -> AlertSelector:
-    feed, claims, query = admission
+    worker, claims, query = admission
     account = admission.get_account(is_bulk=False)
     alert_filter = await account.run_call(partial(compile_filter, query["filter"]))
     watchlist, region = [
-        await feed.selections.open_selection(claims, kind, query[kind]) if kind in query else None
+        await worker.selections.open_selection(claims, kind, query[kind]) if kind in query else None
         for kind in (SelectionKind.WATCHLIST, SelectionKind.REGION)
     ]
     extra_names = parse_field_names(query["extras"]) if "extras" in query else ()
@@ -132,27 +132,27 @@ async def _create_selector(admission: _Admission) -> AlertSelector:
 
 
 async def _parse_cursor(admission: _Admission, text: str) -> InternedCursor:
-    positions, account = admission.feed.positions, admission.get_account(is_bulk=False)
-    return positions.find_position(text) or await account.run_call(partial(positions.parse_position, text))
+    cursors, account = admission.worker.cursors, admission.get_account(is_bulk=False)
+    return cursors.find_cursor(text) or await account.run_call(partial(cursors.parse_cursor, text))
 
 
-async def _find_start_position(request: web.Request, admission: _Admission) -> InternedCursor:
-    feed, claims, query = admission
+async def _find_start_cursor(request: web.Request, admission: _Admission) -> InternedCursor:
+    worker, claims, query = admission
     if cursor := request.headers.get(stream.CURSOR_HEADER, "").strip() or query.get("cursor"):
         return await _parse_cursor(admission, cursor)
     start = query["start"]
     if not start[:1].isdigit():
         _check_choice("start", start, ("earliest", "latest"))
         return (
-            feed.positions.get_latest_position()
+            worker.cursors.get_latest_cursor()
             if start == "latest"
-            else feed.positions.intern_cursor(Cursor())
+            else worker.cursors.intern_cursor(Cursor())
         )
     start_time_ms = max(0, round(parse_time(start, "start") * 1e6) // 1000)
-    earlier = await feed.backend.call_method(
+    earlier = await worker.backend.call_method(
         GatewayBackend.find_sequences_before, claims, start_time_ms / 1000
     )
-    return feed.positions.intern_cursor(Cursor(earlier, start_time_ms))
+    return worker.cursors.intern_cursor(Cursor(earlier, start_time_ms))
 
 
 def _choose_avro_format(request: web.Request, query: dict[str, str]) -> AvroFormat:
@@ -188,14 +188,14 @@ def _require_broker(claims: TokenClaims) -> None:
 @_routes.get(stream.STANDBY_PATHS[stream.PACKET_STREAM_PATH], allow_head=False)
 async def _handle_standby(request: web.Request) -> web.StreamResponse:
     """Everything that a stream needs is prepared here, so that its activation costs one message."""
-    feed, claims, query = admission = await _admit_request(request, request.path)
+    worker, claims, query = admission = await _admit_request(request, request.path)
     avro_format, packet_format = _choose_avro_format(request, query), None
     if request.path == stream.STANDBY_PATHS[stream.PACKET_STREAM_PATH]:
         _require_broker(claims)
         packet_format = avro_format
-    cursor = (await _find_start_position(request, admission)).cursor
+    start_cursor = await _find_start_cursor(request, admission)
     selector = await _create_selector(admission)
-    feed.announcer.check_limit(claims)
+    worker.announcer.check_limit(claims)
     transport = get_transport(request)
     socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_CURSOR_LENGTH + 1)
     try:
@@ -204,14 +204,14 @@ async def _handle_standby(request: web.Request) -> web.StreamResponse:
         return web.Response()
     # After any failure the client opens an ordinary stream, whose response names the cause.
     with contextlib.suppress(ConnectionError, PolarisError), contextlib.closing(transport):
-        with feed.announcer.serve_standby(transport, claims, cursor):
+        with worker.announcer.serve_standby(transport, claims, start_cursor.value):
             message = await socket.receive()
         if message.type is WSMsgType.TEXT:
-            position = await _parse_cursor(admission, message.data)
+            cursor = await _parse_cursor(admission, message.data)
             subscription = Subscription(
-                feed, request, claims, position, selector, avro_format, packet_format, is_websocket=True
+                worker, request, claims, cursor, selector, avro_format, packet_format, is_websocket=True
             )
-            feed.counters["standby_activations"] += 1
+            worker.counters["standby_activations"] += 1
             await _run_subscription(request, admission, subscription, socket)
     return socket
 
@@ -219,10 +219,10 @@ async def _handle_standby(request: web.Request) -> web.StreamResponse:
 async def _serve_stream(
     request: web.Request, admission: _Admission, stream_format: StreamFormat, packet_format: AvroFormat | None
 ) -> web.StreamResponse:
-    feed, claims, _ = admission
-    position = await _find_start_position(request, admission)
+    worker, claims, _ = admission
+    cursor = await _find_start_cursor(request, admission)
     selector = await _create_selector(admission)
-    subscription = Subscription(feed, request, claims, position, selector, stream_format, packet_format)
+    subscription = Subscription(worker, request, claims, cursor, selector, stream_format, packet_format)
     response = web.StreamResponse(headers=stream_format.headers | _STREAM_HEADERS)
     await _run_subscription(request, admission, subscription, response)
     return response
@@ -231,9 +231,9 @@ async def _serve_stream(
 async def _run_subscription(
     request: web.Request, admission: _Admission, subscription: Subscription, response: web.StreamResponse
 ) -> None:
-    feed, claims, _ = admission
+    worker, claims, _ = admission
     try:
-        await feed.backend.call_method(GatewayBackend.open_stream, os.getpid(), id(request), claims)
+        await worker.backend.call_method(GatewayBackend.open_stream, os.getpid(), id(request), claims)
         await response.prepare(request)
         await subscription.send_batches()
     except ConnectionError:
@@ -245,44 +245,44 @@ async def _run_subscription(
     finally:
         # If the main process has exited, an error response would be written into the open stream.
         with contextlib.suppress(RetryableError):
-            await feed.backend.call_method(GatewayBackend.close_stream, os.getpid(), id(request))
+            await worker.backend.call_method(GatewayBackend.close_stream, os.getpid(), id(request))
 
 
 @_routes.get(stream.BATCH_PATH)
 async def _handle_batch(request: web.Request) -> web.Response:
     request_time = time.monotonic()
-    feed, _, query = admission = await _admit_request(request, stream.BATCH_PATH)
+    worker, _, query = admission = await _admit_request(request, stream.BATCH_PATH)
     selector, account = await _create_selector(admission), admission.get_account(is_bulk=True)
     if query["format"] == "record" and any(selector.key):
         raise InvalidInputError(
             "format=record is the whole committed batch and takes no filter, selection or extras"
         )
     async with account.acquire_bulk_slot():
-        sequence = await feed.backend.call_method(
+        sequence = await worker.backend.call_method(
             GatewayBackend.find_sequence, request.match_info["image_id"]
         )
-        batch = await feed.get_batch(sequence)
+        batch = await worker.get_batch(sequence)
         if query["format"] == "record":
             return web.Response(body=batch.served.data)
         columns = await account.run_call(lambda: batch.columns)
         selected = await account.run_steps(selector.select_alerts(columns))
         if query["format"] == "json":
-            steps = batch.encode_json(selected, feed.is_late(batch))
+            steps = batch.encode_json(selected, worker.is_late(batch))
             return web.json_response(body=await account.run_steps(steps))
         avro_format = _choose_avro_format(request, query)
-        payload = await account.run_steps(avro_format.encode_batch(batch, selected, feed.is_late(batch)))
-    checkpoint = stream.Checkpoint("", 0, time.monotonic() - request_time + feed.get_remaining_s(batch))
+        payload = await account.run_steps(avro_format.encode_batch(batch, selected, worker.is_late(batch)))
+    checkpoint = stream.Checkpoint("", 0, time.monotonic() - request_time + worker.get_remaining_s(batch))
     body = avro_format.preamble + payload + avro_format.encode_event(checkpoint)
     return web.Response(body=body, headers=avro_format.headers)
 
 
 async def _forward_query(request: web.Request, admission: _Admission, method_name: str) -> web.StreamResponse:
     """Answer with a method of the query process. Its reply is bulk work, which yields to fresh batches."""
-    feed, claims, query = admission
-    state, deadline = feed.state, time.monotonic() + _CATCH_UP_TIMEOUT_S
-    while method_name != "list_images" and state.known - feed.state.held and time.monotonic() < deadline:
+    worker, claims, query = admission
+    state, deadline = worker.state, time.monotonic() + _CATCH_UP_TIMEOUT_S
+    while method_name != "list_images" and state.known - worker.state.held and time.monotonic() < deadline:
         await asyncio.sleep(_CATCH_UP_INTERVAL_S)
-    address, snapshot = await feed.backend.call_method(GatewayBackend.prepare_query, state)
+    address, snapshot = await worker.backend.call_method(GatewayBackend.prepare_query, state)
     account = admission.get_account(is_bulk=True)
     async with send_query(address, method_name, claims, query, snapshot) as reply:
         return await forward_reply(reply, request, partial(account.run_call, lambda: None))
@@ -311,10 +311,10 @@ async def _handle_cone_search(request: web.Request) -> web.StreamResponse:
 
 @_routes.get(stream.CUTOUT_PATH.replace("{alert_id}", "{alert_id:.+}"))  # A detector name is arbitrary text.
 async def _handle_cutout(request: web.Request) -> web.Response:
-    feed, _, query = admission = await _admit_request(request, stream.CUTOUT_PATH)
+    worker, _, query = admission = await _admit_request(request, stream.CUTOUT_PATH)
     kind = _check_choice("cutout kind", request.match_info["kind"], CUTOUT_KINDS)
     account = admission.get_account(is_bulk=True)
-    cutout = (await fetch_alert_cutouts(feed, request.match_info["alert_id"], account))[
+    cutout = (await fetch_alert_cutouts(worker, request.match_info["alert_id"], account))[
         CUTOUT_KINDS.index(kind)
     ]
     if query["format"] == "png":
@@ -324,8 +324,8 @@ async def _handle_cutout(request: web.Request) -> web.Response:
 
 @_routes.get(stream.STATUS_PATH)
 async def _handle_status(request: web.Request) -> web.Response:
-    feed, _, _ = await _admit_request(request, stream.STATUS_PATH)
-    return create_json_response(feed.create_status())
+    worker, _, _ = await _admit_request(request, stream.STATUS_PATH)
+    return create_json_response(worker.create_status())
 
 
 @_routes.get(stream.SCHEMA_PATH)
@@ -341,24 +341,24 @@ async def _handle_openapi(request: web.Request) -> web.Response:
 
 @_routes.post(stream.TICKETS_PATH)
 async def _handle_ticket(request: web.Request) -> web.Response:
-    feed, claims, _ = await _admit_request(request, stream.TICKETS_PATH)
-    return create_json_response(feed.tickets.issue_ticket(claims), headers={"Cache-Control": "no-store"})
+    worker, claims, _ = await _admit_request(request, stream.TICKETS_PATH)
+    return create_json_response(worker.tickets.issue_ticket(claims), headers={"Cache-Control": "no-store"})
 
 
 @_routes.post(SelectionKind.WATCHLIST.upload_path, name=SelectionKind.WATCHLIST)
 @_routes.post(SelectionKind.REGION.upload_path, name=SelectionKind.REGION)
 async def _handle_upload(request: web.Request) -> web.Response:
     kind = SelectionKind(request.match_info.route.name or "")
-    feed, claims, _ = await _admit_request(request, kind.upload_path)
-    reply = await feed.selections.receive_upload(claims, kind, request.content)
-    feed.counters["selection_uploads"] += 1
+    worker, claims, _ = await _admit_request(request, kind.upload_path)
+    reply = await worker.selections.receive_upload(claims, kind, request.content)
+    worker.counters["selection_uploads"] += 1
     return create_json_response(reply)
 
 
 @_routes.post(stream.REVOCATIONS_PATH)
 async def _handle_revocation(request: web.Request) -> web.Response:
     """The signature is the authorization. A bad one is refused here, at no cost to the main process."""
-    feed, revocation = request.app[_FEED], (await request.read()).decode(errors="replace").strip()
-    verify_claims(revocation, feed.public_keys, REVOCATION_AUDIENCE)
-    await feed.backend.call_method(GatewayBackend.add_revocation, revocation)
+    worker, revocation = request.app[_WORKER], (await request.read()).decode(errors="replace").strip()
+    verify_claims(revocation, worker.public_keys, REVOCATION_AUDIENCE)
+    await worker.backend.call_method(GatewayBackend.add_revocation, revocation)
     return web.Response(status=204)

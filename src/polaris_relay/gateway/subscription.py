@@ -21,7 +21,6 @@ from typing import NamedTuple, TypeVar
 from aiohttp import HttpVersion11, web
 
 from polaris_relay.gateway.encoding import AvroFormat, EncodedBatch, StreamFormat, encode_checkpoint
-from polaris_relay.gateway.feed import PayloadKey, WorkerState
 from polaris_relay.gateway.framing import encode_binary_frame, encode_http_chunk
 from polaris_relay.gateway.interned_cursors import InternedCursor
 from polaris_relay.gateway.packets import PacketProgress, generate_packets
@@ -29,6 +28,7 @@ from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S
 from polaris_relay.gateway.tls_transport import TlsTransport
+from polaris_relay.gateway.worker_state import PayloadKey, WorkerState
 from polaris_relay.gateway_api.stream import HEARTBEAT_INTERVAL_S, OVERLOAD_DELAY_S, Checkpoint, StreamFailure
 from polaris_relay.gateway_api.stream_codec import encode_packet
 from polaris_relay.model.errors import RetryableError
@@ -62,30 +62,30 @@ def get_transport(request: web.Request) -> TlsTransport:
 class Subscription:
     def __init__(
         self,
-        feed: WorkerState,
+        worker: WorkerState,
         request: web.Request,
         claims: TokenClaims,
-        position: InternedCursor,
+        cursor: InternedCursor,
         selector: AlertSelector,
         stream_format: StreamFormat,
         packet_format: AvroFormat | None,
         is_websocket: bool = False,
     ) -> None:
         """`packet_format` is set for the full-packet stream."""
-        self._feed = feed
+        self._worker = worker
         self._transport = get_transport(request)
         encode_chunk = encode_http_chunk if request.version >= HttpVersion11 else bytes
         self._encode_chunk: Callable[[bytes], bytes] = encode_binary_frame if is_websocket else encode_chunk
         self._claims = claims
-        self._position = position
+        self._cursor = cursor
         self._selector = selector
         self._format = stream_format
         self._packet_format = packet_format
         self._packet_progress: dict[SequenceNumber, PacketProgress] = {}
         self._sequence: SequenceNumber | None = None
         """The batch in delivery."""
-        self._urgent_account = feed.scheduler.get_account(claims, is_bulk=False)
-        self._bulk_account = feed.scheduler.get_account(claims, is_bulk=True)
+        self._urgent_account = worker.scheduler.get_account(claims, is_bulk=False)
+        self._bulk_account = worker.scheduler.get_account(claims, is_bulk=True)
         self._payload = b""
         """The batch in delivery. It is empty between batches, and while the subscriber is stalled."""
         self._has_change = asyncio.Event()
@@ -95,20 +95,20 @@ class Subscription:
         """`_idle_time` is when the subscriber had taken every earlier byte."""
         self._preemption: asyncio.Timeout | None = None
         """Set while the stream waits for bulk work. It expires when a fresh batch arrives."""
-        self._reported_position: InternedCursor | None = None
+        self._reported_cursor: InternedCursor | None = None
         self._reported_is_current: bool | None = None
 
     async def send_batches(self) -> None:
         """Run until cancelled. Raises AuthenticationError when the token expires or is revoked."""
         self._write_chunk(self._format.preamble + self._encode_heartbeat(time.monotonic()))
-        self._feed.listeners.add(self)
+        self._worker.listeners.add(self)
         try:
             while not self._transport.is_closing():
                 self._has_change.clear()
-                self._feed.check_claims(self._claims)
+                self._worker.check_claims(self._claims)
                 await self._send_next_batch()
         finally:
-            self._feed.listeners.remove(self)
+            self._worker.listeners.remove(self)
 
     def close(self, failure: StreamFailure) -> None:
         """End the stream without the final chunk, so that every HTTP client reports a failure."""
@@ -126,7 +126,7 @@ class Subscription:
 
     def handle_tick(self, now: float) -> None:
         is_due = now - self._write_time > HEARTBEAT_INTERVAL_S - UPDATE_INTERVAL_S / 2
-        if not is_due and self._reported_is_current == self._feed.is_current:
+        if not is_due and self._reported_is_current == self._worker.is_current:
             return
         if not self._is_inside_batch and not self._transport.get_write_buffer_size():
             self._write_chunk(self._encode_heartbeat(now))
@@ -134,14 +134,14 @@ class Subscription:
             self._has_change.set()
 
     def _encode_heartbeat(self, now: float, delay_s: float | None = None) -> bytes:
-        feed, position = self._feed, self._position
-        cursor = None if position is self._reported_position else position.text
-        self._reported_position, self._reported_is_current = position, feed.is_current
-        return feed.encode_heartbeat(
+        worker, cursor = self._worker, self._cursor
+        text = None if cursor is self._reported_cursor else cursor.text
+        self._reported_cursor, self._reported_is_current = cursor, worker.is_current
+        return worker.encode_heartbeat(
             self._format,
-            cursor,
-            feed.positions.get_backlog(position).batch_count,
-            feed.is_current,
+            text,
+            worker.cursors.get_backlog(cursor).batch_count,
+            worker.is_current,
             now,
             delay_s,
         )
@@ -152,7 +152,7 @@ class Subscription:
 
     def _find_fresh_batch(self) -> SequenceNumber | None:
         """Return the oldest pending fresh batch that does not wait for its cutouts."""
-        for sequence in self._feed.positions.get_backlog(self._position).fresh:
+        for sequence in self._worker.cursors.get_backlog(self._cursor).fresh:
             if (progress := self._packet_progress.get(sequence)) is None or progress.failure_time is None:
                 return sequence
         return None
@@ -173,13 +173,13 @@ class Subscription:
             self._preemption = None
 
     async def _send_next_batch(self) -> None:
-        backlog = self._feed.positions.get_backlog(self._position)
+        backlog = self._worker.cursors.get_backlog(self._cursor)
         sequence = self._sequence = self._find_fresh_batch() or backlog.next_sequence
         if sequence is None:
             await self._has_change.wait()
             return
         try:
-            if backlog.is_replay and sequence not in self._feed.state.fresh:
+            if backlog.is_replay and sequence not in self._worker.state.fresh:
                 delivery = await self._run_bulk_work(self._prepare_replay(sequence))
             else:
                 delivery = await self._prepare_delivery(sequence, self._urgent_account)
@@ -197,7 +197,7 @@ class Subscription:
                 return
         await self._write_batch(delivery)
         if delay_s >= OVERLOAD_DELAY_S:
-            self._feed.counters["delayed_deliveries"] += 1
+            self._worker.counters["delayed_deliveries"] += 1
             self._write_chunk(self._encode_heartbeat(time.monotonic(), round(delay_s, 2)))
         await self._transport.drain()
         self._idle_time = time.monotonic()
@@ -211,7 +211,7 @@ class Subscription:
         if account.is_bulk or delivery.load_monotonic < self._open_time or account.budget.get_delay_s(now):
             return 0.0
         delay_s = now - max(delivery.load_monotonic, self._idle_time)
-        self._feed.record_delivery_delay(delay_s)
+        self._worker.record_delivery_delay(delay_s)
         return delay_s
 
     async def _prepare_replay(self, sequence: SequenceNumber) -> _Delivery | None:
@@ -220,26 +220,26 @@ class Subscription:
 
     async def _prepare_delivery(self, sequence: SequenceNumber, account: Account) -> _Delivery | None:
         """Encode the batch `sequence`. Returns None if the cursor skips it."""
-        feed = self._feed
-        batch = await feed.get_batch(sequence)
-        if batch.served.readout_time < self._position.cursor.start_time_ms / 1000:
-            self._position = feed.positions.advance_position(self._position, sequence)
+        worker = self._worker
+        batch = await worker.get_batch(sequence)
+        if batch.served.readout_time < self._cursor.value.start_time_ms / 1000:
+            self._cursor = worker.cursors.advance_cursor(self._cursor, sequence)
             return None
         return await self._load_payload(batch, account)
 
     async def _load_payload(
         self, batch: EncodedBatch, account: Account, warnings: tuple[str, ...] = ()
     ) -> _Delivery:
-        feed = self._feed
+        worker = self._worker
         key = PayloadKey(
-            batch.served.sequence, self._format, self._selector.key, feed.is_late(batch), warnings
+            batch.served.sequence, self._format, self._selector.key, worker.is_late(batch), warnings
         )
-        self._payload = await feed.get_payload(key, self._selector, account)
-        if feed.is_late(batch) and not key.is_late:  # The deadline has passed during the encoding.
+        self._payload = await worker.get_payload(key, self._selector, account)
+        if worker.is_late(batch) and not key.is_late:  # The deadline has passed during the encoding.
             key = key._replace(is_late=True)
-            self._payload = await feed.get_payload(key, self._selector, account)
+            self._payload = await worker.get_payload(key, self._selector, account)
         # The rounding lets streams share the encoded Checkpoint.
-        deadline = round(time.monotonic() + feed.get_remaining_s(batch), 2)
+        deadline = round(time.monotonic() + worker.get_remaining_s(batch), 2)
         return _Delivery(key, deadline, account, batch.served.load_monotonic)
 
     async def _write_packets(
@@ -248,18 +248,18 @@ class Subscription:
         """Return the batch's delivery with the late flag as of the last packet, or None to retry later."""
         progress, self._payload = self._packet_progress.setdefault(sequence, PacketProgress()), b""
         try:
-            batch = await self._feed.get_batch(sequence)
+            batch = await self._worker.get_batch(sequence)
             selected = await account.run_steps(self._selector.select_alerts(batch.columns))
             records = await account.run_steps(batch.list_records(selected, avro_format.schema.alert_version))
-            packets = generate_packets(self._feed, batch, selected.indexes, records, progress)
+            packets = generate_packets(self._worker, batch, selected.indexes, records, progress)
             async with contextlib.aclosing(packets):
                 async for record, cutouts, error in packets:
-                    self._feed.check_claims(self._claims)
+                    self._worker.check_claims(self._claims)
                     encode = partial(encode_packet, record, cutouts, avro_format.codec)
                     self._write_chunk(await self._bulk_account.run_call(encode))
                     progress.record_packet(error)
-                    self._feed.counters["delivered_packets"] += 1
-                    self._feed.counters["packets_without_cutouts"] += error is not None
+                    self._worker.counters["delivered_packets"] += 1
+                    self._worker.counters["packets_without_cutouts"] += error is not None
                     await self._transport.drain()
         except RetryableError:
             progress.record_failure()
@@ -269,11 +269,11 @@ class Subscription:
         return await self._load_payload(batch, account, progress.list_warnings())
 
     async def _write_batch(self, delivery: _Delivery) -> None:
-        positions = self._feed.positions
-        position = positions.advance_position(self._position, delivery.key.sequence)
-        pending_count = positions.get_backlog(position).batch_count
+        cursors = self._worker.cursors
+        cursor = cursors.advance_cursor(self._cursor, delivery.key.sequence)
+        pending_count = cursors.get_backlog(cursor).batch_count
         checkpoint = encode_checkpoint(
-            self._format, Checkpoint(position.text, pending_count, delivery.deadline_monotonic)
+            self._format, Checkpoint(cursor.text, pending_count, delivery.deadline_monotonic)
         )
         self._is_inside_batch = True
         if self._format.is_checkpoint_first:
@@ -281,10 +281,10 @@ class Subscription:
         else:
             await self._write_payload(delivery, b"", checkpoint)
         self._is_inside_batch, self._payload = False, b""
-        self._position = self._reported_position = position
+        self._cursor = self._reported_cursor = cursor
         self._packet_progress.pop(delivery.key.sequence, None)
-        self._feed.counters["delivered_batches"] += 1
-        self._feed.counters["late_deliveries"] += delivery.key.is_late
+        self._worker.counters["delivered_batches"] += 1
+        self._worker.counters["late_deliveries"] += delivery.key.is_late
 
     async def _write_payload(self, delivery: _Delivery, prefix: bytes, suffix: bytes) -> None:
         size, account, uninterrupted_s = len(self._payload), delivery.account, 0.0
@@ -305,25 +305,25 @@ class Subscription:
             uninterrupted_s += self._write_time - start_time
             account.budget.charge_time(self._write_time - start_time, self._write_time)
             if not account.is_bulk and not account.budget.get_delay_s(self._write_time):
-                self._feed.scheduler.extend_pause(self._write_time)
+                self._worker.scheduler.extend_pause(self._write_time)
         self._transport.set_cork(False)
-        self._feed.counters["delivered_bytes"] += size
+        self._worker.counters["delivered_bytes"] += size
 
     async def _wait_for_reader(self, key: PayloadKey) -> None:
         """Release the payload, wait until the subscriber reads again, and restore the payload."""
         self._payload = b""
-        self._feed.counters["stalled_deliveries"] += 1
+        self._worker.counters["stalled_deliveries"] += 1
         await self._transport.drain()
         if self._find_fresh_batch() is None:
             await self._run_bulk_work(self._restore_replay_payload(key))
-        self._payload = self._payload or await self._feed.get_payload(
+        self._payload = self._payload or await self._worker.get_payload(
             key, self._selector, self._urgent_account
         )
 
     async def _restore_replay_payload(self, key: PayloadKey) -> None:
         """This overtakes other replays, because the stream can send no heartbeat while it waits."""
         async with self._bulk_account.acquire_bulk_slot(key.sequence, is_first=True):
-            self._payload = await self._feed.get_payload(key, self._selector, self._bulk_account)
+            self._payload = await self._worker.get_payload(key, self._selector, self._bulk_account)
 
     async def _drain_before_stall(self) -> bool:
         try:

@@ -14,13 +14,13 @@ from aiohttp import web
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.backend import GatewayBackend
-from polaris_relay.gateway.feed import WorkerState
 from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.gateway.process_metrics import TotalsCollector
 from polaris_relay.gateway.request_errors import SubscriberRequestHandler
 from polaris_relay.gateway.routes import create_application
 from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.gateway.tls_transport import accept_connections
+from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.gateway_api.cursor import MAX_CURSOR_LENGTH
 from polaris_relay.model.api import NodeStatus
 from polaris_relay.model.identifiers import NodeRole
@@ -48,7 +48,7 @@ async def serve_subscribers(
     ring_fd: int,
 ) -> None:
     backend = await RpcChannel.open(connection)
-    feed = WorkerState(config, node_name, backend, SharedRing(ring_fd))
+    worker = WorkerState(config, node_name, backend, SharedRing(ring_fd))
     totals = TotalsCollector()
     totals.replace_default_collectors()
 
@@ -57,8 +57,8 @@ async def serve_subscribers(
         totals.metrics = await backend.call_method(GatewayBackend.collect_process_metrics)
         return NodeStatus(node_name, NodeRole.GATEWAY, is_up=True, counters=counters)
 
-    app = create_application(feed)
-    add_monitoring_routes(app, is_ready=lambda: feed.state.is_ready, collect=collect_status)
+    app = create_application(worker)
+    add_monitoring_routes(app, is_ready=lambda: worker.state.is_ready, collect=collect_status)
     refuse_replaced_nodes(app, lambda: GenerationTable(config))  # The supervisor updates the records.
     runner = web.AppRunner(app, handler_cancellation=True)
     await runner.setup()
@@ -72,16 +72,16 @@ async def serve_subscribers(
         max_line_size=MAX_CURSOR_LENGTH,
         max_field_size=MAX_CURSOR_LENGTH,
     )
-    handshakes = HandshakeQueue(feed.scheduler.has_urgent_work, feed.counters)
+    handshakes = HandshakeQueue(worker.scheduler.has_urgent_work, worker.counters)
     start_periodic_collection()
     async with asyncio.TaskGroup() as tasks:
         acceptor = tasks.create_task(
             accept_connections(socket.socket(fileno=listener_fd), context, create_handler, handshakes)
         )
-        announcer = tasks.create_task(feed.announcer.run_rounds())
-        ticker = tasks.create_task(feed.run_ticks())
-        scheduler = tasks.create_task(feed.scheduler.run_jobs())
-        await backend.serve_object(feed)
+        announcer = tasks.create_task(worker.announcer.run_rounds())
+        ticker = tasks.create_task(worker.run_ticks())
+        scheduler = tasks.create_task(worker.scheduler.run_jobs())
+        await backend.serve_object(worker)
         scheduler.cancel()
         acceptor.cancel()
         ticker.cancel()

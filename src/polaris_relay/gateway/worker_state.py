@@ -61,7 +61,7 @@ class WorkerState:
         self.backend = backend
         self.state = GatewayState()
         self.is_current = False
-        self.positions = CursorTable()
+        self.cursors = CursorTable()
         self.scheduler = WorkScheduler()
         data_directory = Path(config.nodes[node_name].data_directory)
         self.selections = SelectionStore(data_directory, self.scheduler)
@@ -110,7 +110,7 @@ class WorkerState:
 
     def _set_state(self, state: GatewayState) -> None:
         previous, self.state = self.state, state
-        self.positions.set_state(state)
+        self.cursors.set_state(state)
         if (state.held, state.revoked_token_ids) != (previous.held, previous.revoked_token_ids):
             for listener in self.listeners:
                 listener.handle_change()
@@ -144,7 +144,7 @@ class WorkerState:
         self.announcer.record_delivery(delay_s)
 
     def create_status(self) -> Heartbeat:
-        cursor, delay_s = self.positions.get_latest_position().text, round(max(self._delivery_delays_s), 2)
+        cursor, delay_s = self.cursors.get_latest_cursor().text, round(max(self._delivery_delays_s), 2)
         return self._create_heartbeat(cursor, 0, self.is_current, None, delay_s)
 
     def _create_heartbeat(
