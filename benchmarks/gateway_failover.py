@@ -1,4 +1,4 @@
-"""Commit to the first and last library subscriber, while healthy and when a gateway fails (Linux, loopback).
+r"""Commit to the first and last library subscriber, while healthy and when a gateway fails (Linux, loopback).
 
 Mock ledgers feed real gateways at main and base. Every subscriber is an AsyncSubscriber that starts at main,
 and every detector has two warnings. The fault hits main's first gateway just before a commit:
@@ -7,6 +7,11 @@ and every detector has two warnings. The fault hits main's first gateway just be
   kill      its processes exit
   cut-off   only its main process stops, so its streams have heartbeats and no batches
   throttle  it runs for 5% of the time
+
+50,000 subscribers on 8 gateways:
+
+  gateway_failover.py --fault pause --subscribers 50000 --gateways 4 --workers 3 --spread \
+      --load-processes 24 --interval-s 6 --settle-s 20
 
 Every delivery is checked against its filter's oracle.
 """
@@ -19,6 +24,7 @@ import json
 import logging
 import multiprocessing
 import os
+import random
 import signal
 import statistics
 import tempfile
@@ -32,6 +38,7 @@ from cpu_time import read_cpu_time
 from msgspec.structs import replace
 
 from polaris_relay.client.subscriber import AsyncSubscriber, GatewayAccess
+from polaris_relay.client.tls_sessions import TlsContexts
 from polaris_relay.model.batch import DetectorStatus, Problem
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.runtime.host import raise_open_file_limit
@@ -51,6 +58,7 @@ WARNINGS = (
 
 class DeliveryLog(SubscriberLog):
     gateway_urls: list[str] = msgspec.field(default_factory=list)
+    """The preferred gateway, followed by the gateway of each batch."""
 
 
 async def run_subscribers(
@@ -64,7 +72,12 @@ async def run_subscribers(
             )
             log.gateway_urls.append(subscriber.gateway_url or "")
 
-    subscribers, tasks = [AsyncSubscriber(*access, filter=log.load_filter.text) for log in logs], []
+    urls, contexts = access.urls, TlsContexts(access.ca_certificate)
+    subscribers = [
+        AsyncSubscriber([log.gateway_urls[0], *urls], access.token, contexts, filter=log.load_filter.text)
+        for log in logs
+    ]
+    tasks = []
     for index, (subscriber, log) in enumerate(zip(subscribers, logs, strict=True)):
         tasks.append(asyncio.create_task(receive_batches(subscriber, log)))
         while subscribers[max(0, index - 16)].gateway_url is None:
@@ -110,6 +123,9 @@ async def measure_fault(fault: str, options: argparse.Namespace, stack: contextl
     harness = GatewayHarness(directory, options.gateways, options.workers, sites=("main", "base"))
     await stack.enter_async_context(harness)
     logs = list(map(DeliveryLog, create_standard_mix(options.subscribers, options.seed)))
+    preferred_urls = harness.access.urls if options.spread else harness.access.urls[:1]
+    for log in logs:
+        log.gateway_urls.append(random.choice(preferred_urls))
     context, pipes, pids = multiprocessing.get_context("spawn"), [], []
     for index in range(options.load_processes):
         pipe, child_pipe = context.Pipe()
@@ -150,9 +166,10 @@ async def measure_fault(fault: str, options: argparse.Namespace, stack: contextl
     return {
         "fault": fault,
         "healthy_last_s": statistics.median(last_s[:-2]),
+        "healthy_first_s": [round(min(times[key]) - start, 3) for key, start in commit_times.items()][:-2],
         "healthy_spreads_s": spreads_s[:-2],
         "moves": [
-            sum(log.gateway_urls[index] != [harness.access.urls[0], *log.gateway_urls][index] for log in logs)
+            sum(log.gateway_urls[index] != log.gateway_urls[index + 1] for log in logs)
             for index in range(len(last_s))
         ],
         "fault_and_next_last_s": last_s[-2:],
@@ -171,6 +188,7 @@ def main() -> None:
     parser.add_argument("--fault", action="append", choices=FAULTS, help="default: each in turn")
     parser.add_argument("--subscribers", type=int, default=5000)
     parser.add_argument("--gateways", type=int, default=1, help="at each site")
+    parser.add_argument("--spread", action="store_true", help="start the subscribers at every gateway")
     parser.add_argument("--workers", type=int, default=12, help="stream workers of each gateway")
     parser.add_argument("--load-processes", type=int, default=16)
     parser.add_argument("--images", type=int, default=4, help="healthy ones; CPU and bytes are their mean")
