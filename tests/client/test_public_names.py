@@ -1,6 +1,7 @@
 """The names that the package exports, and every import that the manual shows, exist."""
 
 import ast
+import inspect
 import re
 from pathlib import Path
 
@@ -39,3 +40,14 @@ def test_exported_names_are_those_that_type_checkers_see():
     typed_names = {node.asname for node in nodes if isinstance(node, ast.alias) and node.asname}
     assert set(dir(client)) == typed_names
     assert all(getattr(client, name) for name in typed_names)
+
+
+def test_reference_lists_every_exported_name_and_only_existing_parameters():
+    text = (ROOT / "docs/python-api.md").read_text()
+    assert [name for name in dir(client) if f"`{name}`" not in text] == []
+    sections = re.findall(r"^## `(\w+)`$(.*?)(?=^## )", text, re.MULTILINE | re.DOTALL)
+    assert len(sections) == 4
+    for class_name, section in sections:
+        for method_name, names in re.findall(r"^\| `(\w+)\((.*?)\)`", section, re.MULTILINE):
+            parameters = inspect.signature(getattr(getattr(client, class_name), method_name)).parameters
+            assert re.findall(r"\w+", names) == list(parameters)[1 : len(names.split()) + 1], method_name
