@@ -81,6 +81,38 @@ relays' manifests. The summit had been rolled back and had no record either, so 
 relay reports or the first manifest arrives, and a restart in that state equals a first start. Trusting the relays after any restart would be
 wrong, because empty relays receive manifests after the loss. Storing nothing would be wrong too: manifests without a record mean release 0.3.0.
 
+## Overlapping quorums instead of a belief about `base`
+
+The two corrections above left a wait and a wrong answer. With the ledgers of `base` down, a power cut of the summit and `main` stopped
+all batches until `base` returned, and the simulator's judge of liveness stepped around that case. And an empty `base` beside a rolled-back
+summit published with a replaced reference and a warning.
+
+The wait is a quorum problem. A replacement that is confirmed in an outage is stored at {summit, `base`}, and `main` reads {summit, `main`}.
+The two overlap only at the summit, whose disk may be old, so no rule at `main` alone is both safe and live.
+
+| Option | Verdict |
+| --- | --- |
+| Every replacement waits for `main` | The simplest. But `reference add` would no longer return in an ocean outage, which release 0.4 promises. |
+| The summit lists the references outside its data directory, and `main` trusts that list | It solves both faults in about 20 lines. But a host with one disk, restored from a snapshot, loses the list too, and that single rollback is within the fault model. Rejected as the basis of safety. |
+| **Without a bypass, `main` asks the relays of `base`. With a bypass, a replacement waits for `main`.** | Chosen. Without a bypass every image passes through those relays, so they answer whenever `main` has an image to publish. With one, `main` is in every write quorum. |
+
+`base` confirms a replacement alone only when most of its relays store the manifest, and `main` needs the lists of half of them, requested
+after it opened the image. That uses no timeout, and costs one ocean round trip and up to 0.5 s of polling, only while the ledgers of `base`
+are down and the summit has restarted. `main` passes this knowledge to nobody, because it holds only for the images opened so far. The belief
+that `base` is down, its confirmation by the summit, and the detection of pauses and isolation at `main` are deleted.
+
+The list outside the data directory stayed, as evidence that can only add a wait. It turns a rollback of the summit's data during a loss at
+`base`, empty or rolled back, from a wrong batch into a wait for a site that has the reference. The list is pruned when all three voting
+sites are in contact and none has a listed reference, or a cluster that was emptied on purpose would wait for ever. What no reachable site
+can know is a rollback of the summit's whole host while `base` is empty and the ocean is cut. That is a loss at two sites, and looks the
+same as a restart, after which images must commit. Such a batch keeps its warning.
+
+One case could be known and was not: an empty `base` heard the summit 150 ms before `main`, and relied on it in between. It now waits two
+link timeouts after its start for a better source.
+
+The simulator checks every batch against the replacements that were confirmed before its readout. Its disk losses also erase the summit's
+list, so that no promise within the fault model comes to depend on it.
+
 ## Retirement
 
 A retirement is a manifest without entries under the reference's key. It needs no new replication, storage or repair, and

@@ -19,10 +19,16 @@ def carries_batch(message):
 
 
 class RecordingCluster(ScriptedCluster):
-    def __init__(self, scope=Scope.COMMIT, ledger_count=1, relay_count=1, **settings):
+    def __init__(self, scope=Scope.COMMIT, ledger_count=1, relay_count=1, has_bypass=False, **settings):
         ledger_counts = dict.fromkeys(STANDARD_SITES, ledger_count)
         super().__init__(
-            SimulationOptions(scope, relay_count, ledger_counts=ledger_counts, settings=Settings(**settings))
+            SimulationOptions(
+                scope,
+                relay_count,
+                ledger_counts=ledger_counts,
+                has_bypass=has_bypass,
+                settings=Settings(**settings),
+            )
         )
         self.cut_links("public-internet")
         self.sent = []

@@ -6,7 +6,13 @@ from polaris_relay.ledger.references import resolution
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import Exposure
-from polaris_relay.protocol.custody_messages import ManifestDelivery, ProcessResults, RelayReport
+from polaris_relay.protocol.custody_messages import (
+    InventoryUpdate,
+    ManifestDelivery,
+    ManifestList,
+    ProcessResults,
+    RelayReport,
+)
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN, SUMMIT, Scope
 from tests.publication.recording import OCEAN_LINKS, RecordingCluster
 
@@ -32,6 +38,13 @@ def replace_disks(cluster, snapshots):
         cluster.processes[name].start_process()
 
 
+def erase_summit_records(cluster):
+    """Extend the summit's next disk loss to the files outside its data directories."""
+    for name in cluster.config.list_ledgers("summit"):
+        cluster.ledgers[name].crash_process()
+        cluster.ledgers[name].membership_records.records.clear()
+
+
 def seal_image(cluster):
     """Return the manifest of a new image, with the summit's prediction."""
     key, manifests = cluster.submit_object().key, cluster.ledgers[SUMMIT].machine.manifests
@@ -39,9 +52,9 @@ def seal_image(cluster):
     return manifests.list_manifests(key)[0]
 
 
-def wait_for_reference_ids(cluster, manifest):
+def wait_for_reference_ids(cluster, manifest, ledger=BASE):
     """Return the references that the committed batch of `manifest` has subtracted."""
-    batches = cluster.ledgers[BASE].batches
+    batches = cluster.ledgers[ledger].batches
     cluster.wait_until(lambda: batches.find_sequence(manifest.object_id), "the batch")
     committed = batches.get_batch(batches.find_sequence(manifest.object_id)).manifest
     return {task.reference.object_key.object_id for task in committed.list_tasks()}
@@ -128,6 +141,7 @@ def test_batch_waits_while_no_reachable_site_can_know_the_references():
     expected_id = add_reference(cluster)
     cluster.scheduler.advance_clock(3.0)
     cluster.cut_links(*OFFLINE_LINKS)
+    erase_summit_records(cluster)
     replace_disks(
         cluster, dict.fromkeys(copy_site_disks(cluster, "summit") | copy_site_disks(cluster, "base"))
     )
@@ -142,38 +156,87 @@ def test_batch_waits_while_no_reachable_site_can_know_the_references():
     assert wait_for_reference_ids(cluster, manifest) == {expected_id}
 
 
-@pytest.mark.parametrize("is_summit_rolled_back", [False, True])
-def test_empty_base_trusts_a_restarted_summit_and_says_so(is_summit_rolled_back):
-    """No node can tell the two cases apart. The rollback is a second site's loss, beyond the fault model."""
+def test_empty_base_trusts_a_restarted_summit_and_says_so():
     cluster = RecordingCluster(Scope.SYSTEM)
-    snapshots = copy_site_disks(cluster, "summit")
-    newest_id = add_reference(cluster)
+    expected_id = add_reference(cluster)
     cluster.cut_links(*OFFLINE_LINKS)
-    snapshots = snapshots if is_summit_rolled_back else copy_site_disks(cluster, "summit")
-    replace_disks(cluster, snapshots | dict.fromkeys(copy_site_disks(cluster, "base")))
-    cluster.scheduler.advance_clock(3.0)
+    replace_disks(
+        cluster, copy_site_disks(cluster, "summit") | dict.fromkeys(copy_site_disks(cluster, "base"))
+    )
     manifest = seal_image(cluster)
-    assert wait_for_reference_ids(cluster, manifest) == {FIRST_ID if is_summit_rolled_back else newest_id}
+    assert wait_for_reference_ids(cluster, manifest) == {expected_id}
     batch = cluster.ledgers[BASE].batches.get_batch(manifest.sequence)
     assert "only the summit's disks" in batch.manifest.reference_problem
 
 
-@pytest.mark.parametrize("restarts_summit", [False, True])
-def test_base_replaces_no_reference_alone_while_main_believes_that_it_is_down(restarts_summit):
+@pytest.mark.parametrize("is_base_empty", [False, True])
+def test_batch_waits_for_main_if_the_summit_is_rolled_back_during_a_loss_at_base(is_base_empty):
     cluster = RecordingCluster(Scope.SYSTEM)
-    cluster.ledgers[BASE].crash_process()
-    cluster.scheduler.advance_clock(10.0)
+    snapshots = copy_site_disks(cluster, "base")
+    snapshots = copy_site_disks(cluster, "summit") | (
+        dict.fromkeys(snapshots) if is_base_empty else snapshots
+    )
+    expected_id = add_reference(cluster)
     cluster.cut_links(*OFFLINE_LINKS)
-    cluster.scheduler.advance_clock(5.0)
-    if restarts_summit:
-        cluster.restart_ledger(SUMMIT)
-    cluster.ledgers[BASE].start_process()
+    replace_disks(cluster, snapshots)
+    manifest = seal_image(cluster)
+    cluster.scheduler.advance_clock(30.0)
+    assert "summit has lost a reference" in cluster.ledgers[BASE].machine.pins.explain_wait(manifest.sequence)
+    cluster.cut_links()
+    assert wait_for_reference_ids(cluster, manifest) == {expected_id}
+
+
+def test_empty_base_waits_for_the_first_inventory_of_main_before_it_relies_on_the_summit():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    snapshots = copy_site_disks(cluster, "summit")
+    expected_id = add_reference(cluster)
+    erase_summit_records(cluster)
+    for source in (MAIN, ARCHIVE):
+        withheld = cluster.network.add_filter(InventoryUpdate, source=source)
+        cluster.scheduler.call_later(3.5, cluster.network.filters.remove, withheld)
+    replace_disks(cluster, snapshots | dict.fromkeys(copy_site_disks(cluster, "base")))
+    manifest = seal_image(cluster)
+    cluster.scheduler.advance_clock(0.5)
+    assert cluster.ledgers[BASE].machine.images.open_images[manifest.sequence].resolved is None
+    assert wait_for_reference_ids(cluster, manifest) == {expected_id}
+
+
+def test_references_that_no_site_has_any_more_delay_no_batch():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    snapshots = {name: process.copy_disk() for name, process in cluster.processes.items()}
+    add_reference(cluster)
+    replace_disks(cluster, snapshots)
+    assert wait_for_reference_ids(cluster, seal_image(cluster)) == {FIRST_ID}
+
+
+@pytest.mark.parametrize(
+    ("has_bypass", "dead_relays"), [(True, []), (False, ["base-relay-0"])], ids=["bypass", "dead relay"]
+)
+def test_base_confirms_no_replacement_alone_that_main_could_miss(has_bypass, dead_relays):
+    cluster = RecordingCluster(Scope.SYSTEM, relay_count=2, has_bypass=has_bypass)
+    for name in dead_relays:
+        cluster.relays[name].crash_process()
+    cluster.cut_links(*OFFLINE_LINKS, *["summit-main"] * has_bypass)
     reference = cluster.submit_object(ObjectKind.REFERENCE)
     cluster.scheduler.advance_clock(30.0)
-    assert cluster.ledgers[MAIN].machine._knowledge.has_history and not reference.is_finished
+    assert not reference.is_finished
     assert wait_for_reference_ids(cluster, seal_image(cluster)) == {reference.key.object_id}
     cluster.cut_links()
     cluster.wait_until(lambda: reference.is_finished, "the distribution")
+
+
+@pytest.mark.parametrize("has_bypass", [False, True])
+@pytest.mark.parametrize("empty_site", [None, "summit", "main"])
+def test_main_publishes_after_a_power_cut_of_the_summit_and_main_without_base(has_bypass, empty_site):
+    cluster = RecordingCluster(Scope.SYSTEM, has_bypass=has_bypass)
+    expected_id = add_reference(cluster)
+    cluster.wait_for_convergence()
+    for process in cluster.list_site_processes("base") if has_bypass else [cluster.ledgers[BASE]]:
+        process.crash_process()
+    snapshots = copy_site_disks(cluster, "summit") | copy_site_disks(cluster, "main")
+    replace_disks(cluster, snapshots | dict.fromkeys(copy_site_disks(cluster, empty_site)))
+    cluster.scheduler.advance_clock(10.0)
+    assert wait_for_reference_ids(cluster, seal_image(cluster), MAIN) == {expected_id}
 
 
 @pytest.mark.parametrize("restarted_ledger", [SUMMIT, BASE])
@@ -292,22 +355,28 @@ def test_base_without_its_catalog_waits_for_a_reference_of_which_it_has_lost_a_f
 
 
 @pytest.mark.parametrize("is_snapshot_from_outage", [False, True])
-def test_main_waits_for_base_after_an_ocean_outage_and_a_restart_of_the_summit(is_snapshot_from_outage):
-    cluster = RecordingCluster(Scope.SYSTEM)
+def test_main_learns_of_a_replacement_from_the_relays_of_base_after_a_rollback_of_the_summit(
+    is_snapshot_from_outage,
+):
+    cluster = RecordingCluster(Scope.SYSTEM, relay_count=3)
     snapshots = copy_site_disks(cluster, "summit")
     cluster.cut_links(*OFFLINE_LINKS)
     cluster.scheduler.advance_clock(10.0)
     snapshots = copy_site_disks(cluster, "summit") if is_snapshot_from_outage else snapshots
+    cluster.relays["base-relay-0"].crash_process()
     expected_id = add_reference(cluster)
     cluster.ledgers[BASE].crash_process()
+    cluster.relays["base-relay-0"].start_process()
+    erase_summit_records(cluster)
     replace_disks(cluster, snapshots)
+    withheld = [cluster.network.add_filter(ManifestList, source=f"base-relay-{index}") for index in (1, 2)]
     cluster.cut_links()
     cluster.scheduler.advance_clock(10.0)
     manifest = seal_image(cluster)
     cluster.scheduler.advance_clock(30.0)
-    assert "cut off" in cluster.ledgers[MAIN].machine.pins.explain_wait(manifest.sequence)
-    cluster.ledgers[BASE].start_process()
-    assert wait_for_reference_ids(cluster, manifest) == {expected_id}
+    assert "most of its relays" in cluster.ledgers[MAIN].machine.pins.explain_wait(manifest.sequence)
+    cluster.network.filters.remove(withheld[0])
+    assert wait_for_reference_ids(cluster, manifest, MAIN) == {expected_id}
 
 
 @pytest.mark.parametrize("restarted_ledger", [SUMMIT, MAIN])
@@ -321,4 +390,6 @@ def test_main_knows_the_references_after_a_restart_while_the_base_ledger_is_dead
     manifest = seal_image(cluster)
     open_images = cluster.ledgers[MAIN].machine.images.open_images
     cluster.wait_until(lambda: manifest.sequence in open_images, "the manifest at main")
-    assert open_images[manifest.sequence].resolved.reference_id == FIRST_ID
+    image = open_images[manifest.sequence]
+    cluster.wait_until(lambda: image.resolved, "the check of the reference", timeout_s=1.0)
+    assert image.resolved.reference_id == FIRST_ID

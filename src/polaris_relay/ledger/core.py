@@ -50,6 +50,7 @@ from polaris_relay.protocol.custody_messages import (
     ImageResolved,
     Inventory,
     ManifestDelivery,
+    ManifestList,
     ManifestRequest,
     ProcessResults,
 )
@@ -100,12 +101,12 @@ class LedgerCore:
         self.images = images = ImageTracker(
             manifests, context.sets, batches, context.is_fresh, is_processing_site=self._is_processing_site
         )
-        self.offers = offers = ManifestOffers(manifests, holdings, inventories)
+        self.offers = offers = ManifestOffers(context, manifests, holdings, inventories)
         self.contents = contents = ContentsIndex(context, manifests, batches.find_sequence)
         self.references = references = ReferenceIndex(context, manifests, inventories)
         self.pipelines = pipelines = PipelineSelector(context, manifests, inventories)
         self.sequences = SequenceAllocator(context, manifests)
-        self._manifest_sync = ManifestSync(context, manifests, holdings, inventories, offers)
+        self._manifest_sync = ManifestSync(context, manifests, inventories, offers)
 
         # Custody.
         self.bucket = bucket = BucketContents(context.sets, now)
@@ -153,7 +154,9 @@ class LedgerCore:
         self._migration = Migration(context, manifests, holdings, contents, self.ingest)
 
         # Alerts.
-        self._knowledge = ReferenceKnowledge(context, manifests, holdings, inventories, offers)
+        self._knowledge = ReferenceKnowledge(
+            context, manifests, holdings, inventories, offers, generations.records
+        )
         self.pins = PinResolver(
             context, manifests, holdings, inventories, images, references, pipelines, self._knowledge
         )
@@ -198,6 +201,8 @@ class LedgerCore:
                 self._manifest_sync.handle_request(source, request, now)
             case ManifestDelivery() as delivery:
                 self._manifest_sync.handle_delivery(envelope, delivery, now)
+            case ManifestList() as manifest_list:
+                self.offers.standby_relays.handle_list(source, manifest_list)
             case FilesLost() as loss if manifest := self.manifests.get_manifest(loss.sequence):
                 self.share_queries.start_query(manifest, partial(self._fail_lost_detectors, loss))
             case message if not isinstance(message, CUSTODIAN_MESSAGES):

@@ -53,7 +53,7 @@ class InventoryPublisher:
             references=self._manifests.references,
             has_reference_history=knowledge.has_history,
             has_stored_history=knowledge.has_stored_history,
-            bypasses_standby=knowledge.bypasses_standby,
+            lost_references=knowledge.lost_references,
             duplicated=self._holdings.duplicated,
             duplicating=self._second_copies.planned,
             absent_relays=self._holdings.absent_relays,

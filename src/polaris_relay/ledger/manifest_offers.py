@@ -3,28 +3,40 @@
 from functools import reduce
 from operator import or_
 
+from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.references.standby_relays import StandbyRelayPoll
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.model.shares import join_sequences
 
 
 class ManifestOffers:
     def __init__(
-        self, manifests: ManifestIndex, holdings: SiteHoldings, inventories: InventoryExchange
+        self,
+        context: LedgerContext,
+        manifests: ManifestIndex,
+        holdings: SiteHoldings,
+        inventories: InventoryExchange,
     ) -> None:
+        self.standby_relays = StandbyRelayPoll(context)
         self._manifests = manifests
         self._holdings = holdings
         self._inventories = inventories
 
+    def list_relay_manifests(self) -> dict[str, SequenceSet]:
+        """Return the manifests of each local relay, and of each relay of the standby site that was asked."""
+        local = {relay: report.manifests for relay, report in self._holdings.reports.items()}
+        return local | self.standby_relays.manifests_by_relay
+
     def find_unmerged_references(self) -> SequenceSet:
-        """Return the unknown manifests of peers and local relays that may be references."""
+        """Return the unknown manifests of peers and relays that may be references."""
         known = self._manifests.sequences
         peers = self._inventories.list_peer_inventories()
         offered = (((peer.references | peer.distributed) - known) & peer.manifests for peer in peers)
         # A relay does not report the kind of a manifest, but a peer that lists the manifest does.
-        stored = (report.manifests - known for report in self._holdings.reports.values())
+        stored = (manifests - known for manifests in self.list_relay_manifests().values())
         unclassified = reduce(or_, stored, EMPTY_SEQUENCES)
         for peer in peers:
             unclassified -= peer.manifests

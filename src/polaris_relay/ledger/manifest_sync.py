@@ -5,7 +5,6 @@ import math
 
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
-from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.manifest_offers import ManifestOffers
@@ -31,13 +30,11 @@ class ManifestSync:
         self,
         context: LedgerContext,
         manifests: ManifestIndex,
-        holdings: SiteHoldings,
         inventories: InventoryExchange,
         offers: ManifestOffers,
     ) -> None:
         self._context = context
         self._manifests = manifests
-        self._holdings = holdings
         self._inventories = inventories
         self._offers = offers
         self._requested = EMPTY_SEQUENCES
@@ -110,7 +107,7 @@ class ManifestSync:
             )
             return float("inf") if transfer_s is None else transfer_s
 
-        holders = [(relay, report.manifests) for relay, report in self._holdings.reports.items()]
+        holders = list(self._offers.list_relay_manifests().items())
         inventories = self._inventories
         holders += [
             (name, inventory.manifests) for name, inventory in inventories.sibling_inventories.items()

@@ -12,6 +12,7 @@ from polaris_relay.storage.register_store import RegisterStore
 _INPUT_MESSAGES = (
     custody_messages.InventoryUpdate,
     custody_messages.InventoryAcknowledgement,
+    custody_messages.ManifestListRequest,
     custody_messages.ManifestRequest,
     custody_messages.ManifestDelivery,
     custody_messages.ReportRequest,

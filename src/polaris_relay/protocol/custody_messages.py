@@ -269,8 +269,8 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     """The ledger knows every distributed reference. False is sent, because 0.4.0 reads None as true."""
     has_stored_history: bool = False
     """From the source site: it has the reference history, unless its disks were rolled back."""
-    bypasses_standby: bool = False
-    """From the primary site: it does not hear the standby site. From the source site: that may be so."""
+    lost_references: SequenceSet = EMPTY_SEQUENCES
+    """From the source site: references that it had seen distributed before it lost its disks."""
     under_replicated: SequenceSet = EMPTY_SEQUENCES
     """New references that have a receipt, and of which a file still waits for its second copy."""
     lost: SequenceSet = EMPTY_SEQUENCES
@@ -314,8 +314,20 @@ class InventoryAcknowledgement(Message, frozen=True):
         return True
 
 
+class ManifestListRequest(Message, frozen=True):
+    """Primary ledger to a relay of the standby site, while the ledgers of that site are silent."""
+
+    request_time: float
+    """On the sender's monotonic clock."""
+
+
+class ManifestList(Message, frozen=True):
+    request_time: float
+    manifests: SequenceSet
+
+
 class ManifestRequest(Message, frozen=True):
-    """Ledger to a ledger, or to one of its own relays."""
+    """Ledger to a ledger or a relay that has listed the manifests."""
 
     sequences: SequenceSet
 

@@ -23,7 +23,7 @@ logger = logging.getLogger(__name__)
 
 
 class MembershipRecords:
-    """A grow-only set of facts about nodes. The file NODE.FACT exists for each."""
+    """A grow-only set of facts about nodes, each an empty file NODE.FACT, and each node's own records."""
 
     def __init__(self, config: ClusterConfig) -> None:
         self.directory = get_credential_path(config, MEMBERSHIP_DIRECTORY_NAME)
@@ -36,15 +36,26 @@ class MembershipRecords:
     def store_fact(self, node_name: str, fact: str) -> bool:
         """Return whether the fact is durable. The first failure is logged."""
         file_name = f"{node_name}.{fact}"
-        if file_name not in self._stored_names:
-            try:
-                write_atomically(self.directory / file_name, b"")
-            except OSError as error:
-                if not self._has_warned:
-                    logger.error("cannot store a membership record: directory=%s: %s", self.directory, error)
-                self._has_warned = True
-                return False
+        if file_name not in self._stored_names and self.store_record(node_name, fact, b""):
             self._stored_names.add(file_name)
+        return file_name in self._stored_names
+
+    def load_record(self, node_name: str, record_name: str) -> bytes:
+        """Return the record, or no bytes if it is absent or unreadable."""
+        try:
+            return (self.directory / f"{node_name}.{record_name}").read_bytes()
+        except OSError:
+            return b""
+
+    def store_record(self, node_name: str, record_name: str, record: bytes) -> bool:
+        """Replace a record that only `node_name` writes, and return whether it is durable."""
+        try:
+            write_atomically(self.directory / f"{node_name}.{record_name}", record)
+        except OSError as error:
+            if not self._has_warned:
+                logger.error("cannot store a membership record: directory=%s: %s", self.directory, error)
+            self._has_warned = True
+            return False
         return True
 
 

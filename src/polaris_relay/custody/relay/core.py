@@ -30,6 +30,8 @@ from polaris_relay.protocol.custody_messages import (
     FilesStored,
     Forwarding,
     ImageResolved,
+    ManifestList,
+    ManifestListRequest,
     ManifestRequest,
     ProcessRequest,
     Refusal,
@@ -150,6 +152,10 @@ class RelayCore:
                 self._answer_query(envelope.source, query)
             case FileRequest() as request:
                 self._sender.handle_request(request, envelope.sent_time)
+            case ManifestListRequest(request_time):
+                self._outbox.send(envelope.source, ManifestList(request_time, self._store.manifests))
+            case ManifestRequest() as manifest_request:
+                self._reporter.handle_manifest_request(envelope.source, manifest_request)
             case _ if envelope.source in self._ledgers.names:
                 self._handle_ledger_message(envelope, now)
 
@@ -235,8 +241,6 @@ class RelayCore:
                 self._reporter.handle_eviction_notice(notice)
             case ReleaseFiles() as release:
                 self._reporter.handle_release(release, now)
-            case ManifestRequest() as manifest_request:
-                self._reporter.handle_manifest_request(envelope.source, manifest_request)
 
     def _refuse_unstorable(self, held: list[FileCustody]) -> list[FileCustody]:
         """Refuse the bulk files that the store has no space for, before the peer sends a byte of them."""

@@ -1,20 +1,27 @@
 """Whether a ledger knows every reference that a client has seen distributed.
 
-Invariant: a reference is distributed only when the standby site holds it. So the standby site knows every
-such reference unless it has lost its disks, and any other ledger knows them once it has merged the
-references of a peer that does. A ledger with that knowledge "has the reference history".
+A ledger with that knowledge "has the reference history". It gets it by merging the references of a peer that
+has it.
 
-Only the standby site trusts its own record that it has the history, and after the loss of its ledger's
-catalog it takes the history from its relays' manifests. The summit's disk may have been rolled back, so its
-record counts only for a standby site that has lost everything: two sites do not lose disks at one time.
+Invariant: a replacement is distributed only when it is stored at two sites that the proposer of any later
+image can ask, because one site may lose its disks. The summit, which sealed it, is always one of them.
 
-The primary site loses the history whenever it is cut off or stopped, because the standby site then
-distributes references alone. It keeps the history if the summit has confirmed that it bypasses the standby
-site. That site therefore replaces a reference alone only if it or the summit can exclude a bypass.
+- The standby site holds every distributed reference, so it trusts its own record of having the history.
+- Without a bypass, the standby site distributes references alone during an outage. Every image then reaches
+  the primary site through the standby site's relays, so the primary site asks those if no ledger can tell.
+- With a bypass, a replacement waits for the primary site, which therefore trusts its own record too.
+
+A site that has lost its record takes the history from its relays' manifests. If those are lost too, it relies
+on the summit's disks. The summit also lists the distributed references outside its data directory, which
+exposes a rollback at the time of another site's loss, although the fault model excludes that.
 """
 
+import contextlib
+import math
 from functools import reduce
 from operator import and_, or_
+
+import msgspec
 
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
@@ -23,12 +30,16 @@ from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.manifest_offers import ManifestOffers
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.custody_messages import Inventory
-from polaris_relay.transport.routing import find_tree_path
+from polaris_relay.security.generations import MembershipRecords
 
 _HISTORY_KEY = "has-reference-history"
 _NEW_CATALOG_RECORD = b"new"
 """The catalog has no manifest and no relay has reported, so any manifest on a relay predates the catalog."""
+_DISTRIBUTED_RECORD_NAME = "references"
+_FIRST_CONTACT_TIMEOUT_MULTIPLE = 2
+"""For this many link timeouts after its start, a ledger expects a site that knows more than the summit."""
 _OUTAGE_TIMEOUT_MULTIPLE = 3
 """After this many link timeouts without contact, a new reference no longer waits for the primary site."""
 
@@ -41,19 +52,25 @@ class ReferenceKnowledge:
         holdings: SiteHoldings,
         inventories: InventoryExchange,
         offers: ManifestOffers,
+        records: MembershipRecords,
     ) -> None:
         self._context = context
         self._manifests = manifests
         self._holdings = holdings
         self._inventories = inventories
         self._offers = offers
+        self._records = records
         self._primary_site = context.config.get_site(SiteRole.PRIMARY)
-        self._standby_site = context.config.get_site(SiteRole.STANDBY)
         self._source_site = context.config.get_site(SiteRole.SOURCE)
-        self._primary_contact_time = self._standby_contact_time = self._update_time = context.start_time
-        self._is_standby_down = False
-        """The standby site has stayed silent while the summit answered, which it cannot do in an outage."""
-        self._is_durable = context.role is SiteRole.STANDBY
+        self._primary_contact_time = context.start_time
+        standby_site = context.config.get_site(SiteRole.STANDBY)
+        self._has_bypass = any(
+            link.role == "relay" and self._source_site in link.sites and standby_site not in link.sites
+            for link in context.config.links.values()
+        )
+        is_primary = context.role is SiteRole.PRIMARY
+        self._polls_standby_relays = is_primary and not self._has_bypass
+        self._is_durable = context.role is SiteRole.STANDBY or (is_primary and self._has_bypass)
         stored = context.catalog.list_state(_HISTORY_KEY).get(_HISTORY_KEY)
         self._is_catalog_new = self._is_durable and stored in (None, _NEW_CATALOG_RECORD)
         self._is_record_pending = self._is_catalog_new and not manifests.sequences
@@ -62,14 +79,13 @@ class ReferenceKnowledge:
         """Manifests that the relays held when they first reported, and that the catalog still lacks."""
         self.has_history = self._is_durable and stored == b"1"
         self._was_history_stored = context.role is SiteRole.SOURCE and stored == b"1"
-        self._has_bypass_link = any(
-            link.role == "relay" and self._source_site in link.sites and self._standby_site not in link.sites
-            for link in context.config.links.values()
-        )
-        self._was_interrupted = True
-        """At the standby site: it may have been silent since the primary site last said that it hears it."""
-        self.bypasses_standby = context.role is SiteRole.SOURCE
-        """See `Inventory.bypasses_standby`. A summit that has just started cannot exclude it."""
+        self.relies_on_summit = False
+        """Whether this site has lost the history, and knows only what the summit's disks have kept."""
+        self._recorded_references = EMPTY_SEQUENCES
+        """At the summit, the distributed references that are listed outside the data directory."""
+        with contextlib.suppress(msgspec.DecodeError):
+            record = records.load_record(context.node_name, _DISTRIBUTED_RECORD_NAME)
+            self._recorded_references = msgspec.msgpack.decode(record, type=SequenceSet)
         if self._is_record_pending:
             context.catalog.put_state(_HISTORY_KEY, _NEW_CATALOG_RECORD)
         elif self._is_catalog_new:
@@ -85,26 +101,34 @@ class ReferenceKnowledge:
         )
 
     @property
-    def relies_on_summit(self) -> bool:
-        """Whether the standby site has lost the history, and knows only what the summit's disks have kept."""
-        source = self._get_reachable_inventory(self._source_site)
-        return self._is_durable and not self.has_history and source is not None and source.has_stored_history
+    def lost_references(self) -> SequenceSet:
+        """See `Inventory.lost_references`."""
+        return self._recorded_references - self._context.sets.distributed
 
     def update_state(self, now: float) -> None:
-        timeout_s = self._context.config.settings.link_timeout_s
-        was_paused, self._update_time = now > self._update_time + 2 * timeout_s, now
-        self._update_bypass(was_paused)
         self._update_distributed(now)
+        if self._context.role is SiteRole.SOURCE:
+            self._update_summit_records()
         has_relay_history = self._merge_first_reports() and self._is_catalog_new
-        if self._context.role is SiteRole.PRIMARY and self._check_isolation(was_paused, now):
-            self.has_history = False
+        if self._polls_standby_relays:
+            self._poll_standby_relays(now)
         elif not self.has_history and (has_relay_history or self._has_merged_history()):
             self._record_history(True)
         elif self._is_record_pending and (self._reported_relays or self._manifests.sequences):
             self._record_history(False)
+        source = self._get_reachable_inventory(self._source_site)
+        timeout_s = _FIRST_CONTACT_TIMEOUT_MULTIPLE * self._context.config.settings.link_timeout_s
+        self.relies_on_summit = (
+            self._is_durable
+            and not self.has_history
+            and now > self._context.start_time + timeout_s
+            and bool(source and source.has_stored_history)
+        )
 
-    def explain_uncertainty(self, now: float, *, needs_history: bool = True) -> str | None:
-        """Return why this processing site may not know a distributed reference, or None if it knows all."""
+    def explain_uncertainty(
+        self, now: float, *, needs_history: bool = True, since: float = -math.inf
+    ) -> str | None:
+        """Return why this site may not know a reference that was distributed before `since`, or None."""
         if (
             not self._holdings.has_all_relays
             and now < self._context.start_time + self._context.config.settings.link_timeout_s
@@ -114,63 +138,52 @@ class ReferenceKnowledge:
             return "this ledger is fetching manifests that may be references"
         if not needs_history:
             return None
-        if not self.has_history and not self.relies_on_summit:
-            cause = "started with empty disks" if self._is_durable else "has been stopped or cut off"
-            return f"this site {cause}, and no site that knows all references has answered since"
-        return None
+        if self._inventories.get_inventory(self._source_site).lost_references - self._manifests.references:
+            return "the summit has lost a reference with its disks, and no site that has it has answered"
+        if self.has_history or self.relies_on_summit or self._offers.standby_relays.has_read_quorum(since):
+            return None
+        if self._is_durable:
+            return "this site started with empty disks, and no site that knows all references has answered"
+        return "the summit has restarted, and the standby site's ledgers and most of its relays are silent"
 
     def _get_reachable_inventory(self, site: str) -> Inventory | None:
         return self._inventories.get_inventory(site) if site in self._inventories.reachable_sites else None
 
-    def _update_bypass(self, was_paused: bool) -> None:
-        primary = self._get_reachable_inventory(self._primary_site)
-        is_active = self._context.replicas.is_active
-        if self._context.role is SiteRole.PRIMARY:
-            self.bypasses_standby = self._standby_site not in self._inventories.reachable_sites
-        elif self._context.role is SiteRole.STANDBY:
-            if was_paused or not is_active or not self._holdings.reports:
-                self._was_interrupted = True
-            elif primary:
-                self._was_interrupted = primary.bypasses_standby
-        elif self._context.role is SiteRole.SOURCE:
-            # An inactive replica does not know what the active one has confirmed.
-            self.bypasses_standby = (
-                primary.bypasses_standby if primary else self.bypasses_standby or not is_active
-            )
-            siblings = self._inventories.sibling_inventories.values()
-            self._was_history_stored |= any(sibling.has_stored_history for sibling in siblings)
+    def _update_summit_records(self) -> None:
+        siblings = self._inventories.sibling_inventories.values()
+        self._was_history_stored |= any(sibling.has_stored_history for sibling in siblings)
+        sets = self._context.sets
+        sets.distributed |= self._recorded_references & self._manifests.references
+        references = self._recorded_references | sets.distributed
+        if self._inventories.has_reached_all_voters() and not self._offers.find_unmerged_references():
+            references = sets.distributed  # No voting site has the others, so no batch may wait for them.
+        if references != self._recorded_references:
+            self._recorded_references, record = references, msgspec.msgpack.encode(references)
+            self._records.store_record(self._context.node_name, _DISTRIBUTED_RECORD_NAME, record)
 
-    def _check_isolation(self, was_paused: bool, now: float) -> bool:
-        """Return whether the standby site may be distributing a reference without the primary site."""
-        timeout_s = self._context.config.settings.link_timeout_s
-        if self._standby_site in self._inventories.reachable_sites:
-            self._standby_contact_time, self._is_standby_down = now, False
-        elif self._has_peer_with_history(self._inventories.list_other_voting_sites()):
-            source = self._get_reachable_inventory(self._source_site)
-            is_confirmed = source is not None and source.bypasses_standby
-            self._is_standby_down = is_confirmed and now > self._standby_contact_time + timeout_s
-        elif not self._is_standby_down:
-            # While a path is up, a running ledger of the standby site receives this site's inventory.
-            path = find_tree_path(
-                self._context.config, self._context.view.live_links, self._context.site, self._standby_site
-            )
-            return was_paused or path is None
-        return was_paused
+    def _poll_standby_relays(self, now: float) -> None:
+        """The history lasts only while its source answers, because the standby site may add to it alone."""
+        poll, replicas = self._offers.standby_relays, self._context.replicas
+        poll.expire_lists(now)
+        self.has_history = self._has_merged_history(trusts_siblings=False)
+        if listed := join_sequences(list(poll.manifests_by_relay.values())):
+            self._context.sets.recovered_references |= listed & self._manifests.references
+        # The summit is upgraded last, so every relay then decodes the request.
+        if (
+            not self.has_history
+            and self._source_site in self._inventories.reachable_sites
+            and replicas.list_live_ledgers(self._source_site)
+            and not replicas.runs_older_protocol(replicas.get_active_ledger(self._source_site))
+            and not self._inventories.has_reached_all_voters()
+        ):
+            poll.request_lists(now)
 
-    def _has_peer_with_history(self, sites: list[str]) -> bool:
-        inventories = self._inventories
-        reachable_sites = (site for site in sites if site in inventories.reachable_sites)
-        return any(inventories.get_inventory(site).has_reference_history for site in reachable_sites)
-
-    def _has_merged_history(self) -> bool:
+    def _has_merged_history(self, *, trusts_siblings: bool = True) -> bool:
         """The voting sites together know every reference, even if each one has started with empty disks."""
-        has_source = (
-            self._has_peer_with_history(self._inventories.list_other_voting_sites())
-            or any(
-                sibling.has_reference_history for sibling in self._inventories.sibling_inventories.values()
-            )
-            or self._inventories.has_reached_all_voters()
-        )
+        inventories = self._inventories
+        peers = list(filter(None, map(self._get_reachable_inventory, inventories.list_other_voting_sites())))
+        peers += inventories.sibling_inventories.values() if trusts_siblings else ()
+        has_source = any(peer.has_reference_history for peer in peers) or inventories.has_reached_all_voters()
         return has_source and not self._offers.find_unmerged_references()
 
     def _merge_first_reports(self) -> bool:
@@ -207,14 +220,16 @@ class ReferenceKnowledge:
             self._context.sets.distributed |= reduce(and_, receipts, pending)
 
     def _find_blocked_replacements(self, pending: SequenceSet) -> SequenceSet:
-        """Return the references that must wait for the primary site, which may believe that it knows all.
+        """Return the references that must wait for the primary site, which could not find out about them.
 
         The first reference of a field and band does not wait. A batch that misses it names its detectors.
         """
-        source = self._get_reachable_inventory(self._source_site)
-        is_bypass_possible = self._has_bypass_link or self._was_interrupted
-        if not is_bypass_possible or (source is not None and not source.bypasses_standby):
-            return EMPTY_SEQUENCES
+        if not self._has_bypass:
+            stored = [report.manifests for report in self._holdings.reports.values()]
+            quorum_size = self._offers.standby_relays.write_quorum_size
+            pending = SequenceSet.from_numbers(
+                sequence for sequence in pending if sum(sequence in held for held in stored) < quorum_size
+            )
         return SequenceSet.from_numbers(
             manifest.sequence
             for manifest in filter(None, map(self._manifests.get_manifest, pending))

@@ -76,8 +76,18 @@ class SimulatedCamera:
             files[name] = FileKey(key, name, size, digest)
             if self.renames_files:
                 self._checker.header_detectors[files[name]] = detector.partition(".")[0]
+        self._checker.replaced_references[key.object_id] = self._list_replaced_references()
         self.submissions.append(Submission(key, files))
         return self.submissions[-1]
+
+    def _list_replaced_references(self) -> set[str]:
+        """A reference that is submitted again may become the newest once more."""
+        references = [item for item in self.submissions if item.key.kind is ObjectKind.REFERENCE]
+        while references and not references.pop().is_finished:
+            pass
+        return {
+            item.key.object_id for item in references if item.is_finished and None not in item.sent_tokens
+        }
 
     def submit_until_finished(self, submission: Submission) -> None:
         if not submission.is_finished:

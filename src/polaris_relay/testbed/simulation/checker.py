@@ -54,6 +54,8 @@ class SafetyChecker:
         """The detector of each science or reference file whose header names one."""
         self.failing_files: set[FileKey] = set()
         """Files on which a script makes the pipeline fail."""
+        self.replaced_references: dict[str, set[str]] = {}
+        """By image ID, the references whose replacement had been confirmed before the readout."""
         self.saved_sequences: set[SequenceNumber] = set()
         self._destroyed_files: set[tuple[str, FileKey]] = set()
         """(relay, file) copies that a fault destroyed and that the relay has not stored again."""
@@ -150,6 +152,10 @@ class SafetyChecker:
         first = self.published.setdefault(header.image_id, header)
         if header != first:
             raise PromiseViolationError(f"P3: two batches for one image: first={first} {node}={header}")
+        if batch.manifest.reference_id in self.replaced_references.get(header.image_id, ()):
+            raise PromiseViolationError(
+                f"P3: the batch of {header.image_id} uses the replaced {batch.manifest.reference_id}"
+            )
         statuses = {result.detector: result.status for result in batch.decode_batch().results}
         for task in batch.manifest.list_tasks():
             if statuses.get(task.detector) is DetectorStatus.OK:

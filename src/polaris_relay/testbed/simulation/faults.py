@@ -284,6 +284,9 @@ class FaultInjector:
             snapshot = self._rng.choice(snapshots) if is_rollback else None
             snapshots.append(process.copy_disk())
             process.replace_disk(snapshot)
+            # Within the fault model, no promise may need the summit's list outside its data directory.
+            if ledger := self._cluster.ledgers.get(process.name):
+                ledger.membership_records.store_record(ledger.name, "references", b"")
         return [process.start_process for process in processes]
 
     def _inject_full_disk(self) -> list[Repair]:

@@ -75,7 +75,7 @@ class LedgerProcess(BatchHolderProcess):
         """The host's configuration, and the one with which the process started."""
         self.is_replaced = False
         """Whether another host has taken over the name. This one may still run."""
-        self._membership_records = MemoryMembershipRecords()
+        self.membership_records = MemoryMembershipRecords()
 
     def destroy_host(self) -> None:
         super().destroy_host()
@@ -105,7 +105,7 @@ class LedgerProcess(BatchHolderProcess):
         arguments = (
             config,
             self.name,
-            GenerationTable(config, self._membership_records),
+            GenerationTable(config, self.membership_records),
             catalog,
             registers,
             self.batches,

@@ -147,13 +147,17 @@ class MemoryMembershipRecords(MembershipRecords):
     """What a host stores outside its data directory."""
 
     def __init__(self) -> None:
-        self._facts: set[tuple[str, str]] = set()
+        self._stored_names: set[str] = set()
+        self.records: dict[tuple[str, str], bytes] = {}
 
     def list_facts(self, node_name: str) -> list[str]:
-        return [fact for name, fact in self._facts if name == node_name]
+        return [fact for name, fact in self.records if name == node_name]
 
-    def store_fact(self, node_name: str, fact: str) -> bool:
-        self._facts.add((node_name, fact))
+    def load_record(self, node_name: str, record_name: str) -> bytes:
+        return self.records.get((node_name, record_name), b"")
+
+    def store_record(self, node_name: str, record_name: str, record: bytes) -> bool:
+        self.records[node_name, record_name] = record
         return True
 
 
