@@ -113,6 +113,10 @@ link timeouts after its start for a better source.
 The simulator checks every batch against the replacements that were confirmed before its readout. Its disk losses also erase the summit's
 list, so that no promise within the fault model comes to depend on it.
 
+With that case drawn, 3 of 93 outages of the ledgers of `base` failed for another reason. The power cut dropped a push, `main` asked
+the relays of `base` for the file, and no ledger there asked the summit. A processing site now sends that request on behalf of a silent
+site on its supply path. It does not know which of those relays are live, so every second retry addresses the next one.
+
 ## Retirement
 
 A retirement is a manifest without entries under the reference's key. It needs no new replication, storage or repair, and

@@ -391,6 +391,12 @@ class Acquirer:
                 context.outbox.send(relay, RestoreRequest(FileRequest({relay: files}, urgency, age_s)))
             if not acquisition.failure_count:
                 return
+        if urgency <= Urgency.REFERENCE and context.site in context.config.processing_sites:
+            transit_requests = self._sources.address_transit_requests(
+                sequence, missing, acquisition.failure_count
+            )
+            for relay, targets in transit_requests:
+                context.outbox.send(relay, FileRequest(targets, urgency, age_s), urgency.request_priority)
         sources = [acquisition.source]
         if urgency is Urgency.FRESH:
             # The first choice may only have been reconnecting, and alerts cannot wait for its next turn.

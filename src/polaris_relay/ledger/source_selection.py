@@ -1,11 +1,12 @@
 """Chooses the neighboring site from which a ledger requests the files of an object."""
 
-from collections.abc import Collection, Mapping
+import itertools
+from collections.abc import Collection, Iterator, Mapping
 
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.inventories import InventoryExchange
-from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.model.identifiers import FileKey, NodeRole
 from polaris_relay.model.manifest import FileEntry
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.network import NetworkView
@@ -57,6 +58,27 @@ class SourceSelector:
         direct_holders = [site for site in self._neighbors if site in holders]
         candidates = list(dict.fromkeys(direct_holders + upstream + self._neighbors))
         return candidates[failure_count % len(candidates)] if candidates else None
+
+    def address_transit_requests(
+        self, sequence: SequenceNumber, entries: Collection[FileEntry], failure_count: int
+    ) -> Iterator[tuple[str, dict[str, list[FileKey]]]]:
+        """Yield the requests, as a relay and its `files_by_target`, of each silent site on the supply path.
+
+        The relays of such a site pass files on, but none of its ledgers requests those that it lacks.
+        """
+        reachable_sites = self._inventories.reachable_sites
+        holders = [*self.list_holders(sequence), self._config.get_site(SiteRole.SOURCE)]
+        path = self._paths.get(next((site for site in holders if site in reachable_sites), ""), [])
+        for site, source in itertools.pairwise(path):
+            if site in reachable_sites:
+                continue
+            files_by_target: dict[str, list[FileKey]] = {}
+            for entry in entries:
+                # Nobody reports which of the relays are live, so repeated requests move on to the next one.
+                relays = self._placement.rank_relays(site, entry.placement_index)
+                files_by_target.setdefault(relays[failure_count // 2 % len(relays)], []).append(entry.file)
+            for relay in self._config.list_nodes(source, NodeRole.RELAY):
+                yield relay, files_by_target
 
     def address_requests(
         self, site: str, sequence: SequenceNumber, entries: Collection[FileEntry], *, is_broadcast: bool
