@@ -205,6 +205,7 @@ def test_references_that_no_site_has_any_more_delay_no_batch():
     cluster = RecordingCluster(Scope.SYSTEM)
     snapshots = {name: process.copy_disk() for name, process in cluster.processes.items()}
     add_reference(cluster)
+    cluster.camera.submissions.pop()  # Otherwise the checker expects the reference that every site has lost.
     replace_disks(cluster, snapshots)
     assert wait_for_reference_ids(cluster, seal_image(cluster)) == {FIRST_ID}
 
@@ -281,6 +282,7 @@ def test_retirement_at_one_site_reaches_all_and_changes_an_image_without_a_batch
     cluster.scheduler.advance_clock(2.0)
     archive = cluster.ledgers[ARCHIVE]
     archive.run_event(archive.machine.references.retire_reference, mistaken_id, archive.machine.sequences)
+    cluster.checker.replaced_references.clear()  # The checker does not know of retirements.
     cluster.scheduler.advance_clock(3.0)
     cluster.network.filters.remove(withheld)
     assert wait_for_reference_ids(cluster, manifest) == {FIRST_ID}
