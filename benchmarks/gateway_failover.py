@@ -1,12 +1,17 @@
 r"""Commit to the first and last library subscriber, while healthy and when a gateway fails (Linux, loopback).
 
 Mock ledgers feed real gateways at main and base. Every subscriber is an AsyncSubscriber that starts at main,
-and every detector has two warnings. The fault hits main's first gateway just before a commit:
+and every detector has two warnings. The fault hits each --target just before a commit:
 
   pause     its processes stop, which looks like a silent death
   kill      its processes exit
   cut-off   only its main process stops, so its streams have heartbeats and no batches
   throttle  it runs for 5% of the time
+
+A second failure, 4 s after the subscribers' gateway or standby has died:
+
+  gateway_failover.py --fault pause --gateways 2 --interval-s 4 --dead main-gateway-0 --target base-gateway-0
+  gateway_failover.py --fault pause --gateways 2 --interval-s 4 --dead base-gateway-0
 
 50,000 subscribers on 8 gateways:
 
@@ -142,17 +147,24 @@ async def measure_fault(fault: str, options: argparse.Namespace, stack: contextl
         gateway_cpu_s = sum(read_cpu_time(gateway.pid) for gateway in harness.gateways.values())
         return gateway_cpu_s, sum(map(read_cpu_time, pids)), read_loopback_bytes() / 1e6
 
-    commit_times, start_usage, gateway = {}, read_usage(), next(iter(harness.gateways.values()))
+    def start_fault(fault: str, name: str) -> None:
+        stack.push_async_callback(harness.gateways[name].kill)
+        stack.callback(asyncio.create_task(inject_fault(fault, harness.gateways[name])).cancel)
+
+    commit_times, start_usage = {}, read_usage()
     for index in range(options.images + 2):
         batch = create_random_batch(f"MC_O_20270108_{index:06}", 10_000, options.seed + index)
         batch = replace(batch, results=tuple(replace(result, problems=WARNINGS) for result in batch.results))
+        if index == options.images - 1 and options.dead:
+            start_fault("pause", options.dead)
+            await asyncio.sleep(0.01)
         if index == options.images:
             usage = [
                 round((stop - start) / index, 2)
                 for start, stop in zip(start_usage, read_usage(), strict=True)
             ]
-            stack.push_async_callback(gateway.kill)
-            stack.callback(asyncio.create_task(inject_fault(fault, gateway)).cancel)
+            for name in options.target or ["main-gateway-0"]:
+                start_fault(fault, name)
             await asyncio.sleep(0.01)
         commit_times[batch.image_id] = time.monotonic()
         harness.commit_batch(create_committed_batch(batch, SequenceNumber(1, index), time.time()))
@@ -186,6 +198,8 @@ async def run_benchmark(options: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--fault", action="append", choices=FAULTS, help="default: each in turn")
+    parser.add_argument("--target", action="append", help="default: main-gateway-0")
+    parser.add_argument("--dead", help="a gateway that is paused one image earlier")
     parser.add_argument("--subscribers", type=int, default=5000)
     parser.add_argument("--gateways", type=int, default=1, help="at each site")
     parser.add_argument("--spread", action="store_true", help="start the subscribers at every gateway")
