@@ -2,6 +2,7 @@
 
 The restarted voter (base) has the real stores. It has an index row for every batch, and files for those that
 it fetches. Its peers keep their state in memory, and messages are encoded and delivered without delay.
+With --replacement, it also times the copy of every decision from one real store to an empty one.
 """
 
 import argparse
@@ -22,7 +23,9 @@ from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.network import Envelope, LinkEstimate, NetworkView, Outbox
 from polaris_relay.protocol.publication_messages import Ballot, BatchHeader, BatchTransfer, Register
 from polaris_relay.protocol.wire import decode_message, encode_message
+from polaris_relay.publication.decisions import DecisionCopier
 from polaris_relay.publication.publisher import Publisher
+from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.register_store import FileRegisterStore
@@ -143,11 +146,33 @@ def measure_recovery(
     return vote_s, duration_s, control_bytes
 
 
+def measure_decision_copy(directory: Path, history: SequenceSet) -> float:
+    """Return the seconds that a replacement and its sibling need, on one core, to copy the decisions."""
+    config = create_config(SimulationOptions(Scope.COMMIT, ledger_counts={"base": 3}))
+    outbox, batches = Outbox(), FileBatchStore(directory / "replacement")
+    sibling, replacement = (
+        DecisionCopier(ReplicaMonitor(config, name, bytes(16), outbox), store, outbox)
+        for name, store in ((BASE, FileBatchStore(directory)), ("base-ledger-1", batches))
+    )
+    start_time = time.monotonic()
+    while batches.copied_decisions != history:
+        replacement.request_decisions({BASE: history}, time.monotonic())
+        (request,) = outbox.take_messages()
+        sibling.handle_request("base-ledger-1", decode_message(encode_message(request.message)))
+        (reply,) = outbox.take_messages()
+        replacement.handle_reply(decode_message(encode_message(reply.message)))
+        batches.commit()
+    duration_s = time.monotonic() - start_time
+    assert batches.find_decision("old-00000000").sequence == next(iter(history))
+    return duration_s
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--committed", type=int, default=3_650_000, help=f"a multiple of {EPOCH_COUNT}")
     parser.add_argument("--open-registers", type=int, default=4000)
     parser.add_argument("--missed-batches", type=int, default=100)
+    parser.add_argument("--replacement", action="store_true")
     arguments = parser.parse_args()
     registers = (
         Register(f"open-{index}", Ballot(1, "main", bytes(16))) for index in range(arguments.open_registers)
@@ -160,6 +185,8 @@ def main() -> None:
     )
     with tempfile.TemporaryDirectory() as directory:
         history = write_history(Path(directory), arguments.committed)
+        if arguments.replacement:
+            print(f"decision_copy_s={measure_decision_copy(Path(directory), history):.1f}")
         vote_s, duration_s, control_bytes = measure_recovery(Path(directory), history, peer_disk)
     print(f"{vars(arguments)}: vote_s={vote_s:.2f} recovery_s={duration_s:.2f}", f"{control_bytes=}")
 

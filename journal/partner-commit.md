@@ -32,7 +32,7 @@ Release 0.4 also tolerated a lost disk at two sites at once, by waiting for dead
 | How does a proposer vote itself? | By a message to itself, so its sync overlaps those of the others. | A direct call needs a second path, and its sync precedes every request. |
 | How do the bytes reach three ledgers? | One recipient forwards them. Requests without bytes show whether it is alive. | Three copies would cross the ocean when `main` is the partner. |
 | Who proposes? | The active ledger, and each sibling after a further 0.35 s without a request from it. The tolerated silence grows with the time that the ballot has run. | Waiting for the election costs 0.63 s, and 2 s after a failed sync. With a fixed delay, siblings would preempt a ballot whose votes are only slow. |
-| Are decisions copied before batches? | No, they arrive with their batches. | It would let a replacement of one host vote sooner, which matters only if a second host fails meanwhile. It adds a third state to every reader of the batch index. |
+| Are decisions copied before batches? | By a replacement, which then votes. See [the decisions of a replacement](#the-decisions-of-a-replacement). | Any other ledger votes before it has either, and its loss ends only with the batches. |
 | Where are the registers? | In a preallocated file of blocks. | SQLite can keep free pages, but deletes its write-ahead log on closing, so a ledger that restarts on a full disk could not vote. |
 | What if the summit is upgraded first? | A summit ledger with a converted store names no partner until two sites run the new protocol. Release 0.4 then has no quorum. | Refusing to start needs contact with the other sites, and would stop ingest. |
 
@@ -45,3 +45,19 @@ Release 0.4 also tolerated a lost disk at two sites at once, by waiting for dead
    the reference history: `main` cannot know the newest reference if it and the summit restart while `base` is down.
 3. *An idle ledger with a failing disk stops answering probes.* It has nothing to sync, so it would not. It now syncs once in each
    `link_timeout_s`.
+
+## The decisions of a replacement
+
+At first a replacement voted only when it had every batch: 1.5 TB after ten years, so hours in which the site had no spare vote. It now
+copies the index rows first, 256 to a request and from a sibling, and votes when it has those of everything that its quorum listed.
+
+| Option | Verdict |
+| --- | --- |
+| Store a copied decision as a quarantined batch, which is also a row without a file | Rejected. Every catch-up reply lists the quarantined batches one by one, and the restorer would recompute them. |
+| Copy only the set of decided sequence numbers | Unsafe. A rival has another sequence number, so a voter needs the image IDs. |
+| **A separate table that only the acceptor reads** | Chosen. No other reader of the index sees a third state, and a row is deleted when its batch arrives. |
+
+A joined ledger lists its copied decisions as batches in a catch-up, or a majority of it and a sibling that missed the commit would hide
+them. The simulator's budget now ends a replacement at the join instead of the last batch, so random schedules lose further disks in between.
+`benchmarks/commit_recovery.py --replacement --committed 146000` copied 146,000 decisions in 19 s on a machine with a load of 65, with both
+ends on one core. That extrapolates to eight minutes for ten years.

@@ -54,7 +54,8 @@ class Observatory:
         subscriber = AsyncSubscriber(*access, start="earliest", cursor=self._cursor, follow=follow)
         async with subscriber, asyncio.timeout(TIMEOUT_S), contextlib.aclosing(aiter(subscriber)) as batches:
             async for batch in batches:
-                assert batch.alert_count > 0 and not batch.detector_problems, batch.empty_reason
+                assert not batch.detector_problems, (batch.image_id, batch.detector_problems)
+                assert batch.alert_count > 0, (batch.image_id, batch.empty_reason)
                 self._delivered_ids.append(batch.image_id)
                 self._cursor = batch.cursor
                 if follow:

@@ -117,6 +117,25 @@ async def test_dead_host_is_replaced_without_other_restarts_and_cannot_return(tm
         await deployment.start_nodes(*old_processes)
 
 
+async def test_replacement_votes_in_place_of_a_sibling_that_dies_next(tmp_path):
+    async with run_observatory(write_loopback_config(tmp_path, {"summit": 3})) as (deployment, observatory):
+        await wait_for_images(observatory)
+        old_processes = take_host_processes(deployment, "summit-ledger-2")
+        async with observatory.camera_lock:  # The host's relay must not take the only copy of a file with it.
+            await asyncio.gather(*(process.kill() for process in old_processes.values()))
+        await replace_hosts(deployment, list(old_processes))
+        await deployment.start_nodes(*old_processes)
+        log_path = deployment.processes["summit-ledger-2"].log_path
+        await wait_until(lambda: log_path.read_text().count("joined site") == 2, TIMEOUT_S)
+        await deployment.stop_nodes("summit-ledger-1")
+        await wait_for_images(observatory)
+        image_ids = set(observatory.paths_by_image)
+        async with AsyncOperatorClient(deployment.config) as client, asyncio.timeout(TIMEOUT_S):
+            while (await client.get_ledger_status("summit-ledger-2")).batch_count < len(image_ids):
+                await asyncio.sleep(0.1)
+        await deployment.start_nodes("summit-ledger-1")
+
+
 @pytest.mark.parametrize("ledger", ["summit-ledger", "base-ledger-2"])
 async def test_paused_host_is_replaced_at_another_address_and_then_resumes(tmp_path, ledger):
     site = ledger.partition("-")[0]

@@ -2,12 +2,19 @@
 
 import pytest
 
+from polaris_relay.model.partner import Partner
 from polaris_relay.protocol.custody_messages import ProcessResults
+from polaris_relay.protocol.network import Envelope
 from polaris_relay.protocol.publication_messages import (
     AcceptReply,
     AcceptRequest,
+    Ballot,
     BatchAdvertisement,
     BatchTransfer,
+    CommitNotice,
+    DecisionReply,
+    Origin,
+    PrepareReply,
     PrepareRequest,
     VoterHeartbeat,
 )
@@ -155,3 +162,38 @@ def test_every_ledger_lists_the_reason_of_a_failover():
     for ledger in cluster.ledgers.values():
         reasons = [ledger.batches.get_summary(f"image-{index}").failover_reason for index in range(2)]
         assert reasons == [None, "unreachable"]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_replacement_votes_once_it_has_the_decisions_and_before_it_has_the_batches(is_restarted):
+    cluster, replacement = RecordingCluster(ledger_count=3), "base-ledger-1"
+    for _ in range(3):
+        cluster.publish_image()
+    cluster.wait_for_convergence()
+    old_headers = list(cluster.checker.published.values())
+    cluster.network.add_filter(BatchTransfer, destination=replacement)
+    decisions = cluster.network.add_filter(DecisionReply)
+    cluster.replace_dead_hosts(replacement)
+    cluster.advance_past_failover()
+    assert not cluster.ledgers[replacement].machine.publisher.may_vote(Partner.STANDBY)
+    cluster.network.filters.remove(decisions)
+    cluster.advance_past_failover()
+    cluster.ledgers[BASE].destroy_host()
+    if is_restarted:
+        cluster.restart_ledger(replacement)
+    cluster.publish_image()
+    assert len(cluster.ledgers[replacement].batches.sequences) <= 1
+
+    origin = Origin(SUMMIT, bytes(16), 0, 3, {})
+    request = PrepareRequest(origin, 1, Partner.STANDBY, old_headers[0].image_id, Ballot(9, "base", b""))
+    cluster.sent.clear()
+    cluster.ledgers[replacement].receive_message(Envelope(SUMMIT, request, cluster.scheduler.now))
+    cluster.scheduler.advance_clock(0.1)
+    answers = cluster.list_messages(PrepareReply | CommitNotice)
+    answers = [
+        outgoing.message
+        for source, outgoing in answers
+        if (source, outgoing.destination) == (replacement, SUMMIT)
+    ]
+    assert CommitNotice(old_headers[0], None) in answers
+    assert not any(isinstance(answer, PrepareReply) for answer in answers)

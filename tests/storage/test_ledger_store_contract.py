@@ -270,3 +270,30 @@ def test_full_disk_serves_a_batch_from_memory_until_space_returns(backend):
     backend.free_disk()
     batches.commit()
     assert batches.is_writable and list(batches.durable) == SEQUENCES
+
+
+def test_copied_decision_is_durable_after_a_commit_and_gives_way_to_its_batch(backend):
+    headers = [BatchHeader.from_batch(batch) for batch in BATCHES]
+    backend.batches.put_decisions(headers[:2])
+    assert not backend.batches.copied_decisions
+    backend.batches.commit()
+    backend.batches.put_decisions(headers[2:])
+    backend.restart_stores()
+    assert list(backend.batches.copied_decisions) == SEQUENCES[:2]
+    assert not backend.batches.decided and backend.batches.find_header(headers[0].image_id) is None
+    backend.batches.put_batch(BATCHES[0])
+    backend.batches.commit()
+    backend.restart_stores()
+    assert list(backend.batches.copied_decisions) == SEQUENCES[1:2]
+    assert [backend.batches.find_decision(header.image_id) for header in headers] == [*headers[:2], None]
+    assert list(map(backend.batches.get_decision, SEQUENCES)) == [*headers[:2], None]
+
+
+def test_decisions_are_not_copied_while_the_disk_is_full(backend):
+    backend.fill_disk()
+    backend.batches.put_decisions([BatchHeader.from_batch(BATCHES[0])])
+    backend.batches.commit()
+    assert not backend.batches.copied_decisions and not backend.batches.is_writable
+    backend.free_disk()
+    backend.batches.commit()
+    assert list(backend.batches.copied_decisions) == SEQUENCES[:1]

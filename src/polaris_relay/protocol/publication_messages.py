@@ -212,8 +212,19 @@ class CatchUpReply(Message, frozen=True):
     site: str
     registers: list[Register]
     batches: SequenceSet
+    """Those that the sender durably stores, and those whose decisions it has copied."""
     is_joining: bool = False
     """The sender is a sibling that has not joined `site` either, and the snapshot is empty."""
+
+
+class DecisionRequest(Message, frozen=True):
+    """From a replacement to a voter that has listed the batches."""
+
+    sequences: SequenceSet
+
+
+class DecisionReply(Message, frozen=True):
+    headers: list[BatchHeader]
 
 
 class CommitNotice(Message, frozen=True):

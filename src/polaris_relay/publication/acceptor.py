@@ -40,7 +40,7 @@ class Acceptor:
         return self._store.registers.get(image_id) or Register(image_id)
 
     def find_decision(self, image_id: str) -> BatchHeader | None:
-        return self._batches.find_header(image_id) or self.get_register(image_id).decision
+        return self._batches.find_decision(image_id) or self.get_register(image_id).decision
 
     def find_value(self, header: BatchHeader) -> CommittedBatch | None:
         """Return the accepted bytes if they are the value that `header` identifies."""
@@ -58,7 +58,8 @@ class Acceptor:
             self._update_register(replace(register, promised=ballot))
             return PrepareReply(*fields, register.accepted)
         # The checksummed set also covers a batch that a corrupt index entry hides from find_decision.
-        if request.proposal.header.sequence in self._batches.decided:
+        sequence = request.proposal.header.sequence
+        if sequence in self._batches.decided or sequence in self._batches.copied_decisions:
             return None
         if value := self.find_value(request.proposal.header) or request.batch:
             self._update_register(replace(register, promised=ballot, accepted=request.proposal, value=value))

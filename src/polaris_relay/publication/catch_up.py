@@ -4,7 +4,8 @@ Invariants:
 - The voter has *caught up* when its registers cover those of a confirmed majority of the site, with their
   bytes. It may then vote with that site.
 - It has *recovered* when it also stores every batch that this majority listed. A disk loss ends there.
-- A replacement that is joining the site also reads both siblings, and votes only once it has recovered.
+- A replacement that is joining the site also reads both siblings, and votes only once it has the
+  decision of every batch that they and the majority listed.
 
 An answer holds the open registers without their bytes and one range set, so its size does not depend on the
 number of committed batches. BatchReplicator fetches the missing batches.
@@ -46,6 +47,8 @@ class CatchUp:
         self._fetch_deadlines: dict[str, float] = {}
         self._missing_batches: SequenceSet | None = None
         """The batches that the last confirmed quorum listed, and that are not durable here."""
+        self.listed_batches: dict[str, SequenceSet] = {}
+        """What each member of that quorum listed."""
         self._refresh_time = -math.inf
 
     @property
@@ -65,21 +68,23 @@ class CatchUp:
             self._replies[ledger], self._unmerged[ledger] = reply, reply.registers
             self._poll.record_reply(reply.origin, 0)
 
-    def advance_catch_up(self, stored_batches: SequenceSet, now: float) -> None:
+    def advance_catch_up(self, stored_batches: SequenceSet, decisions: SequenceSet, now: float) -> None:
         if self.is_recovered:
             return
         self._merge_replies(now)
         if quorum := self._poll.find_confirmed_quorum():
-            self._missing_batches = reduce(or_, (self._replies[item.ledger].batches for item in quorum))
+            self.listed_batches = {item.ledger: self._replies[item.ledger].batches for item in quorum}
+            self._missing_batches = reduce(or_, self.listed_batches.values())
             self.is_caught_up = not self.is_joining
             self._poll, self._replies, self._unmerged = Poll(self._membership, self._is_quorum), {}, {}
             self._refresh_time = now + _REFRESH_INTERVAL_S
         if self._missing_batches is not None:
             self._missing_batches -= stored_batches
-            if not self._missing_batches and self._acceptor.is_synced:
+            if self._acceptor.is_synced and not self._missing_batches - decisions:
                 self._membership.finish_joining(self.site)
-                self.is_caught_up = self.is_recovered = True
-                return
+                self.is_caught_up, self.is_recovered = True, not self._missing_batches
+                if self.is_recovered:
+                    return
         ledgers = self._config.list_ledgers(self.site)
         timeout_s = self._replicas.peers.get_reply_timeout_s(ledgers[0])
         if self._poll.needs_repeat() or (now >= self._refresh_time and self.timer.is_due(timeout_s, now)):

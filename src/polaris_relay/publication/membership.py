@@ -6,12 +6,15 @@ Invariants:
 """
 
 import itertools
+import logging
 from collections.abc import Collection
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.protocol.publication_messages import Origin
 from polaris_relay.publication.peers import list_voters, list_voting_sites
 from polaris_relay.security.generations import GenerationTable
+
+logger = logging.getLogger(__name__)
 
 
 def is_majority(site_sizes: Collection[int]) -> bool:
@@ -78,3 +81,4 @@ class Membership:
         if site in self.joining_sites:
             self._generations.records.store_fact(self._node_name, self._join_facts[site])
             self.joining_sites.remove(site)
+            logger.info("joined site %s", site)

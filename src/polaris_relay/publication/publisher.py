@@ -124,6 +124,10 @@ class Publisher:
         return [site for site, catch_up in self._catch_ups.items() if not catch_up.is_recovered]
 
     @property
+    def unjoined_sites(self) -> list[str]:
+        return [site for site, catch_up in self._catch_ups.items() if catch_up.is_joining]
+
+    @property
     def is_recovered(self) -> bool:
         return not self.unrecovered_sites
 

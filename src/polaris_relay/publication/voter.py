@@ -16,7 +16,7 @@ from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.partner import Partner, encode_token
-from polaris_relay.model.sequence import EMPTY_SEQUENCES
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.protocol.network import Envelope, Outbox, Priority
 from polaris_relay.protocol.publication_messages import (
     MAX_BATCHES_PER_REQUEST,
@@ -31,6 +31,8 @@ from polaris_relay.protocol.publication_messages import (
     CommitNotice,
     ContactProbe,
     ContactReply,
+    DecisionReply,
+    DecisionRequest,
     PrepareReply,
     PrepareRequest,
     RegisterReply,
@@ -43,6 +45,7 @@ from polaris_relay.publication.acceptor import Acceptor
 from polaris_relay.publication.candidate import CandidateSender
 from polaris_relay.publication.catch_up import CatchUp
 from polaris_relay.publication.context import VoterContext
+from polaris_relay.publication.decisions import DecisionCopier
 from polaris_relay.publication.membership import Membership
 from polaris_relay.publication.partner_choice import PartnerChooser
 from polaris_relay.publication.peers import (
@@ -100,6 +103,7 @@ class Voter:
         )
         self._context = VoterContext(config, replicas, self._membership, self._acceptor, outbox, rng)
         self.catch_ups = {site: CatchUp(self._context, site) for site in self._membership.other_sites}
+        self._decisions = DecisionCopier(replicas, batches, outbox)
         self._peers = [voter for voter in self._membership.voters if voter != replicas.node_name]
         self._summit_site = config.get_site(SiteRole.SOURCE)
         self._chooser = PartnerChooser(config, outbox) if replicas.site == self._summit_site else None
@@ -180,6 +184,11 @@ class Voter:
             case CatchUpReply() if message.site in self.catch_ups:
                 self.catch_ups[message.site].handle_reply(message)
                 self._advance_catch_ups(now)
+            case DecisionRequest():
+                self._decisions.handle_request(source, message)
+            case DecisionReply():
+                self._decisions.handle_reply(message)
+                self._advance_catch_ups(now)
             case ContactProbe():
                 self._handle_probe(source, message, now)
             case ContactReply() if self._chooser:
@@ -233,8 +242,13 @@ class Voter:
         if not all(catch_up.is_recovered for catch_up in self.catch_ups.values()):
             refused = self._replicator.refused
             stored_batches = self._batches.durable | refused if refused else self._batches.durable
+            decisions = self._batches.decided | self._batches.copied_decisions
+            offers: dict[str, SequenceSet] = {}
             for catch_up in self.catch_ups.values():
-                catch_up.advance_catch_up(stored_batches, now)
+                catch_up.advance_catch_up(stored_batches, decisions, now)
+                for ledger, listed in catch_up.listed_batches.items() if catch_up.is_joining else ():
+                    offers[ledger] = offers.get(ledger, EMPTY_SEQUENCES) | listed
+            self._decisions.request_decisions(offers, now)
         if self._registers.is_upgrading and self._count_upgraded_sites() >= 2:
             self._registers.finish_upgrade()
 
@@ -254,7 +268,8 @@ class Voter:
         catch_up.timer.reset_backoff()
         fields = self._membership.create_origin(), request.number, origin.incarnation, request.site
         if not catch_up.is_joining:
-            reply = CatchUpReply(*fields, self._acceptor.list_registers(), self._batches.durable)
+            batches = self._batches.durable | self._batches.copied_decisions
+            reply = CatchUpReply(*fields, self._acceptor.list_registers(), batches)
             self._outbox.send(origin.ledger, reply)
         elif is_sibling:
             self._outbox.send(origin.ledger, CatchUpReply(*fields, [], EMPTY_SEQUENCES, is_joining=True))

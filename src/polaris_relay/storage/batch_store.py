@@ -3,6 +3,7 @@
 Invariants:
 - A file is durable before its index row is.
 - Quarantine removes the file and keeps the row, so the image stays decided and replication fetches it again.
+- A replacement copies decisions ahead of their batches. Each has a separate row until its batch is here.
 - Commit times are in the index only, because they differ between nodes and the files must not.
 - A failed write is not an error. The batch is served from memory until a later `commit` stores it.
 """
@@ -47,6 +48,13 @@ CREATE TABLE batches (
 CREATE INDEX batches_by_readout ON batches (readout_time);
 CREATE TABLE sequence_sets (id INTEGER PRIMARY KEY, record BLOB NOT NULL)
 """
+_DECISIONS_SCHEMA = """
+CREATE TABLE IF NOT EXISTS decisions (
+    epoch INTEGER, counter INTEGER, image_id TEXT NOT NULL UNIQUE, header BLOB NOT NULL,
+    PRIMARY KEY (epoch, counter)
+) WITHOUT ROWID
+"""
+"""Only a replacement creates this table. Row 1 of `sequence_sets` lists its keys."""
 
 
 class BatchStore(Protocol):
@@ -56,11 +64,22 @@ class BatchStore(Protocol):
     """The members of `sequences` that survive a crash."""
     decided: SequenceSet
     """Batches that were ever durable here, including those since quarantined."""
+    copied_decisions: SequenceSet
+    """Batches that were never durable here, and whose headers from `put_decisions` are."""
     is_writable: bool
     """False while the last `commit` left batches in memory only."""
 
     def put_batch(self, batch: CommittedBatch, commit_time: float | None = None) -> None:
         """Make `batch` readable at once. A successful `commit` makes it durable."""
+
+    def put_decisions(self, headers: list[BatchHeader]) -> None:
+        """Record that the batches are committed. A successful `commit` adds them to `copied_decisions`."""
+
+    def get_decision(self, sequence: SequenceNumber) -> BatchHeader | None:
+        """Like `get_header`, but also for a member of `copied_decisions`."""
+
+    def find_decision(self, image_id: str) -> BatchHeader | None:
+        """Like `find_header`, but also for a member of `copied_decisions`."""
 
     def get_batch(self, sequence: SequenceNumber) -> CommittedBatch | None:
         """Return the batch, or None if it is absent or has just been quarantined."""
@@ -119,13 +138,13 @@ class FileBatchStore(BatchStore):
         self._directory = directory
         self._database = Database(directory / INDEX_FILE_NAME, _SCHEMA, _SCHEMA_VERSION)
         self._unwritten: dict[SequenceNumber, tuple[BatchHeader, CommittedBatch]] = {}
-        self._written = self._indexed = EMPTY_SEQUENCES
+        self._written = self._indexed = self._copied = EMPTY_SEQUENCES
         self._is_dirty = False
         self.counters: Counter[str] = Counter()
         self.is_writable = True
         self._load_index()
         self.sequences = self.durable = self._written
-        self.decided = self._indexed
+        self.decided, self.copied_decisions = self._indexed, self._copied
         self.commit()
 
     def put_batch(self, batch: CommittedBatch, commit_time: float | None = None) -> None:
@@ -133,6 +152,23 @@ class FileBatchStore(BatchStore):
         if sequence not in self.sequences:
             self._unwritten[sequence] = create_listed_header(batch, commit_time), batch
             self.sequences = self.sequences.with_number(sequence)
+
+    def put_decisions(self, headers: list[BatchHeader]) -> None:
+        headers = [header for header in headers if header.sequence not in self._indexed]
+        self._database.write(_DECISIONS_SCHEMA)
+        for header in headers:
+            row = header.sequence.epoch, header.sequence.counter, header.image_id, encode_record(header)
+            self._database.write("INSERT OR REPLACE INTO decisions VALUES (?, ?, ?, ?)", row)
+        self._set_copied(self._copied | SequenceSet.from_numbers(header.sequence for header in headers))
+
+    def get_decision(self, sequence: SequenceNumber) -> BatchHeader | None:
+        table = "decisions" if sequence in self._copied else "batches"
+        headers = self._read_headers(table, "epoch = ? AND counter = ?", sequence.epoch, sequence.counter)
+        return remove_listing_fields(headers[0]) if headers else None
+
+    def find_decision(self, image_id: str) -> BatchHeader | None:
+        headers = self._read_headers("decisions", "image_id = ?", image_id) if self.copied_decisions else []
+        return headers[0] if headers else self.find_header(image_id)
 
     def get_batch(self, sequence: SequenceNumber) -> CommittedBatch | None:
         return self._load_batch(sequence, from_device=False)
@@ -178,12 +214,18 @@ class FileBatchStore(BatchStore):
         self._database.close()
 
     def _select_headers(self, clause: str, *parameters: object) -> list[BatchHeader]:
-        rows = self._database.query(f"SELECT CAST(header AS BLOB) FROM batches WHERE {clause}", parameters)
+        return list(map(self._add_file_names, self._read_headers("batches", clause, *parameters)))
+
+    def _read_headers(self, table: str, clause: str, *parameters: object) -> list[BatchHeader]:
+        rows = self._database.query(f"SELECT CAST(header AS BLOB) FROM {table} WHERE {clause}", parameters)
         try:
-            headers = [decode_record(record, BatchHeader) for (record,) in rows]
+            return [decode_record(record, BatchHeader) for (record,) in rows]
         except CorruptDataError as error:
             raise self._database.discard(str(error)) from error
-        return list(map(self._add_file_names, headers))
+
+    def _set_copied(self, copied: SequenceSet) -> None:
+        self._copied, record = copied, encode_record(copied)
+        self._database.write("INSERT OR REPLACE INTO sequence_sets VALUES (1, ?)", (record,), key="copied")
 
     def _add_file_names(self, header: BatchHeader) -> BatchHeader:
         """Release 0.4.0 indexed outcomes without the file names that match a loss to its repair."""
@@ -205,11 +247,13 @@ class FileBatchStore(BatchStore):
         )
 
     def _load_index(self) -> None:
-        rows = self._database.query("SELECT record FROM sequence_sets")
+        records = dict(self._database.query("SELECT id, record FROM sequence_sets"))
         try:
-            record = rows[0][0] if rows else b""
-            self._written, self._indexed = decode_record(record, tuple[SequenceSet, SequenceSet])
+            self._copied = decode_record(records[1], SequenceSet) if 1 in records else EMPTY_SEQUENCES
+            self._written, self._indexed = decode_record(records.get(0, b""), tuple[SequenceSet, SequenceSet])
         except CorruptDataError:
+            if 1 in records:
+                self._set_copied(self._copied)
             self._rebuild_index()
 
     def _rebuild_index(self) -> None:
@@ -232,6 +276,9 @@ class FileBatchStore(BatchStore):
         key = header.sequence.epoch, header.sequence.counter
         row = (*key, header.image_id, header.readout_time, encode_record(header))
         self._database.write("INSERT OR REPLACE INTO batches VALUES (?, ?, ?, ?, ?)", row)
+        if header.sequence in self._copied:
+            self._database.write("DELETE FROM decisions WHERE epoch = ? AND counter = ?", key)
+            self._set_copied(self._copied.without_number(header.sequence))
 
     def _write_files(self) -> None:
         for sequence, (header, batch) in list(self._unwritten.items()):
@@ -248,7 +295,7 @@ class FileBatchStore(BatchStore):
             self._database.write("INSERT OR REPLACE INTO sequence_sets VALUES (0, ?)", (record,), key="sets")
             self._is_dirty = False
         self._database.commit()
-        self.durable, self.decided = self._written, self._indexed
+        self.durable, self.decided, self.copied_decisions = self._written, self._indexed, self._copied
 
     def _limit_unwritten(self) -> None:
         """Drop the oldest batches above MAX_UNWRITTEN_BYTES. Replication fetches them when space returns."""

@@ -77,7 +77,7 @@ class BatchReader(FileBatchStore):
         self._directory, self._unwritten = directory, {}
 
     def read_durable_sequences(self) -> SequenceSet:
-        rows = self._database.query("SELECT record FROM sequence_sets")
+        rows = self._database.query("SELECT record FROM sequence_sets WHERE id = 0")
         return decode_record(rows[0][0], tuple[SequenceSet, SequenceSet])[0] if rows else EMPTY_SEQUENCES
 
 

@@ -6,6 +6,8 @@ Each wrapper receives the function that it replaces, then its arguments. `seeded
 import random
 import sys
 from collections.abc import Callable
+from functools import reduce
+from operator import or_
 from typing import Any
 
 from msgspec.structs import replace
@@ -15,7 +17,7 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import ImageManifest, Manifest, SupplementaryManifest
 from polaris_relay.model.partner import Partner, encode_token
-from polaris_relay.model.sequence import EMPTY_SEQUENCES
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.protocol.publication_messages import (
     AcceptReply,
     Ballot,
@@ -148,6 +150,12 @@ def wait_for_joining_sibling(original: Original, catch_up: CatchUp, reply: Catch
 
 def join_without_siblings(original: Original, catch_up: CatchUp, origins: list[Origin]) -> bool:
     return catch_up._membership.has_majority(origins, catch_up.site)
+
+
+def join_without_decisions(
+    original: Original, catch_up: CatchUp, stored_batches: SequenceSet, decisions: SequenceSet, now: float
+) -> None:
+    original(catch_up, stored_batches, reduce(or_, catch_up.listed_batches.values(), decisions), now)
 
 
 def join_both_sites(original: Original, membership: Membership, site: str) -> None:

@@ -142,7 +142,10 @@ class LedgerProcess(BatchHolderProcess):
         if self._scheduler.rng.randint(0, 1):
             self.batches.commit()
         if not self.is_replaced:
-            self._checker.losses.record_recovery(self.name, self.machine.publisher.unrecovered_sites)
+            publisher = self.machine.publisher
+            self._checker.losses.record_recovery(
+                self.name, publisher.unrecovered_sites, publisher.unjoined_sites
+            )
         self._checker.check_ledger_commit(self.name)
         if isinstance(self.machine, LedgerCore):
             for sequence, manifest in self.disk.manifests.items():

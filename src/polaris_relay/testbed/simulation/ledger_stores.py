@@ -26,6 +26,7 @@ class LedgerDisk:
     headers: dict[SequenceNumber, BatchHeader] = dataclasses.field(default_factory=dict)
     batches: dict[SequenceNumber, CommittedBatch | None] = dataclasses.field(default_factory=dict)
     """None is a corrupt file that no read has detected yet."""
+    copied_decisions: dict[SequenceNumber, BatchHeader] = dataclasses.field(default_factory=dict)
     is_full: bool = False
     """Only the preallocated registers can be written."""
     fails_sync: bool = False
@@ -41,7 +42,8 @@ class LedgerDisk:
 
     def knows_decision(self, header: BatchHeader) -> bool:
         register = self.registers.get(header.image_id)
-        return header.sequence in self.headers or (register is not None and register.decision == header)
+        is_indexed = header.sequence in self.headers or header.sequence in self.copied_decisions
+        return is_indexed or (register is not None and register.decision == header)
 
     def holds_value(self, header: BatchHeader) -> bool:
         """Return whether the bytes of `header` are intact here, as a batch or in a register."""
@@ -169,7 +171,19 @@ class MemoryBatchStore(BatchStore):
         self._unwritten: dict[SequenceNumber, CommittedBatch] = {}
         self.sequences = self.durable = SequenceSet.from_numbers(disk.batches)
         self.decided = SequenceSet.from_numbers(disk.headers)
+        self._new_decisions: dict[SequenceNumber, BatchHeader] = {}
+        self.copied_decisions = SequenceSet.from_numbers(disk.copied_decisions)
         self.is_writable = True
+
+    def put_decisions(self, headers: list[BatchHeader]) -> None:
+        self._new_decisions |= {header.sequence: header for header in headers}
+
+    def get_decision(self, sequence: SequenceNumber) -> BatchHeader | None:
+        return self.get_header(sequence) or self._disk.copied_decisions.get(sequence)
+
+    def find_decision(self, image_id: str) -> BatchHeader | None:
+        copied = (header for header in self._disk.copied_decisions.values() if header.image_id == image_id)
+        return self.find_header(image_id) or next(copied, None)
 
     def put_batch(self, batch: CommittedBatch, commit_time: float | None = None) -> None:
         self._on_put(batch)
@@ -203,8 +217,14 @@ class MemoryBatchStore(BatchStore):
         return sorted(headers, key=lambda header: -header.readout_time)[:limit]
 
     def commit(self) -> None:
-        self.is_writable = not self._unwritten or self._disk.is_writable
-        if self._unwritten and self.is_writable:
+        has_writes = bool(self._unwritten or self._new_decisions)
+        self.is_writable = not has_writes or self._disk.is_writable
+        if has_writes and self.is_writable:
+            decisions, self._new_decisions = self._disk.copied_decisions | self._new_decisions, {}
+            self._disk.copied_decisions = {
+                key: decisions[key] for key in decisions if key not in self._headers
+            }
+            self.copied_decisions = SequenceSet.from_numbers(self._disk.copied_decisions)
             self._disk.batches.update(self._unwritten)
             self._disk.headers = dict(self._headers)
             self.durable, self.decided = self.sequences, SequenceSet.from_numbers(self._headers)

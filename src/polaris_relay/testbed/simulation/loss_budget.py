@@ -45,7 +45,7 @@ class LossBudget:
         self._losses[ledger] = self._list_other_sites(ledger)
 
     def record_death(self, ledger: str) -> None:
-        self.record_recovery(ledger, ())
+        self.record_recovery(ledger, (), ())
         self.dead_ledgers.add(ledger)
 
     def record_replacement(self, ledger: str, siblings: Collection[str]) -> None:
@@ -56,9 +56,11 @@ class LossBudget:
             self._losses[ledger] |= (sites := self.joining_sites.get(sibling, set()))
             self._losses[sibling] = self._losses.get(sibling, set()) | sites
 
-    def record_recovery(self, ledger: str, unrecovered_sites: Collection[str]) -> None:
-        for sites in filter(None, (self._losses.get(ledger), self.joining_sites.get(ledger))):
-            sites.intersection_update(unrecovered_sites)
+    def record_recovery(
+        self, ledger: str, unrecovered_sites: Collection[str], unjoined_sites: Collection[str]
+    ) -> None:
+        self._losses.get(ledger, set()).intersection_update(unrecovered_sites)
+        self.joining_sites.get(ledger, set()).intersection_update(unjoined_sites)
 
     def _list_other_sites(self, ledger: str) -> set[str]:
         site = self._sites[ledger]

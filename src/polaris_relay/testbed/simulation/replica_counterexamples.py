@@ -7,7 +7,13 @@ Many scripts end when a counted vote is lost, because a later ballot could then 
 from polaris_relay.model.partner import Partner
 from polaris_relay.protocol.custody_messages import ProcessResults
 from polaris_relay.protocol.network import Envelope
-from polaris_relay.protocol.publication_messages import AcceptRequest, CatchUpRequest, PrepareRequest
+from polaris_relay.protocol.publication_messages import (
+    AcceptRequest,
+    BatchTransfer,
+    CatchUpRequest,
+    DecisionReply,
+    PrepareRequest,
+)
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
 from polaris_relay.testbed.simulation.counterexamples import LOST_VOTE, TWO_BATCHES, commit_in_group
 from polaris_relay.testbed.simulation.faults import COMMIT_ANNOUNCEMENTS
@@ -107,6 +113,17 @@ def _join_without_voting_sibling(cluster: ScriptedCluster) -> None:
     cluster.run_group(SUMMIT, B2, B3, MAIN)
 
 
+def _join_before_copying_decisions(cluster: ScriptedCluster) -> None:
+    """S, B1 and B2 store a batch. If the new B2 joins without the decision, most of B lacks it."""
+    commit_in_group(cluster, Partner.STANDBY, SUMMIT, B1, B2)
+    for ledger in (SUMMIT, B2):
+        cluster.deliver_batch(ledger, B1)
+    cluster.network.add_filter(BatchTransfer, DecisionReply, PrepareRequest)
+    cluster.advance_past_failover()
+    cluster.replace_dead_hosts(B2)
+    cluster.run_group(SUMMIT, B1, B2, B3, MAIN)
+
+
 def _read_replaced_host(cluster: ScriptedCluster) -> None:
     """S, B2 and the new B1 commit. S loses. Unless it discards the old B1, it recovers from that and B3."""
     (old,) = cluster.replace_ledgers([B1])
@@ -177,6 +194,7 @@ REPLICA_COUNTEREXAMPLES = tuple(
         (_lose_voter_between_its_replies, SeededBug.INCARNATION_COUNTER, LOST_VOTE, "base"),
         (_accept_at_base_alone, SeededBug.MAJORITY_OF_ALL_LEDGERS, LOST_VOTE, "base"),
         (_join_without_voting_sibling, SeededBug.JOIN_WITHOUT_SIBLINGS, LOST_VOTE, "base"),
+        (_join_before_copying_decisions, SeededBug.JOIN_WITHOUT_DECISIONS, LOST_VOTE, "base"),
         (_read_replaced_host, SeededBug.IGNORE_GENERATIONS, LOST_VOTE, "base"),
         (_replace_two_siblings, SeededBug.WAIT_FOR_JOINING_SIBLING, "progress", "base"),
         (_join_base_after_commit_with_main, SeededBug.MERGE_ONE_PARTNER, TWO_BATCHES, "summit"),

@@ -58,6 +58,7 @@ class SeededBug(enum.StrEnum):
     LOSS_ENDS_BEFORE_BATCHES = "loss-ends-before-batches"
     WAIT_FOR_JOINING_SIBLING = "wait-for-joining-sibling"
     JOIN_WITHOUT_SIBLINGS = "join-without-siblings"
+    JOIN_WITHOUT_DECISIONS = "join-without-decisions"
     JOIN_BOTH_SITES_AT_ONCE = "join-both-sites-at-once"
     IGNORE_GENERATIONS = "ignore-generations"
     ANSWER_ONLY_AFTER_CATCH_UP = "answer-only-after-catch-up"
@@ -129,6 +130,7 @@ _WRAPPERS: tuple[tuple[SeededBug, object, str, Callable[..., object]], ...] = (
     (SeededBug.LOSS_ENDS_BEFORE_BATCHES, CatchUp, "handle_reply", commit_bugs.end_loss_before_batches),
     (SeededBug.WAIT_FOR_JOINING_SIBLING, CatchUp, "handle_reply", commit_bugs.wait_for_joining_sibling),
     (SeededBug.JOIN_WITHOUT_SIBLINGS, CatchUp, "_is_quorum", commit_bugs.join_without_siblings),
+    (SeededBug.JOIN_WITHOUT_DECISIONS, CatchUp, "advance_catch_up", commit_bugs.join_without_decisions),
     (SeededBug.JOIN_BOTH_SITES_AT_ONCE, Membership, "finish_joining", commit_bugs.join_both_sites),
     (SeededBug.IGNORE_GENERATIONS, Membership, "is_current", lambda *arguments: True),
     (
