@@ -7,11 +7,11 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from polaris_relay.cli import gateway_options as gateway
-from polaris_relay.cli import selection_options as sky
 from polaris_relay.cli.batch_formats import open_stdout
-from polaris_relay.cli.options import JsonOption, OptionalConfigOption, create_app
+from polaris_relay.cli.gateway_options import GatewayOptions
+from polaris_relay.cli.options import JsonOption, create_app, expand_option_groups
 from polaris_relay.cli.output import print_table
+from polaris_relay.cli.selection_options import AlertOptions
 from polaris_relay.cli.time_range import SinceOption, UntilOption, parse_time_range
 from polaris_relay.gateway_api.alert_search import MAX_LIMIT, ResultFormat
 from polaris_relay.model.alert_fields import ALERT_FIELDS
@@ -61,22 +61,17 @@ def _print_result(result: "SearchResult") -> None:
 
 
 @app.command()
+@expand_option_groups
 def search_alerts(
+    *,
     alert_id: Annotated[
         str | None, typer.Argument(metavar="[ALERT_ID]", help="Look up one alert: IMAGE_ID:DETECTOR:INDEX.")
     ] = None,
-    filter_expression: gateway.FilterOption = None,
     since: SinceOption = None,
     until: UntilOption = None,
     night: Annotated[
         str | None, typer.Option(metavar="DATE", help="The 24 hours from 12:00 UTC on DATE.")
     ] = None,
-    watchlist_path: sky.WatchlistOption = None,
-    radius_arcsec: sky.RadiusOption = None,
-    column_assignments: sky.ColumnsOption = None,
-    region_path: sky.RegionOption = None,
-    credible_level: sky.CredibleLevelOption = None,
-    extras: gateway.ExtrasOption = None,
     limit: Annotated[int | None, typer.Option(min=1, max=MAX_LIMIT, help="Only the newest alerts.")] = None,
     output_format: Annotated[
         OutputFormat | None, typer.Option("--format", help="Default: by the suffix of --output, or table.")
@@ -84,12 +79,9 @@ def search_alerts(
     output_path: Annotated[
         Path | None, typer.Option("--output", "-o", dir_okay=False, help="Default: stdout.")
     ] = None,
-    config_path: OptionalConfigOption = None,
-    urls: gateway.UrlsOption = None,
-    token: gateway.TokenOption = None,
-    token_file: gateway.TokenFileOption = None,
-    ca_certificate: gateway.CaCertificateOption = None,
     as_json: JsonOption = False,
+    gateway: GatewayOptions,
+    alert_options: AlertOptions,
 ) -> None:
     """Search all published alerts, and list those that match, oldest first."""
     from polaris_relay.client.search_results import SearchResult
@@ -103,12 +95,10 @@ def search_alerts(
         raise InvalidInputError("--format parquet is binary: add --output FILE, or redirect the output")
     if night is not None:
         since, until = map(format_time, parse_time_range(night, since, until))
-    selections = sky.read_selections(
-        watchlist_path, radius_arcsec, column_assignments, region_path, credible_level
-    )
-    access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
+    selections = alert_options.read_selections()
+    access = gateway.resolve_access()
     result_format = ResultFormat.COLUMNS if output_format is OutputFormat.TABLE else output_format.value
-    with Subscriber(*access, filter=filter_expression, extras=extras, **selections) as subscriber:
+    with Subscriber(*access, **selections) as subscriber:
         body = subscriber.export_alerts(result_format, since, until, limit, alert_id=alert_id)
     if output_format is OutputFormat.TABLE:
         _print_result(SearchResult.decode(body))

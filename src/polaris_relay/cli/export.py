@@ -5,10 +5,10 @@ from typing import Annotated
 
 import typer
 
-from polaris_relay.cli import gateway_options as gateway
-from polaris_relay.cli import selection_options as sky
 from polaris_relay.cli.batch_formats import format_batch_table
-from polaris_relay.cli.options import OptionalConfigOption, create_app
+from polaris_relay.cli.gateway_options import GatewayOptions, StartOption
+from polaris_relay.cli.options import create_app, expand_option_groups
+from polaris_relay.cli.selection_options import AlertOptions
 from polaris_relay.client.kafka_messages import MessageFormat
 from polaris_relay.client.subscriber import Subscriber
 from polaris_relay.model.errors import InvalidInputError, PolarisError
@@ -24,7 +24,9 @@ def _parse_property(assignment: str) -> tuple[str, str]:
 
 
 @app.command("kafka")
+@expand_option_groups
 def export_to_kafka(
+    *,
     bootstrap_servers: Annotated[str, typer.Option(metavar="HOST:PORT,...", help="Kafka brokers.")],
     topic: Annotated[
         str, typer.Option(help="Topic for alerts. Cursors go to TOPIC.cursor.")
@@ -42,48 +44,31 @@ def export_to_kafka(
     is_self_describing: Annotated[
         bool, typer.Option("--self-describing", help="Make each value an Avro file with its schema.")
     ] = False,
-    config_path: OptionalConfigOption = None,
-    urls: gateway.UrlsOption = None,
-    token: gateway.TokenOption = None,
-    token_file: gateway.TokenFileOption = None,
-    ca_certificate: gateway.CaCertificateOption = None,
-    filter_expression: gateway.FilterOption = None,
-    watchlist_path: sky.WatchlistOption = None,
-    radius_arcsec: sky.RadiusOption = None,
-    column_assignments: sky.ColumnsOption = None,
-    region_path: sky.RegionOption = None,
-    credible_level: sky.CredibleLevelOption = None,
-    extras: gateway.ExtrasOption = None,
-    start: gateway.StartOption = "earliest",
+    start: StartOption = "earliest",
     follow: Annotated[bool, typer.Option(help="Wait for new batches after the stored ones.")] = True,
+    gateway: GatewayOptions,
+    alert_options: AlertOptions,
 ) -> None:
     """Write one Avro message per alert, keyed by alert ID, with the cursor in the same transaction."""
     if importlib.util.find_spec("confluent_kafka") is None:
         raise PolarisError("the Kafka export needs confluent-kafka: install the extra `kafka`")
     from polaris_relay.client.kafka_export import KafkaExporter
 
-    access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
-    selections = sky.read_selections(
-        watchlist_path, radius_arcsec, column_assignments, region_path, credible_level
-    )
+    access = gateway.resolve_access()
+    selections = alert_options.read_selections()
     properties = {"bootstrap.servers": bootstrap_servers} | dict(map(_parse_property, assignments or []))
     message_format = MessageFormat(
-        schema_id, has_cutouts=has_cutouts, is_self_describing=is_self_describing, has_extras=bool(extras)
+        schema_id,
+        has_cutouts=has_cutouts,
+        is_self_describing=is_self_describing,
+        has_extras=bool(alert_options.extras),
     )
     start_cursor = None
     if start == "latest":  # Each retry would otherwise start later than the previous attempt.
         with Subscriber(*access) as subscriber:
             start_cursor = subscriber.fetch_start_cursor()
     KafkaExporter(topic, properties, message_format).export_batches(
-        lambda cursor: Subscriber(
-            *access,
-            filter=filter_expression,
-            start=start,
-            cursor=cursor,
-            follow=follow,
-            extras=extras,
-            **selections,
-        ),
+        lambda cursor: Subscriber(*access, start=start, cursor=cursor, follow=follow, **selections),
         lambda batch: typer.echo(format_batch_table(batch, max_rows=0)),
         start_cursor,
     )

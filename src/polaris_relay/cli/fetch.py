@@ -6,17 +6,15 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from polaris_relay.cli import gateway_options as gateway
-from polaris_relay.cli import image_selection
-from polaris_relay.cli import selection_options as sky
 from polaris_relay.cli.batch_formats import BatchFormat, open_stdout, save_batch, write_single_batch
+from polaris_relay.cli.gateway_options import GatewayOptions
+from polaris_relay.cli.image_selection import ImageOptions, list_exposure_ids
 from polaris_relay.cli.operator_session import run_operator_query
-from polaris_relay.cli.options import JsonOption, OptionalConfigOption, create_app
+from polaris_relay.cli.options import JsonOption, create_app, expand_option_groups
 from polaris_relay.cli.output import format_bytes, print_json, show_progress
-from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption
+from polaris_relay.cli.selection_options import AlertOptions
 from polaris_relay.client.download import download_object
 from polaris_relay.config.file import load_config
-from polaris_relay.gateway_api.image_selection import ImageSelection
 from polaris_relay.model.errors import InvalidInputError, NotFoundError, PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.protocol.gateway_messages import CUTOUT_KINDS
@@ -99,12 +97,13 @@ def _fetch_cutouts(
 
 
 @app.command()
+@expand_option_groups
 def fetch_data(
+    *,
     identifier: Annotated[
         str | None,
         typer.Argument(metavar="[ID]", help="An image ID, or an alert ID (IMAGE_ID:DETECTOR:INDEX)."),
     ] = None,
-    config_path: OptionalConfigOption = None,
     output_directory: Annotated[
         Path | None,
         typer.Option(
@@ -125,57 +124,31 @@ def fetch_data(
             "--format", help="A batch: table (default), jsonl or avro. Cutouts: fits (default) or png."
         ),
     ] = None,
-    filter_expression: gateway.FilterOption = None,
-    watchlist_path: sky.WatchlistOption = None,
-    radius_arcsec: sky.RadiusOption = None,
-    column_assignments: sky.ColumnsOption = None,
-    region_path: sky.RegionOption = None,
-    credible_level: sky.CredibleLevelOption = None,
-    extras: gateway.ExtrasOption = None,
-    night: NightOption = None,
-    since: SinceOption = None,
-    until: UntilOption = None,
-    field: image_selection.FieldOption = None,
-    band: image_selection.BandOption = None,
-    frame_type: image_selection.FrameTypeOption = None,
-    min_mjd: image_selection.MinMjdOption = None,
-    max_mjd: image_selection.MaxMjdOption = None,
-    problems: image_selection.ProblemsOption = None,
-    urls: gateway.UrlsOption = None,
-    token: gateway.TokenOption = None,
-    token_file: gateway.TokenFileOption = None,
-    ca_certificate: gateway.CaCertificateOption = None,
     as_json: JsonOption = False,
+    gateway: GatewayOptions,
+    alert_options: AlertOptions,
+    image_options: ImageOptions,
 ) -> None:
     """Download an image's verified files, its alert batch, or an alert's three cutouts.
 
     Without an ID, it fetches every image that the options of `polaris images` select. Files need --config
     with the reader or admin certificate. Batches and cutouts need only a subscriber token.
     """
-    for option, value in {
-        "filter": filter_expression,
-        "watchlist": watchlist_path,
-        "region": region_path,
-        "extras": extras,
-    }.items():
-        if value is not None and not is_batch:
+    for option in ("filter", "watchlist", "region", "extras"):
+        if getattr(alert_options, option) is not None and not is_batch:
             raise InvalidInputError(f"--{option} applies only with --batch")
-    selections = sky.read_selections(
-        watchlist_path, radius_arcsec, column_assignments, region_path, credible_level
-    )
-    selection = ImageSelection(field, band, frame_type, min_mjd, max_mjd, problems)
-    if (identifier is None) == (selection == ImageSelection() and not (night or since or until)):
+    selections = alert_options.read_selections()
+    if (identifier is None) != image_options.has_condition:
         raise InvalidInputError("expected either an ID, or options that select images, such as --night")
     identifiers = [identifier] if identifier is not None else []
     if identifier is None:
         if is_reference:
             raise InvalidInputError("--reference needs an ID")
-        access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
-        images = image_selection.list_selected_images(access, (night, since, until), selection)
+        images = image_options.list_images(gateway.resolve_access())
         if is_batch:
             identifiers = [image.image_id for image in images if image.batch_digest]
         else:
-            identifiers = image_selection.list_exposure_ids(images)
+            identifiers = list_exposure_ids(images)
         if not identifiers:
             raise NotFoundError("no image matches the selection")
     if is_batch or ":" in identifiers[0]:
@@ -183,8 +156,8 @@ def fetch_data(
 
         if is_reference or site is not None:
             raise InvalidInputError("--reference and --site apply only to files, not to batches or cutouts")
-        access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
-        with Subscriber(*access, filter=filter_expression, extras=extras, **selections) as subscriber:
+        access = gateway.resolve_access()
+        with Subscriber(*access, **selections) as subscriber:
             for item in identifiers:
                 if is_batch:
                     _fetch_batch(
@@ -194,7 +167,7 @@ def fetch_data(
                     _fetch_cutouts(
                         subscriber, item, format_name or "fits", output_directory or Path(), as_json
                     )
-    elif config_path is None or format_name is not None:
+    elif (config_path := gateway.config_path) is None or format_name is not None:
         raise InvalidInputError(
             "an image's files need --config and take no --format; for its alerts, add --batch"
         )

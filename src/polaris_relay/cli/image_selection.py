@@ -1,10 +1,11 @@
-"""The options with which `polaris images` and `polaris fetch` select images."""
+"""The options with which a command selects images."""
 
+from dataclasses import dataclass
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from polaris_relay.cli.time_range import parse_time_range
+from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption, parse_time_range
 from polaris_relay.gateway_api.image_selection import ImageSelection, ProblemKind
 from polaris_relay.gateway_api.stream import FrameType, ImageListing
 from polaris_relay.model.supplements import is_supplement_id
@@ -16,33 +17,45 @@ if TYPE_CHECKING:
 MAX_LISTED_IMAGES = 10_000
 LATEST_TIME = "4999-12-31"
 
-FieldOption = Annotated[str | None, typer.Option(help="Only images of this sky field.")]
-BandOption = Annotated[str | None, typer.Option(help="Only images in this band.")]
-FrameTypeOption = Annotated[FrameType | None, typer.Option(help="Only images of this type.")]
-MinMjdOption = Annotated[float | None, typer.Option(help="Earliest middle of the exposure (MJD, TAI).")]
-MaxMjdOption = Annotated[float | None, typer.Option(help="Exclusive latest middle of the exposure.")]
-ProblemsOption = Annotated[ProblemKind | None, typer.Option(help="Only images with this detector problem.")]
 
+@dataclass
+class ImageOptions:
+    night: NightOption = None
+    since: SinceOption = None
+    until: UntilOption = None
+    field: Annotated[str | None, typer.Option(help="Only images of this sky field.")] = None
+    band: Annotated[str | None, typer.Option(help="Only images in this band.")] = None
+    frame_type: Annotated[FrameType | None, typer.Option(help="Only images of this type.")] = None
+    min_mjd: Annotated[float | None, typer.Option(help="Earliest middle of the exposure (MJD, TAI).")] = None
+    max_mjd: Annotated[float | None, typer.Option(help="Exclusive latest middle of the exposure.")] = None
+    problems: Annotated[ProblemKind | None, typer.Option(help="Only images with this detector problem.")] = (
+        None
+    )
 
-def list_selected_images(
-    access: "GatewayAccess",
-    time_options: tuple[str | None, str | None, str | None],
-    selection: ImageSelection,
-    limit: int = MAX_LISTED_IMAGES,
-) -> list[ImageListing]:
-    """Return the images, oldest first. `time_options` are the values of --night, --since and --until."""
-    from polaris_relay.client.subscriber import Subscriber
+    @property
+    def selection(self) -> ImageSelection:
+        return ImageSelection(
+            self.field, self.band, self.frame_type, self.min_mjd, self.max_mjd, self.problems
+        )
 
-    night, since, until = time_options
-    if (selection.min_mjd, selection.max_mjd) != (None, None) and night is None:
-        # The time in an image's headers says nothing about the readout time that its ingest reported.
-        since, until = since or format_time(0), until or LATEST_TIME
-    start_time, end_time = map(format_time, parse_time_range(night, since, until))
-    with Subscriber(*access) as subscriber:
-        images = subscriber.list_images(start_time, end_time, limit, selection)[::-1]
-    if len(images) == limit:
-        typer.echo(f"Warning: {limit=} reached; for more, use --until {images[0].readout_time}", err=True)
-    return images
+    @property
+    def has_condition(self) -> bool:
+        return self.selection != ImageSelection() or any((self.night, self.since, self.until))
+
+    def list_images(self, access: "GatewayAccess", limit: int = MAX_LISTED_IMAGES) -> list[ImageListing]:
+        """Return the selected images, oldest first."""
+        from polaris_relay.client.subscriber import Subscriber
+
+        since, until = self.since, self.until
+        if (self.min_mjd, self.max_mjd) != (None, None) and self.night is None:
+            # The time in an image's headers is independent of the readout time that its ingest reported.
+            since, until = since or format_time(0), until or LATEST_TIME
+        start_time, end_time = map(format_time, parse_time_range(self.night, since, until))
+        with Subscriber(*access) as subscriber:
+            images = subscriber.list_images(start_time, end_time, limit, self.selection)[::-1]
+        if len(images) == limit:
+            typer.echo(f"Warning: {limit=} reached; for more, use --until {images[0].readout_time}", err=True)
+        return images
 
 
 def list_exposure_ids(images: list[ImageListing]) -> list[str]:

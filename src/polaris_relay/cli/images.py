@@ -4,12 +4,10 @@ from typing import Annotated
 
 import typer
 
-from polaris_relay.cli import gateway_options as gateway
-from polaris_relay.cli import image_selection
-from polaris_relay.cli.options import JsonOption, OptionalConfigOption, create_app
+from polaris_relay.cli.gateway_options import GatewayOptions
+from polaris_relay.cli.image_selection import ImageOptions
+from polaris_relay.cli.options import JsonOption, create_app, expand_option_groups
 from polaris_relay.cli.output import print_json, print_table
-from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption
-from polaris_relay.gateway_api.image_selection import ImageSelection
 from polaris_relay.gateway_api.stream import ImageListing
 from polaris_relay.health.notes import format_image_note
 from polaris_relay.model.repairs import is_repaired
@@ -45,28 +43,16 @@ def _format_note(image: ImageListing) -> str | None:
 
 
 @app.command()
+@expand_option_groups
 def list_images(
-    config_path: OptionalConfigOption = None,
-    urls: gateway.UrlsOption = None,
-    token: gateway.TokenOption = None,
-    token_file: gateway.TokenFileOption = None,
-    ca_certificate: gateway.CaCertificateOption = None,
-    night: NightOption = None,
-    since: SinceOption = None,
-    until: UntilOption = None,
-    field: image_selection.FieldOption = None,
-    band: image_selection.BandOption = None,
-    frame_type: image_selection.FrameTypeOption = None,
-    min_mjd: image_selection.MinMjdOption = None,
-    max_mjd: image_selection.MaxMjdOption = None,
-    problems: image_selection.ProblemsOption = None,
+    *,
     limit: Annotated[int, typer.Option(min=1, max=10_000, help="List only the newest images.")] = 10_000,
     as_json: JsonOption = False,
+    gateway: GatewayOptions,
+    image_options: ImageOptions,
 ) -> None:
     """List a night's images, oldest first, with the state of each alert batch."""
-    selection = ImageSelection(field, band, frame_type, min_mjd, max_mjd, problems)
-    access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
-    images = image_selection.list_selected_images(access, (night, since, until), selection, limit)
+    images = image_options.list_images(gateway.resolve_access(), limit)
     if as_json:
         print_json(images)
         return

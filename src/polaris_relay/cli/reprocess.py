@@ -4,16 +4,14 @@ from typing import Annotated
 
 import typer
 
-from polaris_relay.cli import image_selection
+from polaris_relay.cli.image_selection import ImageOptions, list_exposure_ids
 from polaris_relay.cli.operator_session import run_operator_query
-from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
+from polaris_relay.cli.options import ConfigOption, JsonOption, create_app, expand_option_groups
 from polaris_relay.cli.output import print_json
-from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption
 from polaris_relay.client import reprocessing
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import get_gateway_access
 from polaris_relay.config.file import load_config
-from polaris_relay.gateway_api.image_selection import ImageSelection
 from polaris_relay.gateway_api.stream import FrameType
 from polaris_relay.health.problems import format_count
 from polaris_relay.model.batch_outcome import format_problem_counts
@@ -34,18 +32,11 @@ def _print_result(result: reprocessing.Reprocessing) -> None:
 
 
 @app.command()
+@expand_option_groups
 def reprocess_images(
+    *,
     config_path: ConfigOption,
     image_id: Annotated[str | None, typer.Argument(metavar="IMAGE_ID", show_default=False)] = None,
-    night: NightOption = None,
-    since: SinceOption = None,
-    until: UntilOption = None,
-    field: image_selection.FieldOption = None,
-    band: image_selection.BandOption = None,
-    frame_type: image_selection.FrameTypeOption = None,
-    min_mjd: image_selection.MinMjdOption = None,
-    max_mjd: image_selection.MaxMjdOption = None,
-    problems: image_selection.ProblemsOption = None,
     reference_id: Annotated[
         str | None,
         typer.Option(
@@ -56,21 +47,20 @@ def reprocess_images(
         float, typer.Option("--timeout", min=0, metavar="SECONDS", help="How long to wait for each batch.")
     ] = reprocessing.DEFAULT_TIMEOUT_S,
     as_json: JsonOption = False,
+    image_options: ImageOptions,
 ) -> None:
     """Publish the alerts of the detectors that failed or had no reference, under a supplementary image ID.
 
     Name one image, or select images as for `polaris images`. No detector's alerts are published twice.
     The exit status is 1 if a detector still has no alerts.
     """
-    selection = ImageSelection(field, band, frame_type, min_mjd, max_mjd, problems)
-    has_selection = selection != ImageSelection() or any((night, since, until))
+    has_selection = image_options.has_condition
     if has_selection == (image_id is not None):
         raise typer.BadParameter("expected either IMAGE_ID or a selection, such as --problems any")
     config = load_config(config_path)
     if image_id is None:
-        access = get_gateway_access(config)
-        images = image_selection.list_selected_images(access, (night, since, until), selection)
-        image_ids = image_selection.list_exposure_ids(
+        images = image_options.list_images(get_gateway_access(config))
+        image_ids = list_exposure_ids(
             [image for image in images if image.frame_type is not FrameType.CALIBRATION]
         )
         typer.echo(f"Reprocessing {format_count(len(image_ids), 'image')}", err=True)

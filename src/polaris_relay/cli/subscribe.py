@@ -11,8 +11,6 @@ from typing import Annotated
 
 import typer
 
-from polaris_relay.cli import gateway_options as gateway
-from polaris_relay.cli import selection_options as sky
 from polaris_relay.cli.batch_formats import (
     DEFAULT_MAX_ROWS,
     BatchFormat,
@@ -21,7 +19,9 @@ from polaris_relay.cli.batch_formats import (
     open_stdout,
     save_batch,
 )
-from polaris_relay.cli.options import OptionalConfigOption, create_app
+from polaris_relay.cli.gateway_options import GatewayOptions, StartOption
+from polaris_relay.cli.options import create_app, expand_option_groups
+from polaris_relay.cli.selection_options import AlertOptions
 from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.model.errors import RetryableError
@@ -30,10 +30,10 @@ app = create_app()
 
 
 def _create_stdout_handler(
-    batch_format: BatchFormat, max_rows: int, has_matches: bool, has_extras: bool
+    batch_format: BatchFormat, max_rows: int, options: AlertOptions
 ) -> Callable[[AlertBatch], None]:
-    output = open_stdout()
-    write_batch = create_batch_writer(batch_format, output, max_rows, has_matches, has_extras)
+    output, has_matches = open_stdout(), options.watchlist is not None
+    write_batch = create_batch_writer(batch_format, output, max_rows, has_matches, bool(options.extras))
     is_regular_file = stat.S_ISREG(os.fstat(output.fileno()).st_mode)
 
     def handle_batch(batch: AlertBatch) -> None:
@@ -79,20 +79,10 @@ async def _consume_batches(
 
 
 @app.command()
+@expand_option_groups
 def stream_batches(
-    config_path: OptionalConfigOption = None,
-    urls: gateway.UrlsOption = None,
-    token: gateway.TokenOption = None,
-    token_file: gateway.TokenFileOption = None,
-    ca_certificate: gateway.CaCertificateOption = None,
-    filter_expression: gateway.FilterOption = None,
-    watchlist_path: sky.WatchlistOption = None,
-    radius_arcsec: sky.RadiusOption = None,
-    column_assignments: sky.ColumnsOption = None,
-    region_path: sky.RegionOption = None,
-    credible_level: sky.CredibleLevelOption = None,
-    extras: gateway.ExtrasOption = None,
-    start: gateway.StartOption = "latest",
+    *,
+    start: StartOption = "latest",
     cursor: Annotated[str | None, typer.Option(help="Resume after the batch with this cursor.")] = None,
     cursor_file: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Resume from this file; update it after each batch.")
@@ -110,27 +100,18 @@ def stream_batches(
     timeout_s: Annotated[
         float | None, typer.Option("--timeout", min=0, metavar="SECONDS", help="Exit after this time.")
     ] = None,
+    gateway: GatewayOptions,
+    alert_options: AlertOptions,
 ) -> None:
     """Print each alert batch exactly once, reconnecting and changing gateway as needed."""
-    access = gateway.resolve_gateway_access(config_path, urls, token, token_file, ca_certificate)
-    selections = sky.read_selections(
-        watchlist_path, radius_arcsec, column_assignments, region_path, credible_level
-    )
+    access = gateway.resolve_access()
+    selections = alert_options.read_selections()
     subscriber = AsyncSubscriber(
-        *access,
-        filter=filter_expression,
-        start=start,
-        cursor=cursor,
-        cursor_file=cursor_file,
-        follow=follow,
-        extras=extras,
-        **selections,
+        *access, start=start, cursor=cursor, cursor_file=cursor_file, follow=follow, **selections
     )
     batch_format = BatchFormat.JSONL if as_json else batch_format
     if output_directory is None:
-        handle_batch = _create_stdout_handler(
-            batch_format, max_rows, watchlist_path is not None, bool(extras)
-        )
+        handle_batch = _create_stdout_handler(batch_format, max_rows, alert_options)
     else:
         handle_batch = _create_directory_handler(batch_format, output_directory)
     logging.basicConfig(level=logging.INFO, format="%(message)s")
