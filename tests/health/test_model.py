@@ -73,7 +73,7 @@ def test_site_that_only_the_operator_cannot_reach_is_not_down():
     assert health.problems[0].message.startswith("Cannot see site main")
 
 
-def test_backlog_counts_unheard_of_images_and_no_references():
+def test_backlog_counts_unknown_images_and_no_references():
     observation = observe_cluster()
     for name in MAIN_LEDGERS:
         observation.ledger_statuses[name] = replace(

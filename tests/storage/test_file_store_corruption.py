@@ -97,7 +97,7 @@ async def test_corrupt_block_digest_costs_only_its_block(open_store, tmp_path):
     assert await store.verify_file(sample.key)
 
 
-async def test_changed_modification_time_does_not_condemn_a_file(open_store):
+async def test_changed_modification_time_does_not_quarantine_a_file(open_store):
     store = await open_store()
     samples, manifest = await store_image(store)
     (await store.get_path(samples[0].key)).write_bytes(samples[0].content)

@@ -1,7 +1,7 @@
 """The `polaris` command: dispatch to lazily imported command modules, and the error boundary.
 
 Command NAME is the typer application `app` of module `polaris_relay.cli.NAME`. Only the selected module
-is imported, so that no command pays for another's dependencies.
+is imported, so that no command imports another's dependencies.
 """
 
 import importlib.util

@@ -1,6 +1,6 @@
 """The public Python interface: clients for cameras, subscribers and operators, with their values and errors.
 
-Each name is imported on first use, so that no command pays for the libraries of another client.
+Each name is imported on first use, so that no command imports the libraries of another client.
 """
 
 import importlib

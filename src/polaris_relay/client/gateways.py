@@ -198,7 +198,7 @@ class GatewayPool:
         except aiohttp.WSServerHandshakeError as error:
             if (
                 error_type := get_error_type(error.status)
-            ) is MissingSelectionError:  # Only the body names it.
+            ) is MissingSelectionError:  # Only the body has the selection's digest.
                 (await self._open_response(url, *request, _NO_TIMEOUT)).close()
             if error_type not in (InvalidInputError, NotFoundError):
                 raise

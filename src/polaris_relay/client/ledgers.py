@@ -1,7 +1,7 @@
 """Sends each request to whichever ledger replica of a site answers it.
 
 A dead replica refuses the connection, and an emptied one answers with an error, so the next is asked at once.
-A paused replica says nothing, so the next is asked after a short delay, while the first request stays open.
+A paused replica never responds, so the next is asked after a short delay, while the first request stays open.
 """
 
 from collections.abc import Awaitable, Callable

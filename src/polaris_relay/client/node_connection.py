@@ -81,7 +81,7 @@ class Connection(http.client.HTTPConnection):
     def open_upload_stream(self, timeout_s: float) -> FrameSocket:
         """Return this connection as an upload stream."""
         if self._upload_stream is None:
-            from polaris_relay.runtime import encryption  # Only uploads pay for importing cryptography.
+            from polaris_relay.runtime import encryption  # Only uploads need this slow import.
 
             self.send_request("GET", UPLOAD_STREAM_PATH, None, {}, timeout_s).read()
             self._prepare_socket(timeout_s)

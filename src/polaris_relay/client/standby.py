@@ -92,7 +92,7 @@ class Standby:
             self._attempt = asyncio.create_task(self._connect_later())
 
     async def take_socket(self) -> Socket | None:
-        """Give up the connection to `url`. None stands for a polled gateway."""
+        """Give up the connection to `url`. None means a polled gateway."""
         tasks = [task for task in (self._attempt, self._reader) if task is not None and task.cancel()]
         socket, self._socket, self._attempt, self._reader = self._socket, None, None, None
         self.url, self.is_current, self._takeover_time = "", False, time.monotonic()

@@ -87,7 +87,7 @@ def _divide_files(rule: ShareRule, placement_indexes: tuple[int, ...]) -> Mappin
 
 
 def _find_relay_hosts(config: ClusterConfig) -> dict[str, str]:
-    """A cluster with one loopback address emulates a deployment, so each of its relays stands for a host."""
+    """A cluster with one loopback address emulates a deployment, so each of its relays counts as a host."""
     hosts = {name: node.host for name, node in config.nodes.items() if node.role is NodeRole.RELAY}
     is_emulated = set(hosts.values()) <= {"", *LOOPBACK_HOSTS}
     return {name: name for name in hosts} if is_emulated else hosts

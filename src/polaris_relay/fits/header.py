@@ -37,7 +37,7 @@ def normalize_keyword(keyword: str) -> str:
 def _split_card(card: str) -> tuple[str, str]:
     """Return the value, without quotes, and the comment of `card` and its CONTINUE cards.
 
-    The cache pays because the files of an image have most of their cards in common.
+    The cache is effective because the files of an image have most of their cards in common.
     """
     value = comment = ""
     start = card.find("=", 8, CARD_BYTES) + 1

@@ -1,7 +1,7 @@
 """What a web page needs to open a stream: cross-origin headers, and tickets.
 
 A browser's EventSource cannot send an Authorization header, and a token in a URL would reach logs and
-histories. A ticket stands for a token in the URL of one gateway's streams, and expires after a minute.
+histories. A ticket replaces a token in the URL of one gateway's streams, and expires after a minute.
 """
 
 import time

@@ -171,5 +171,5 @@ def _estimate_backlog(
     image_count = max(0, max(status.image_count for status in statuses.values()) - max(held_counts))
     image_count += own_status.unavailable_count if own_status else 0
     if not image_count and config.get_site(SiteRole.SOURCE) not in statuses:
-        return None  # The summit may have images that no site that answers has heard of.
+        return None  # The summit may have images that are unknown to every site that answers.
     return Backlog(image_count, round(image_count * mean_image_bytes), is_estimate=own_status is None)

@@ -37,7 +37,7 @@ class ImageHealth(msgspec.Struct):
     """From readout until a gateway could serve the batch, or until now if none could yet."""
     is_available: bool
     repaired_statuses: tuple[DetectorStatus, ...] = ()
-    """The losses of the batch that supplementary images have made up for."""
+    """The losses of the batch that supplementary images have repaired."""
 
     @property
     def remaining_problems(self) -> tuple[ProblemCount, ...]:

@@ -45,7 +45,7 @@ class DeliveryMonitor:
             return
         timeout_s = self._context.config.settings.link_timeout_s
         if now - self._tick_time > timeout_s or not self._context.replicas.has_majority(self._context.site):
-            # A paused or isolated replica hears no gateway, although its siblings may be delivering.
+            # A paused or isolated replica receives from no gateway, although its siblings may be delivering.
             self._listening_time = now
         self._tick_time = now
         silence_s = now - max(self._gateway_message_time, self._listening_time)

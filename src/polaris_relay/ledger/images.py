@@ -32,7 +32,7 @@ class ImageState(enum.StrEnum):
     LATE = "late"
     """The image has no batch here and is past its deadline. It is open."""
     QUEUED = "queued"
-    """The image has no batch here and is past its deadline. It waits for its files or for its turn."""
+    """The image has no batch here and is past its deadline. It waits for its files, or in the queue."""
     COMMITTED = "committed"
     """This ledger has stored the batch of this manifest."""
     SUPERSEDED = "superseded"

@@ -4,7 +4,7 @@ An inventory is soft state: the newest one replaces the last, so a site that los
 receipts by no longer listing them. An update carries only the epochs that have changed since the version
 that its receiver acknowledged, so its size depends neither on the objects nor on past summit restarts.
 
-Every replica of a site computes its inventory from the same relay reports, so any of them speaks for the
+Every replica of a site computes its inventory from the same relay reports, so any of them represents the
 site. Siblings exchange theirs, and only the active replica sends its inventory to other sites.
 """
 
@@ -76,9 +76,9 @@ class InventoryExchange:
         """For each other site, the ledger whose inventory arrived last."""
         self._recipients: list[str] = []
         self.reachable_sites: list[str] = []
-        """The other sites from which a ledger has been heard recently."""
+        """The other sites from which a ledger has sent an inventory recently."""
         self.sibling_inventories: dict[str, Inventory] = {}
-        """The inventory of each other replica of this site that has been heard recently."""
+        """The inventory of each other replica of this site that has sent one recently."""
 
     def get_inventory(self, site: str) -> Inventory:
         """Return the last known inventory of `site`, which may be this site."""

@@ -30,7 +30,7 @@ from polaris_relay.protocol.custody_messages import FileRequest, ReleaseFiles, U
 WINDOW_OBJECTS = 16
 QUERY_INTERVAL_S = 0.5
 STALL_TIMEOUT_S = 30.0
-"""An object gives its place in the window to the next if no file is copied or released for this long."""
+"""An object leaves the window if no file is copied or released for this long."""
 
 
 @dataclass

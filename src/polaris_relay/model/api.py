@@ -85,7 +85,7 @@ class Abandonment(msgspec.Struct, frozen=True):
     """The camera gives up declared files of an image, which can then be saved without them."""
 
     file_names: Annotated[list[str], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)] | None = None
-    """None stands for every file that is missing."""
+    """None means every file that is missing."""
 
 
 class Upload(msgspec.Struct):
@@ -288,13 +288,13 @@ class SiteStatus(msgspec.Struct):
     overdue_count: int = 0
     """Images past their deadline for which this ledger knows of no batch."""
     lacking_image_counts: dict[str, int] = {}
-    """By site, the images known here that its last inventory lacks. Sites never heard from are omitted."""
+    """By site, the images known here that its last inventory lacks. Sites without one are omitted."""
     linked_sites: list[str] = []
     """Sites at an end of a live link. The relays of such a site work, even if its ledgers are silent."""
     is_full: bool = False
     """The site has no space for its backlog."""
     has_live_gateway: bool = True
-    """False at a processing site that hears from no gateway of any site."""
+    """False at a processing site that has contact with no gateway of any site."""
     recent_batches: dict[str, BatchSummary] = {}
     """The newest batches by image ID, newest first."""
     active_ledger: str | None = None

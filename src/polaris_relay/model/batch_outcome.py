@@ -1,4 +1,4 @@
-"""What became of each detector of a batch, in full and as the counts that listings carry."""
+"""The outcome of each detector of a batch, in full and as the counts that listings carry."""
 
 from collections.abc import Iterable
 
@@ -26,7 +26,7 @@ class ProblemCount(msgspec.Struct, frozen=True):
     """The detectors that have a problem of one `status`, with the first of them as an example."""
 
     status: DetectorStatus
-    """OK stands for a warning: the detector lost no alert, but a value is null or substituted."""
+    """OK means a warning: the detector lost no alert, but a value is null or substituted."""
     count: int
     detector: str
     reason: str

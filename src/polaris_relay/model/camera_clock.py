@@ -2,7 +2,7 @@
 
 A readout time is a reading of the camera's clock, so no node's wall clock can give its age. Each declaration
 carries a sample to the summit ledger, and ledgers and gateways pass the newest sample on. A node that has
-restarted therefore knows the age of every image as soon as it hears one peer.
+restarted therefore knows the age of every image after one message of a peer.
 """
 
 from typing import Annotated

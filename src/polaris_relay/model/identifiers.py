@@ -16,7 +16,7 @@ from polaris_relay.model.ranges import RangeSet
 BLOCK_BYTES = 64 * 1024
 """Unit of verification and resumption. One block occupies a 10 Mb/s link for 52 ms."""
 BLOCK_DIGEST_BYTES = 16
-"""Length of the truncated BLAKE3 digest of one block."""
+"""Length of the digest of one block. See `protocol.block_digests`."""
 MAX_FILE_BYTES = 64 * 1024**3
 MAX_FILE_NAME_BYTES = 200
 DIGEST_BYTES = 32

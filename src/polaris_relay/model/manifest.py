@@ -231,7 +231,7 @@ class ManifestRecord(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def convert_record(record: ManifestRecord | Manifest) -> Manifest:
-    """Return the manifest that `record` stands for. Every stored or received manifest passes through here."""
+    """Return the manifest that `record` encodes. Every stored or received manifest passes through here."""
     if not isinstance(record, ManifestRecord):
         return record
     kind: type[Manifest]

@@ -15,7 +15,7 @@ class LinkOutage(msgspec.Struct, frozen=True):
 
 
 def get_delivery_outage_name(site: str) -> str:
-    """Return the `link` of the outages in which processing site `site` heard from no gateway."""
+    """Return the `link` of the outages in which processing site `site` had contact with no gateway."""
     return f"{site} to any gateway"
 
 

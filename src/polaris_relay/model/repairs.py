@@ -1,4 +1,4 @@
-"""Which losses of a batch its image's supplementary images have made up for."""
+"""Which losses of a batch its image's supplementary images have repaired."""
 
 import itertools
 from collections.abc import Callable, Collection
@@ -49,7 +49,7 @@ def is_repaired(outcome: BatchOutcome | None, repaired_statuses: Collection[Dete
 
 
 def _includes_missing_files(completed: set[str], outcome: BatchOutcome) -> bool:
-    """A placeholder stands for any file that was not declared. No file supplies an absent extension."""
+    """A placeholder matches any file that was not declared. No file supplies an absent extension."""
     missing_count = sum(loss.count for loss in outcome.losses if loss.status is DetectorStatus.MISSING)
     late_files = completed.difference(outcome.retried_files)
     named_files = {name for name in outcome.missing_files if not is_placeholder(name)}

@@ -21,7 +21,7 @@ from polaris_relay.runtime.host import get_core_count
 from polaris_relay.transport.mesh import Mesh
 
 _CATCH_UP_LINK_TIMEOUTS = 2.5
-"""A gateway that hears from no other site for this many link timeouts at start serves what it holds."""
+"""A gateway without contact to another site for this many link timeouts at start serves what it holds."""
 _REVOCATION_INTERVAL_S = 5.0
 _FIRST_REVOCATION_INTERVAL_S = 0.2
 _LISTEN_BACKLOG = 4096

@@ -170,7 +170,7 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
             stack.push_async_callback(ledger.driver.close)
             await ledger.wait_for_admission()
             if object_store := config.sites[config.nodes[node_name].site].object_store:
-                # Only a site with an object store pays for the import of botocore.
+                # Only a site with an object store needs the slow import of botocore.
                 from polaris_relay.node.object_store_sync import ObjectStoreSync
 
                 await ObjectStoreSync(object_store, ledger.driver).run_forever()

@@ -130,7 +130,7 @@ class LedgerApi:
             def send_report(verification: Verification, now: float) -> None:
                 verification.report.problems += ledger_status.list_partial_images(core, verify_request)
                 if not core.inventories.reachable_sites:
-                    # Without a peer's inventory, this site cannot tell which objects it has never heard of.
+                    # Without a peer's inventory, this site cannot tell which manifests it lacks.
                     verification.report.problems.append(VerifyProblem("site/every other", "unreachable"))
                 loop.call_soon_threadsafe(reports.put_nowait, verification.report)
 

@@ -180,7 +180,7 @@ class ObjectStoreSync:
         self._next_listing_time = 0.0 if has_differed else time.monotonic() + LISTING_INTERVAL_S
 
     async def _list_groups(self) -> None:
-        """Forget the groups that the bucket lacks, and start the next pass if the last has ended."""
+        """Remove the groups that the bucket lacks, and start the next pass if the last has ended."""
         all_groups = set()
         for kind in _LISTED_KINDS:
             groups = await self._call_bucket(self._bucket.list_groups, kind)

@@ -87,7 +87,7 @@ class RelayDriver:
         )
         self.object_store: ObjectStoreService | None = None
         if bucket := config.sites[config.nodes[node_name].site].object_store:
-            # Only a site with an object store pays for the import of botocore.
+            # Only a site with an object store needs the slow import of botocore.
             from polaris_relay.node import object_store_service
 
             self.object_store = object_store_service.ObjectStoreService(

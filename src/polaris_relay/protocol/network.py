@@ -65,7 +65,7 @@ class LinkEstimate(msgspec.Struct, frozen=True):
 
 
 class NetworkView(msgspec.Struct, frozen=True):
-    """What one node currently believes about the network. Safety never depends on it."""
+    """One node's current estimate of the network's state. Safety never depends on it."""
 
     live_peers: frozenset[str] = frozenset()
     """Nodes that answer on a direct connection: this site's other nodes, and peers across a link."""

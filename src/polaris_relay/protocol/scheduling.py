@@ -43,14 +43,14 @@ class SchedulingKey(NamedTuple):
 class ReadoutTracker(Generic[_Key]):
     """The readout times of recent objects on this host's monotonic clock.
 
-    Each message implies a slightly different time. The first one stands, so an object's files sort together.
+    Each message implies a slightly different time. The first is kept, so an object's files sort together.
     """
 
     def __init__(self) -> None:
         self._times: FIFOCache[_Key, float] = FIFOCache(MAX_TRACKED_OBJECTS)
 
     def record_readout(self, key: _Key, readout_monotonic: float) -> float:
-        """Return the time that stands."""
+        """Return the first time that was recorded for `key`."""
         return self._times.setdefault(key, readout_monotonic)
 
     def get_readout(self, key: _Key) -> float | None:

@@ -46,7 +46,7 @@ from polaris_relay.publication.poll import Poll, RetryTimer
 _TAKEOVER_MARGIN_S = 0.1
 """A proposer that is waiting for votes repeats its request this long before its next sibling would start."""
 _MAX_DEFERRAL_S = 8.0
-"""The longest wait for another proposer that keeps sending requests, because it may not hear the replies."""
+"""The longest wait for another proposer that keeps sending requests, because its replies may be lost."""
 
 
 class Value(NamedTuple):

@@ -17,7 +17,7 @@ from polaris_relay.protocol.publication_messages import COMMIT_PROTOCOL_VERSION,
 from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT, PeerMonitor
 
 _STARTUP_TIMEOUT_RATIO = 0.4
-"""The share of `link_timeout_s` for which a new process waits to hear from an active sibling."""
+"""The share of `link_timeout_s` for which a new process waits for a message of an active sibling."""
 
 
 class _Report(NamedTuple):

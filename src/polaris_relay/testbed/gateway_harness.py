@@ -102,7 +102,7 @@ class GatewayHarness:
         self.config_path = directory / "polaris.toml"
         self.gateways: dict[str, SupervisedProcess] = {}
         self.is_partitioned = False
-        """While True, the ledger hears no other voter, so the gateways are not current."""
+        """While True, the ledger reaches no other voter, so the gateways are not current."""
         self._directory = directory
         options = ClusterOptions(
             relays_per_site=1, gateways_per_site=gateway_count, worker_count=worker_count

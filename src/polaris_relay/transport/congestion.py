@@ -35,7 +35,7 @@ _LOSSY_PACING_GAIN = 1.2
 _MAX_PACING_GAIN = 1.4
 """A limit that the streams do not approach is not raised, so it still holds at the end of slow start."""
 _UNDERUSED_SAMPLE_COUNT = 6
-"""An overflow is forgotten if the link is still underused after its streams have been restarted."""
+"""An overflow is disregarded if the link is still underused after its streams have been restarted."""
 _RATE_SAMPLE_COUNT = 10
 """Spans the slow start that follows a retransmission timeout, whose retransmissions look like loss."""
 _OVERFLOW_SAMPLE_COUNT = 3

@@ -92,7 +92,7 @@ class RateController:
             self._estimator.mark_idle()
 
     def end_session(self) -> None:
-        """Forget what applied only to the streams of the session."""
+        """Reset the state that applied only to the streams of the session."""
 
     def _get_peak_rate(self) -> float:
         return self._estimator.peak_rate

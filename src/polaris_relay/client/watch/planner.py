@@ -225,7 +225,7 @@ class ImagePlanner:
                 continue  # It is compared with the selected file once that is in the journal.
             elif copy_ids - pending_ids:
                 self._journal.add_saved_alias(record)
-            # An earlier version that fails to reach the summit leaves its place to this one.
+            # An earlier version that fails to reach the summit is replaced by this one.
             elif not copy_ids and unheld_ids.isdisjoint(item for item, _ in versions):
                 select_record(record)
                 yield file, True

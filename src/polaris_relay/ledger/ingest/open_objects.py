@@ -3,7 +3,7 @@
 Invariant: no message that this module relies on is sent only once. While an object is open, the ledger
 repeatedly asks its relays which uploads they hold, and sends the object's submissions to the other replicas.
 A lost message, a restart or a pause therefore only delays the manifest. The relays store the submissions too,
-and a ledger reads them back when it starts, so the loss of its disk forgets no declaration.
+and a ledger reads them back when it starts, so the loss of its disk loses no declaration.
 """
 
 import math
@@ -224,7 +224,7 @@ class OpenObjects:
             self.add_submission(submission, progress_time)
 
     def send_queries(self, now: float) -> None:
-        """Query the relays and update the siblings about each object whose turn has come."""
+        """Query the relays and update the siblings about each object whose query is due."""
         self._query_declarations(now)
         live_peers = self._context.view.live_peers
         has_new_peer, self._live_peers = bool(live_peers - self._live_peers), live_peers

@@ -63,7 +63,7 @@ class Pinner:
         """`open_keys` are the objects that are declared and not yet sealed."""
         if declaration.object_key.kind is ObjectKind.REFERENCE or declaration.exposure.is_calibration:
             return Pin()
-        # A summit that has lost its disk may have forgotten an activation. The proposer then pins one.
+        # A summit that has lost its disk may lack an activation. The proposer then pins one.
         has_history = self._inventories.get_inventory(self._context.site).has_reference_history
         pipeline_id = (
             self._pipelines.get_active_pipeline() if has_history else self._pipelines.find_active_pipeline()

@@ -1,6 +1,6 @@
 """Builds the celestial WCS of an image from its header (FITS standard 4.0, section 8).
 
-wcslib replaces a card that it cannot parse, or that is absent, by a default, and says nothing. So it never
+wcslib replaces a card that it cannot parse, or that is absent, by a default, without an error. So it never
 sees a header as written: it gets only WCS cards that were parsed here and formatted again, and a WCS that
 needs a default for its reference point or scale is refused.
 """

@@ -46,7 +46,7 @@ class _Entry:
 
 
 class ChunkCache:
-    """Thread-safe. A key stands for one copy of one file."""
+    """Thread-safe. A key identifies one copy of one file."""
 
     def __init__(self, memory: MemoryBudget, use: MemoryUse) -> None:
         self._memory, self._use = memory, use

@@ -40,14 +40,14 @@ class FaultLog:
         return fault
 
     def clear_faults(self, key: ObjectKey, file_names: set[str | None]) -> None:
-        """Forget the errors of these files of an object, which have just been accessed successfully."""
+        """Clear the errors of these files of an object, which have just been accessed successfully."""
         with self._mutex:
             for fault, _ in list(self._faults.values()):
                 if fault.object_key == key and fault.file_name in file_names:
                     self._faults.pop((key, fault.file_name), None)
 
     def clear_disk_full_faults(self) -> None:
-        """Forget the errors that a full disk caused. No access to their files may follow to clear them."""
+        """Clear the errors that a full disk caused. No access to their files may follow to clear them."""
         with self._mutex:
             for key, record in list(self._faults.items()):
                 if record.is_disk_full:

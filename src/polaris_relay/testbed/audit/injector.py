@@ -118,7 +118,7 @@ class FaultInjector:
         self._has_host_died = False
 
     async def restart_with_capacities(self, capacities_bytes: Mapping[str, int | None]) -> None:
-        """Set `capacity_gb` of each named relay, and restart it. None stands for its whole disk."""
+        """Set `capacity_gb` of each named relay, and restart it. None means its whole disk."""
         nodes = dict(self._config.nodes)
         for name, capacity_bytes in capacities_bytes.items():
             nodes[name] = replace(nodes[name], capacity_gb=capacity_bytes and capacity_bytes / 1e9)

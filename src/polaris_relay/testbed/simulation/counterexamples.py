@@ -96,7 +96,7 @@ def _advertise_batch_without_bytes(cluster: ScriptedCluster) -> None:
 
 
 def _make_base_deaf(cluster: ScriptedCluster) -> None:
-    """B does not hear S, but S hears B. If heartbeats choose the partner, a new image waits."""
+    """Only messages from S to B are lost. If heartbeats choose the partner, a new image waits."""
     cluster.network.add_filter(source=SUMMIT, destination=BASE)
     cluster.advance_past_failover()
     cluster.submit_image_once()

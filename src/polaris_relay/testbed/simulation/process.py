@@ -94,7 +94,7 @@ class SimulatedProcess(abc.ABC, Generic[Disk]):
         return type(self.disk)(**{name: copy.copy(value) for name, value in vars(self.disk).items()})
 
     def replace_disk(self, snapshot: Disk | None) -> None:
-        """Crash, and roll the disk back to `snapshot`. None stands for an empty disk."""
+        """Crash, and roll the disk back to `snapshot`. None means an empty disk."""
         self.crash_process()
         self._scheduler.trace_event(self.name, "rolls its disk back" if snapshot else "loses its disk")
         replacement = snapshot or type(self.disk)()

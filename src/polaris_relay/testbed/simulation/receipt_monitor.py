@@ -16,7 +16,7 @@ MAX_FALSE_RECEIPT_S = 4.0
 
 
 class ReceiptMonitor:
-    """Start it when the faults have ended, because a ledger that hears nothing cannot know of a loss."""
+    """Start it when the faults have ended, because an isolated ledger cannot know of a loss."""
 
     def __init__(self, cluster: SimulatedCluster) -> None:
         self._cluster = cluster

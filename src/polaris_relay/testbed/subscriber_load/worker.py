@@ -149,6 +149,6 @@ async def _serve_parent() -> None:
 
 
 def main() -> None:
-    logging.getLogger("polaris_relay.client").setLevel(logging.ERROR)  # Else one warning per subscriber.
+    logging.getLogger("polaris_relay.client").setLevel(logging.ERROR)  # Each subscriber would log a warning.
     raise_open_file_limit()
     uvloop.run(_serve_parent())
