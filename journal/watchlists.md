@@ -61,3 +61,29 @@ worker. The fork server therefore imports it, which adds that time to the start 
 A filter of more than 32 KB never reached the filter compiler, because aiohttp's parser refuses the request line with plain text. Raising
 that limit would let any unauthenticated connection hold more memory. The connection handler now answers with the usual JSON error,
 and the client checks the length before it sends.
+
+## Figures on a shared machine
+
+`python benchmarks/watchlists.py --images 3` connects 1,000 subscribers, each with its own token and its own list of 10,000 positions,
+to one gateway with 8 workers over loopback TLS. A batch has 10,000 alerts, and every match is checked. The 32-core machine was shared
+with other work, so the table gives its load average and the gateway's CPU time.
+
+| Case | Matches in a delivery | Commit to last subscriber, s | CPU seconds an image | Load |
+| --- | --- | --- | --- | --- |
+| Distinct filters and no lists | | 0.22, 0.37, 0.38 | 0.73 to 0.77 | 56 |
+| Lists cover the sky, with 1% in the field | 4 | 0.34, 0.34, 0.22 | 1.1 to 1.2 | 82 |
+| The same, while another token uploads a million overlapping circles and has 20 streams of them | 4 | 0.23, 0.35, 0.36 | All idle time | 55 |
+| Every position is in the field | 410 | 2.1, 1.9, 3.7 | 3.8 to 5.0 | 137 |
+| The same, in a later run of four images | 411 | 1.1, 1.1, 0.80, 0.69 | 4.1 to 4.2 | 53 |
+
+`python benchmarks/watchlist_inputs.py CONFIG IMAGE_ID` fetches one batch of 57 alerts from a local cluster. These are seconds, from one
+run at a load of 80:
+
+| Input | Command, with start-up and upload | Python: read the file | Python: first fetch, later fetch | curl: upload, fetch |
+| --- | --- | --- | --- | --- |
+| 100 positions, CSV | 1.2 | 0.01 | 0.02, 0.01 | 0.04, 0.03 |
+| 10,000 positions, CSV | 1.4 | 0.02 | 0.04, 0.01 | 0.08, 0.12 |
+| 1,000,000 positions, CSV (a document of 74 MB) | 6.6 | 3.1 | 2.9, 0.03 | 3.6, 0.08 |
+| 1,000,000 positions, FITS | 7.7 | 1.7 | 3.9, 0.03 | 2.8, 0.05 |
+| Flat sky map, NSIDE 64 | 1.3 | 0.04 | 0.01, under 0.01 | 0.03, 0.02 |
+| Flat sky map, NSIDE 1024 | 5.0 | 4.2 | 0.04, 0.01 | 0.17, 0.08 |
