@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import socket
 from collections import Counter
 from unittest.mock import Mock
@@ -10,11 +11,17 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import Settings
+from polaris_relay.custody.senders import filter_senders
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.model.errors import InvariantError, RetryableError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.node.ledger_driver import LedgerDriver, open_ledger_stores
+from polaris_relay.node.logs import JsonFormatter, exit_after_crash
 from polaris_relay.node.relay import run_relay
+from polaris_relay.protocol.ingest_messages import UploadQuery
+from polaris_relay.protocol.message_history import MAX_HISTORY_LENGTH
+from polaris_relay.protocol.network import Envelope
 from polaris_relay.runtime.rpc import RpcChannel
 from polaris_relay.runtime.tasks import FATAL_CONTEXT_KEY, TaskSet
 from polaris_relay.security.generations import GenerationTable
@@ -100,3 +107,16 @@ async def test_ledger_answers_after_a_query_has_raised(tmp_path):
             assert await driver.call_core(lambda core, now: core.context.site) == "base"
     finally:
         await driver.close()
+
+
+def test_crash_report_lists_the_last_messages(monkeypatch, caplog):
+    monkeypatch.setattr("os._exit", Mock())
+    handle_message = filter_senders(CONFIG, "summit-relay-0", Mock())
+    for index in range(MAX_HISTORY_LENGTH + 1):
+        query = UploadQuery(ObjectKey(ObjectKind.IMAGE, str(index)))
+        handle_message(Envelope("summit-ledger", query, 0.0))
+    exit_after_crash(InvariantError())
+    lines = json.loads(JsonFormatter("summit-relay-0").format(caplog.records[-1]))["recent_messages"]
+    assert [line.partition(" ")[2] for line in lines] == [
+        f"source=summit-ledger UploadQuery image/{index + 1}" for index in range(MAX_HISTORY_LENGTH)
+    ]

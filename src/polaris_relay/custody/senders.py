@@ -15,6 +15,7 @@ from polaris_relay.protocol import gateway_messages as gateway
 from polaris_relay.protocol import ingest_messages as ingest
 from polaris_relay.protocol import object_store_messages as object_store
 from polaris_relay.protocol import publication_messages as publication
+from polaris_relay.protocol.message_history import record_message
 from polaris_relay.protocol.network import Envelope, Message
 
 logger = logging.getLogger(__name__)
@@ -97,6 +98,12 @@ class SenderFilter:
 def filter_senders(
     config: ClusterConfig, node_name: str, handle_message: Callable[[Envelope], None]
 ) -> Callable[[Envelope], None]:
-    """Return a handler for the mesh that passes only the permitted messages to `handle_message`."""
+    """Return a handler for the mesh that records the permitted messages and passes them to `handle_message`."""
     senders = SenderFilter(config, node_name)
-    return lambda envelope: handle_message(envelope) if senders.is_permitted(envelope) else None
+
+    def handle_permitted_message(envelope: Envelope) -> None:
+        if senders.is_permitted(envelope):
+            record_message(envelope)
+            handle_message(envelope)
+
+    return handle_permitted_message

@@ -7,6 +7,7 @@ import os
 from datetime import UTC, datetime
 from typing import Any, NoReturn
 
+from polaris_relay.protocol.message_history import format_history
 from polaris_relay.runtime.tasks import FATAL_CONTEXT_KEY
 
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime"}
@@ -41,7 +42,9 @@ def configure_logging(node_name: str, level: str = "info") -> None:
 
 def exit_after_crash(error: BaseException | None) -> NoReturn:
     """Exit without joining threads, which may wait for the failed one. Recovery is as after kill -9."""
-    logging.getLogger(__name__).critical("node crashed", exc_info=error)
+    logging.getLogger(__name__).critical(
+        "node crashed", exc_info=error, extra={"recent_messages": format_history()}
+    )
     os._exit(1)
 
 
