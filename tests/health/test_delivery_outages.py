@@ -1,4 +1,4 @@
-"""The intervals in which a processing ledger hears from no gateway, on a virtual clock."""
+"""The intervals in which a processing ledger has contact with no gateway, on a virtual clock."""
 
 import pytest
 

@@ -40,11 +40,6 @@ def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> Non
     typer.echo("\n".join([typer.style(header, bold=True), *body]))
 
 
-def format_names(names: Sequence[str], max_count: int = 5) -> str:
-    remainder = f" and {len(names) - max_count:,} more" if len(names) > max_count else ""
-    return ", ".join(names[:max_count]) + remainder
-
-
 def format_bytes(size_bytes: float) -> str:
     for unit, scale in (("PB", 1e15), ("TB", 1e12), ("GB", 1e9), ("MB", 1e6), ("kB", 1e3)):
         if size_bytes >= scale:

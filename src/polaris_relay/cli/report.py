@@ -7,10 +7,11 @@ import typer
 
 from polaris_relay.cli.operator_session import run_operator_query, warn_of_unreachable_sites
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
-from polaris_relay.cli.output import format_bytes, format_cell, format_names, print_json, print_table
+from polaris_relay.cli.output import format_bytes, format_cell, print_json, print_table
 from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption, parse_time_range
 from polaris_relay.client.report import NightReport, fetch_report
 from polaris_relay.config.file import load_config
+from polaris_relay.health.problems import format_names
 from polaris_relay.health.publishing import describe_failover
 from polaris_relay.health.timeliness import describe_detectors, describe_timeliness
 from polaris_relay.model.api import CopyState

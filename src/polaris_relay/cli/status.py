@@ -9,12 +9,13 @@ import typer
 
 from polaris_relay.cli.operator_session import run_operator_query
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
-from polaris_relay.cli.output import format_bytes, format_cell, format_names, print_json, print_table
+from polaris_relay.cli.output import format_bytes, format_cell, print_json, print_table
 from polaris_relay.client.object_details import ObjectDetails, fetch_object_details
 from polaris_relay.client.observer import fetch_health
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.config.file import load_config
 from polaris_relay.health.cluster import ClusterHealth, LinkHealth
+from polaris_relay.health.problems import format_names
 from polaris_relay.health.sites import Backlog, SiteHealth
 from polaris_relay.health.timeliness import describe_detectors, describe_timeliness
 from polaris_relay.model.errors import RetryableError

@@ -128,7 +128,7 @@ def _merge_problems(
             case ProblemKind.WATCHER_DOWN:
                 return problem.subject not in live_watchers
             case ProblemKind.PUBLICATION_STALLED if site and (status := sites[site].status):
-                # The summit votes on every batch. A site that is cut off from it has only missed the news.
+                # The summit votes on every batch. A site that is cut off from it only lacks the newest ones.
                 return summit not in status.unreachable_sites or sites[summit].status is None
         return True
 

@@ -1,6 +1,7 @@
 """The kinds of problem that a cluster can have. Each kind is also a metric label and an alert rule."""
 
 import enum
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -139,3 +140,8 @@ def create_problem(kind: ProblemKind, subject: str, message: str, action: str | 
 
 def format_count(count: int, noun: str) -> str:
     return f"{count:,} {noun}{'' if count == 1 else 's'}"
+
+
+def format_names(names: Sequence[str], max_count: int = 5) -> str:
+    remainder = f" and {len(names) - max_count:,} more" if len(names) > max_count else ""
+    return ", ".join(names[:max_count]) + remainder

@@ -5,15 +5,19 @@ from collections.abc import Iterator
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.health.node_problems import find_outage_problems, has_live_relay
-from polaris_relay.health.problems import HealthProblem, ProblemKind, create_problem, format_count
+from polaris_relay.health.problems import (
+    HealthProblem,
+    ProblemKind,
+    create_problem,
+    format_count,
+    format_names,
+)
 from polaris_relay.model.api import NodeStatus, SiteStatus
 from polaris_relay.model.batch_outcome import add_problem_counts, format_problem_counts
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.repairs import find_repaired_statuses, list_later_outcomes, list_remaining_losses
 from polaris_relay.model.supplements import is_supplement_id
 from polaris_relay.model.times import format_time
-
-_MAX_NAMED_FILES = 5
 
 
 def find_site_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[HealthProblem]:
@@ -33,7 +37,7 @@ def find_site_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[He
         yield from _find_contact_problems(config, status)
     yield from _find_image_problems(config, status)
     if not status.has_live_gateway:
-        message = f"Alerts are not being delivered from {site}: it hears from no gateway"
+        message = f"Alerts are not being delivered from {site}: it has contact with no gateway"
         yield create_problem(ProblemKind.ALERTS_NOT_DELIVERED, site, message)
     if not status.is_recovered and config.sites[site].role is not SiteRole.ARCHIVE:
         sources = " and ".join(status.unrecovered_sites) or "the other sites"
@@ -156,10 +160,7 @@ def _find_contact_problems(config: ClusterConfig, status: SiteStatus) -> Iterato
 
 def _find_image_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[HealthProblem]:
     for subject, names in status.lost_files.items():
-        remainder = f" and {len(names) - _MAX_NAMED_FILES:,} more" if len(names) > _MAX_NAMED_FILES else ""
-        message = (
-            f"No site has an intact copy of {', '.join(names[:_MAX_NAMED_FILES])}{remainder} of {subject}"
-        )
+        message = f"No site has an intact copy of {format_names(names)} of {subject}"
         yield create_problem(ProblemKind.FILES_LOST, subject, message)
     if status.overdue_count:
         count, deadline_s = format_count(status.overdue_count, "image"), config.settings.deadline_s

@@ -79,7 +79,7 @@ def evaluate_images(
     silent_sites: Container[str],
     wall_time: float,
 ) -> list[ImageHealth]:
-    """`outages` lacks the records of `silent_sites`, for which the other processing site's stand in."""
+    """`outages` lacks the records of `silent_sites`, so the other processing site's are used."""
     merged, sites = merge_outages(outages), config.processing_sites
     outages_by_site = {}
     for site, other_site in (sites, sites[::-1]):
