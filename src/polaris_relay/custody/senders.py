@@ -98,7 +98,7 @@ class SenderFilter:
 def filter_senders(
     config: ClusterConfig, node_name: str, handle_message: Callable[[Envelope], None]
 ) -> Callable[[Envelope], None]:
-    """Return a handler for the mesh that records the permitted messages and passes them to `handle_message`."""
+    """Return a mesh handler that records the permitted messages and passes them to `handle_message`."""
     senders = SenderFilter(config, node_name)
 
     def handle_permitted_message(envelope: Envelope) -> None:

@@ -79,7 +79,7 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True):
 
 class ChunkData(msgspec.Struct, frozen=True):
     block_digests: bytes
-    """Concatenated digests of the blocks, computed once at ingest and carried end to end."""
+    """Concatenated digests of the blocks of `payload`. See `protocol.block_digests`."""
     payload: bytes | bytearray | memoryview
     """Never modified once it is here. A holder may keep it, or a slice, for any time and in any thread."""
 

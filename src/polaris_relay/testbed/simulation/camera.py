@@ -41,7 +41,7 @@ class Submission:
     has_fingerprints: bool = True
     """False for a coordinator that declares files which it has not read."""
     subset_names: set[str] | None = None
-    """The only files that the running client process declares and uploads. None stands for all."""
+    """The only files that the running client process declares and uploads. None means all."""
     adds_files: bool = False
     """Whether the first declaration lacked `subset_names`."""
 

@@ -196,7 +196,7 @@ class SafetyChecker:
         return self.find_file_sites(file) | damaged
 
     def _find_corrupt_holders(self, header: BatchHeader) -> set[str]:
-        """A decision without a batch file stands for a destroyed copy only where a disk was lost."""
+        """A decision without a batch file represents a destroyed copy only where a disk was lost."""
         indexed = {ledger for ledger, disk in self.ledger_disks.items() if header.sequence in disk.headers}
         decided = {
             ledger for ledger in self.replaced_ledgers if self.ledger_disks[ledger].knows_decision(header)
