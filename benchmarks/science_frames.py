@@ -1,14 +1,18 @@
 """Times science frames through all four sites on emulated links, with the CPU time of each kind of process.
 
-Needs Linux. Encryption, checksums and syncs are on. Every copy is compared with its source, and every batch
-must have a result for each detector. The first frame is not measured. A `full` frame takes 24 GB of
---directory, and its reference 36 GB.
+Needs Linux. Encryption, checksums and syncs are on. Every copy is compared with its source, every batch must
+have a result for each detector, and every delivery is checked. The first frame is not measured.
+
+A `full` frame takes 30 GB of --directory, and its reference 36 GB. So that a RAM disk suffices, the blocks of
+each frame's copies are deallocated after their check, and the scrubber is stopped.
 
 Example: python benchmarks/science_frames.py /tmp/frames --profile full --mtu 9000 --directory /dev/shm
 """
 
 import argparse
 import asyncio
+import contextlib
+import mmap
 import os
 import statistics
 import tempfile
@@ -17,16 +21,22 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from blake3 import blake3
 from cpu_time import read_cpu_time, read_machine_cpu_time, read_process_cpu_time
-from ingest import check_stored_files
+from msgspec.structs import replace
 
 from polaris_relay.cli.signals import run_until_signal
 from polaris_relay.client.ingest import AsyncIngestClient
+from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.api import Milestone
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
+from polaris_relay.testbed.subscriber_load.controller import SubscriberLoad, group_receive_times
+from polaris_relay.testbed.subscriber_load.mix import create_standard_mix
 
 SITES = ("summit", "base", "main", "archive")
 TIMEOUT_S = 180
@@ -52,69 +62,127 @@ def read_cpu_times(cluster: LocalCluster) -> Counter[str]:
     return cpu_times
 
 
-async def wait_for_copies(cluster: LocalCluster, object_id: str, paths: list[Path]) -> None:
+def list_copies(cluster: LocalCluster, site: str, object_id: str) -> list[Path]:
+    directories = cluster.list_data_directories(site)
+    return [path for directory in directories for path in directory.glob(f"*/*/{object_id}/*")]
+
+
+async def wait_for_copies(cluster: LocalCluster, object_id: str, file_count: int) -> None:
     async with asyncio.timeout(TIMEOUT_S):
         for site in SITES:
-            directories, pattern = cluster.list_data_directories(site), f"*/*/{object_id}/*"
-            while len({path.name for item in directories for path in item.glob(pattern)}) < len(paths):
+            while len({path.name for path in list_copies(cluster, site, object_id)}) < file_count:
                 await asyncio.sleep(0.25)
 
 
-async def wait_for_batch(cluster: LocalCluster, image_id: str, detector_count: int) -> float:
-    """Return the Unix time at which a subscriber has the batch."""
+async def wait_for_second_copies(cluster: LocalCluster) -> None:
+    """Wait until the last site has made every second copy, and no other site keeps one of an image."""
+    async with asyncio.timeout(TIMEOUT_S), AsyncOperatorClient(cluster.config) as operator:
+        while True:
+            *others, archive = [await operator.get_site_status(site) for site in SITES]
+            has_one_host = len(cluster.config.list_nodes(SITES[-1], NodeRole.RELAY)) == 1
+            if has_one_host or (
+                archive.second_copy_count >= archive.held_count
+                and not any(status.second_copy_count for status in others)
+            ):
+                return
+            await asyncio.sleep(0.25)
+
+
+def compute_digest(path: Path) -> bytes:
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as content:
+        return blake3(content).digest()
+
+
+def check_and_deallocate_copy(path: Path, expected_digest: bytes) -> None:
+    """The file keeps its size and modification time, so that its relay does not fetch it again."""
+    if compute_digest(path) != expected_digest:
+        raise AssertionError(f"stored file differs: path={path}")
+    status = path.stat()
+    os.truncate(path, 0)
+    os.truncate(path, status.st_size)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def check_copies(cluster: LocalCluster, image_id: str, digests: dict[str, bytes]) -> None:
+    paths = [path for site in SITES for path in list_copies(cluster, site, image_id)]
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(lambda path: check_and_deallocate_copy(path, digests[path.name]), paths))
+
+
+async def check_batch(cluster: LocalCluster, image_id: str, detector_count: int) -> str:
+    """Return the site that published the batch."""
     async with AsyncSubscriber(*get_gateway_access(cluster.config), start="earliest") as subscriber:
         batch = await anext(batch async for batch in subscriber if batch.image_id == image_id)
-        arrival_time = time.time()
     if len({alert.detector for alert in batch.alerts}) != detector_count:
         raise AssertionError(f"a detector has no alerts: image_id={image_id}")
-    return arrival_time
+    return batch.processing_site
 
 
 async def measure_frame(
-    cluster: LocalCluster, client: AsyncIngestClient, paths: list[Path], image_id: str
+    cluster: LocalCluster, client: AsyncIngestClient, load: SubscriberLoad, paths: list[Path], index: int
 ) -> dict[str, float]:
-    """Return the seconds from readout to the last file at each site and to the batch, and CPU seconds."""
-    batch_task = asyncio.create_task(wait_for_batch(cluster, image_id, len(paths)))
-    await asyncio.sleep(1)
-    start_cpu_times, readout_time = read_cpu_times(cluster), time.time()
-    await client.ingest_image(paths, image_id, readout_time=readout_time)
-    batch_s = await asyncio.wait_for(batch_task, TIMEOUT_S) - readout_time
-    await wait_for_copies(cluster, image_id, paths)
-    cpu_times, figures = read_cpu_times(cluster) - start_cpu_times, {}
+    """Return the seconds from readout to each stage, and CPU seconds."""
+    image_id, start_cpu_times = f"image-{index}", read_cpu_times(cluster)
+    readout_time, readout_monotonic = time.time(), time.monotonic()
+    await client.ingest_image(paths, image_id, readout_time=readout_time, wait=Milestone.SAVED)
+    figures = {"saved_s": time.monotonic() - readout_monotonic}
+    if not await load.wait_for_batches(index + 1, TIMEOUT_S):
+        raise TimeoutError(f"a subscriber lacks the batch: image_id={image_id}")
+    await wait_for_copies(cluster, image_id, len(paths))
+    cpu_times = read_cpu_times(cluster) - start_cpu_times
     for site in SITES:
         first_times: dict[str, float] = {}
-        for directory in cluster.list_data_directories(site):
-            for path in directory.glob(f"images/*/{image_id}/*"):
+        for path in list_copies(cluster, site, image_id):
+            with contextlib.suppress(FileNotFoundError):  # A surplus copy has been released.
                 first_times[path.name] = min(path.stat().st_ctime, first_times.get(path.name, time.time()))
         figures[f"{site}_s"] = max(first_times.values()) - readout_time
-    return figures | {"batch_s": batch_s} | {f"{name}_cpu": cpu_s for name, cpu_s in cpu_times.items()}
+    receive_times = group_receive_times(await load.collect_logs())[image_id]
+    figures["first_alert_s"] = min(receive_times) - readout_monotonic
+    figures["last_alert_s"] = max(receive_times) - readout_monotonic
+    figures["by_main"] = await check_batch(cluster, image_id, len(paths)) == "main"
+    return figures | {f"{name}_cpu": cpu_s for name, cpu_s in cpu_times.items()}
+
+
+def stop_scrubbing(config: ClusterConfig) -> ClusterConfig:
+    return replace(config, settings=replace(config.settings, scrub_mb_per_s=1e-6))
 
 
 def print_figures(label: str, figures: dict[str, float]) -> None:
-    print(label, *(f"{name}={value:.2f}" for name, value in figures.items()), flush=True)
+    print(
+        label,
+        *(f"{name}={value:.{2 if name.endswith('_s') else 1}f}" for name, value in figures.items()),
+        flush=True,
+    )
 
 
 async def measure_frames(directory: Path, arguments: argparse.Namespace) -> None:
     reference_paths, paths = await asyncio.to_thread(prepare_frames, arguments)
-    relay_options = {"relays_per_site": arguments.relays} if arguments.relays else {}
-    options = ClusterOptions(profile=arguments.profile, mtu=arguments.mtu, **relay_options)
-    image_ids, rows = [f"image-{index}" for index in range(arguments.repeats + 1)], []
+    filters = create_standard_mix(arguments.subscribers)
+    digests, rows = {path.name: compute_digest(path) for path in paths}, []
+    options = ClusterOptions(
+        profile=arguments.profile,
+        mtu=arguments.mtu,
+        relays_per_site=arguments.relays,
+        edit_config=stop_scrubbing,
+    )
     async with (
         LocalCluster(directory / "cluster", options) as cluster,
         AsyncIngestClient(cluster.config, directory / "journal") as client,
+        SubscriberLoad(
+            get_gateway_access(cluster.config), create_standard_mix(arguments.subscribers)
+        ) as load,
     ):
         await client.open_connections()
         await client.add_reference(reference_paths, "reference", timeout_s=TIMEOUT_S)
-        await wait_for_copies(cluster, "reference", reference_paths)
-        for image_id in image_ids:
+        await wait_for_copies(cluster, "reference", len(reference_paths))
+        for index in range(arguments.repeats + 1):
             await asyncio.sleep(arguments.interval_s)
-            rows.append(await measure_frame(cluster, client, paths, image_id))
-            print_figures(image_id, rows[-1])
-        checks = [(cluster, site, image_id, paths) for site in SITES for image_id in image_ids]
-        with ThreadPoolExecutor() as executor:
-            await asyncio.gather(
-                *(asyncio.wrap_future(executor.submit(check_stored_files, *item)) for item in checks)
-            )
+            rows.append(await measure_frame(cluster, client, load, paths, index))
+            print_figures(f"image-{index}", rows[-1])
+            await wait_for_second_copies(cluster)
+            await asyncio.to_thread(check_copies, cluster, f"image-{index}", digests)
+        if problems := await load.find_problems(await load.collect_logs()):
+            raise AssertionError(f"wrong deliveries: {problems[:5]}")
     if arguments.repeats > 1:
         print_figures("median", {name: statistics.median(row[name] for row in rows[1:]) for name in rows[0]})
 
@@ -125,6 +193,7 @@ def main() -> None:
     parser.add_argument("--profile", default="standin")
     parser.add_argument("--detector-count", type=int, default=189)
     parser.add_argument("--relays", type=int, help="relays a site; by default those of `polaris cluster up`")
+    parser.add_argument("--subscribers", type=int, default=5000)
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--interval-s", type=float, default=3, help="idle time before each frame")
