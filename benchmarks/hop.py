@@ -1,7 +1,8 @@
-"""Measures the CPU time of one hop in core-seconds per GB, beside MinIO and an optional probe. Needs Linux.
+"""Measures one hop's core-seconds per GB and its rate, beside MinIO and an optional probe. Needs Linux.
 
-A calibration frame crosses three sites of one relay each, on loopback without a link emulator. The relay at
-`base` forwards it, and the one at `main` only receives it. Encryption, checksums and syncs are on, and every
+A calibration frame crosses three sites, on loopback without a link emulator. The relays at `base` forward
+it, and those at `main` only receive it. The rate counts from the first upload to the last receipt.
+Encryption, checksums and syncs are on, and every
 copy is compared with its source. MinIO receives the same files as parallel PUTs over TLS.
 
 The movers take turns. In each turn a mover starts afresh, and takes an unmeasured frame before the measured
@@ -67,11 +68,11 @@ def sum_gigabytes(paths: list[Path]) -> float:
     return sum(path.stat().st_size for path in paths) / 1e9
 
 
-async def measure_relays(paths: list[Path], directory: Path) -> Figures:
+async def measure_relays(paths: list[Path], directory: Path, relay_count: int) -> Figures:
     options = ClusterOptions(
         profile="full",
         network="proxy",
-        relays_per_site=1,
+        relays_per_site=relay_count,
         gateways_per_site=0,
         worker_count=1,
         edit_config=remove_other_routes,
@@ -80,10 +81,14 @@ async def measure_relays(paths: list[Path], directory: Path) -> Figures:
         LoopbackCluster(directory / "cluster", options) as cluster,
         AsyncIngestClient(cluster.config, directory / "journal") as client,
     ):
-        pids = {role: cluster.get_pid(f"{site}-relay-0") for role, site in SITE_BY_ROLE.items()}
+
+        def read_site_cpu_time(role: str) -> float:
+            names = (f"{SITE_BY_ROLE[role]}-relay-{index}" for index in range(relay_count))
+            return sum(read_cpu_time(cluster.get_pid(name)) for name in names)
+
         await client.open_connections()
         for image_id, frame in list_frames(paths):
-            start_cpu_times = {role: read_cpu_time(pid) for role, pid in pids.items()}
+            start_cpu_times = {role: read_site_cpu_time(role) for role in SITE_BY_ROLE}
             start_time = time.monotonic()
             await client.ingest_image(
                 frame, image_id, is_calibration=True, wait=Milestone.DISTRIBUTED, timeout_s=600
@@ -91,17 +96,17 @@ async def measure_relays(paths: list[Path], directory: Path) -> Figures:
             wall_s = time.monotonic() - start_time
             await asyncio.sleep(SETTLING_DURATION_S)
         figures = {
-            role: (read_cpu_time(pid) - start_cpu_times[role]) / sum_gigabytes(paths)
-            for role, pid in pids.items()
+            role: (read_site_cpu_time(role) - start_cpu_times[role]) / sum_gigabytes(paths)
+            for role in SITE_BY_ROLE
         }
     for site in SITE_BY_ROLE.values():
         check_stored_files(cluster, site, image_id, paths)
-    return figures | {"wall_s": wall_s}
+    return figures | {"gb_per_s": sum_gigabytes(paths) / wall_s}
 
 
-def measure_release(python_path: str, paths: list[Path], directory: Path) -> Figures:
+def measure_release(python_path: str, relay_count: int, paths: list[Path], directory: Path) -> Figures:
     command = [python_path, __file__, "--single-run", "--frame", paths[0].parent, "--directory", directory]
-    return json.loads(subprocess.check_output(command))
+    return json.loads(subprocess.check_output([*command, "--relays", str(relay_count)]))
 
 
 def measure_minio(paths: list[Path], directory: Path) -> Figures:
@@ -128,13 +133,15 @@ def measure_minio(paths: list[Path], directory: Path) -> Figures:
     for path in paths:
         if not filecmp.cmp(path, directory / path.name, shallow=False):
             raise AssertionError(f"the object in MinIO differs: name={path.name}")
-    return {"receiving": cpu_s / sum_gigabytes(paths), "wall_s": wall_s}
+    return {"receiving": cpu_s / sum_gigabytes(paths), "gb_per_s": sum_gigabytes(paths) / wall_s}
 
 
 def measure_probe(command: str, paths: list[Path], directory: Path) -> Figures:
     environment = os.environ | {"DIRECTORY": str(directory), "GIGABYTES": str(sum_gigabytes(paths))}
     output = subprocess.check_output(command, shell=True, env=environment, text=True)
-    figures = {role: float(value) for role, value in re.findall(r"(forwarding|receiving)=([\d.]+)", output)}
+    figures = {
+        role: float(value) for role, value in re.findall(r"(forwarding|receiving|gb_per_s)=([\d.]+)", output)
+    }
     if not figures:
         raise RuntimeError(f"the probe printed neither forwarding= nor receiving=: output={output[-500:]!r}")
     return figures
@@ -169,13 +176,16 @@ def main() -> None:
     parser.add_argument("--file-kb", type=int, default=31_750)
     parser.add_argument("--frame", type=Path, help="directory of FITS files to use instead of random ones")
     parser.add_argument("--directory", type=Path, help="parent of the temporary data directory")
+    parser.add_argument(
+        "--relays", type=int, default=4, help="relays a site; `polaris init` gives a host four"
+    )
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--python", action="append", help="interpreter of a release; default: this one")
     parser.add_argument("--minio", action="store_true", help="measure the `minio` on PATH too")
     parser.add_argument(
         "--probe",
         help="shell command that moves $GIGABYTES through $DIRECTORY, and prints its core-seconds\n"
-        "per GB as forwarding=NUMBER, receiving=NUMBER or both",
+        "per GB as forwarding=NUMBER, receiving=NUMBER or both, and its rate as gb_per_s=NUMBER",
     )
     parser.add_argument("--single-run", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
@@ -186,10 +196,13 @@ def main() -> None:
         else:
             paths = write_frame(directory / "frame", arguments.file_count, arguments.file_kb)
         if arguments.single_run:
-            run_until_signal(print_relay_figures(paths, directory))
+            run_until_signal(print_relay_figures(paths, directory, arguments.relays))
             return
         releases = arguments.python or [sys.executable]
-        movers = {python_path: partial(measure_release, python_path, paths) for python_path in releases}
+        movers = {
+            python_path: partial(measure_release, python_path, arguments.relays, paths)
+            for python_path in releases
+        }
         if arguments.minio:
             movers["minio"] = partial(measure_minio, paths)
         if arguments.probe:
@@ -197,12 +210,12 @@ def main() -> None:
         medians = compare_movers(movers, directory, arguments.repeats)
     first = medians.pop(releases[0])
     for name, figures in medians.items():
-        ratios = (f"{role}={first[role] / figures[role]:.2f}" for role in SITE_BY_ROLE if role in figures)
+        ratios = (f"{role}={first[role] / figures[role]:.2f}" for role in figures)
         print(f"ratio of medians, {releases[0]} to {name}:", *ratios)
 
 
-async def print_relay_figures(paths: list[Path], directory: Path) -> None:
-    print(json.dumps(await measure_relays(paths, directory)))
+async def print_relay_figures(paths: list[Path], directory: Path, relay_count: int) -> None:
+    print(json.dumps(await measure_relays(paths, directory, relay_count)))
 
 
 if __name__ == "__main__":

@@ -157,7 +157,6 @@ def print_figures(label: str, figures: dict[str, float]) -> None:
 
 async def measure_frames(directory: Path, arguments: argparse.Namespace) -> None:
     reference_paths, paths = await asyncio.to_thread(prepare_frames, arguments)
-    filters = create_standard_mix(arguments.subscribers)
     digests, rows = {path.name: compute_digest(path) for path in paths}, []
     options = ClusterOptions(
         profile=arguments.profile,
