@@ -1,6 +1,7 @@
 """Measures the transport alone, with TLS and without disks, across one packet-level link. Needs root.
 
 burst    seconds to deliver an image of 189 files, after an idle interval
+stream   seconds to deliver an image as bulk data, while one data stream has stopped
 goodput  unique verified Mb/s of bulk data; with --flap-s, in each uptime between silent cuts of --cut-s
 alert    seconds to deliver a message from ledger to ledger, from main to base unless --forward
 collapse seconds to deliver a message to main, --delay-s after a fall to --changed-rate-mbps in an image
@@ -78,13 +79,21 @@ class Benchmark:
 
     async def measure_burst(self) -> float:
         await asyncio.sleep(self.options.interval_s)
-        file_bytes = int(self.options.image_mb * 1e6 / FILE_COUNT)
-        expected_bytes = sum(await self.list_statistics("main", "fresh_bytes")) + FILE_COUNT * file_bytes
+        return await self.time_image(Urgency.FRESH)
+
+    async def measure_stream(self) -> float:
+        await asyncio.sleep(self.options.interval_s)
+        await self.call_node("base-relay-0", "stop_stream", "main-relay-0")
+        return await self.time_image(Urgency.BACKLOG)
+
+    async def time_image(self, urgency: Urgency) -> float:
+        name, file_bytes = urgency.priority.name.lower(), int(self.options.image_mb * 1e6 / FILE_COUNT)
+        expected_bytes = sum(await self.list_statistics("main", f"{name}_bytes")) + FILE_COUNT * file_bytes
         start_time = time.monotonic()
-        await self.send_files(Urgency.FRESH, FILE_COUNT, file_bytes)
-        while sum(await self.list_statistics("main", "fresh_bytes")) < expected_bytes:
+        await self.send_files(urgency, FILE_COUNT, file_bytes)
+        while sum(await self.list_statistics("main", f"{name}_bytes")) < expected_bytes:
             await asyncio.sleep(0.2)
-        return max(await self.list_statistics("main", "last_fresh_time")) - start_time
+        return max(await self.list_statistics("main", f"last_{name}_time")) - start_time
 
     async def measure_goodput(self) -> float:
         if self.options.flap_s:
@@ -202,6 +211,7 @@ async def run_benchmark(options: argparse.Namespace) -> None:
         print(
             f"  duplicate_mb={duplicate_bytes / 1e6:.0f}",
             f"channel_failures={sum(await benchmark.list_statistics('base', 'channel_failures'))}",
+            f"stopped_streams={sum(await benchmark.list_statistics('base', 'stopped_streams'))}",
             f"queue_overflow={counters.overflow_packets / counters.delivered_packets:.1%}",
             f"bulk_mb={sum(await benchmark.list_statistics('main', 'bulk_bytes')) / 1e6:.0f}",
             *[
@@ -215,7 +225,7 @@ async def run_benchmark(options: argparse.Namespace) -> None:
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("measure", choices=("burst", "goodput", "alert", "collapse", "relay", "failure"))
+    parser.add_argument("measure", choices=[name[8:] for name in vars(Benchmark) if "measure_" in name])
     defaults = {
         "rate-mbps": 1000.0,
         "changed-rate-mbps": 0.0,

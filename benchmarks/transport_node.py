@@ -8,6 +8,7 @@ import asyncio
 import json
 import logging
 import random
+import socket
 import sys
 import time
 from collections import deque
@@ -33,6 +34,7 @@ from polaris_relay.transport.mesh import Mesh
 
 CONTENT = random.Random(1).randbytes(80 * 1024**2)
 MAX_FILE_BYTES = 32 * 1024**2
+SO_MAX_PACING_RATE = 47
 
 
 def get_content_offset(index: int) -> int:
@@ -49,7 +51,7 @@ class BenchmarkNode:
         self._blocks: dict[FileKey, RangeSet] = {}
         self._sent_count = 0
         self._received_bytes = {Priority.FRESH: 0, Priority.BULK: 0}
-        self._last_fresh_time = 0.0
+        self._last_times = dict.fromkeys(self._received_bytes, 0.0)
         self._arrival_times: list[float] = []
         self._mismatch_count = 0
 
@@ -67,11 +69,19 @@ class BenchmarkNode:
         message = InventoryUpdate(CONTENT[offset : offset + size], self._sent_count, Inventory(), None)
         self.mesh.send(destination, message, Priority(priority))
 
+    def stop_stream(self, peer: str) -> None:
+        """Pace the first data stream at 10 bytes a second, so that the kernel all but stops it."""
+        stream = next(iter(self.mesh._table.list_live_channels(peer)[0].data_streams))
+        stream._connection.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 10)
+        stream.congestion.set_pacing_limit = lambda rate_bytes_per_s: None
+
     def get_statistics(self) -> dict[str, Any]:
         return {
             "fresh_bytes": self._received_bytes[Priority.FRESH],
             "bulk_bytes": self._received_bytes[Priority.BULK],
-            "last_fresh_time": self._last_fresh_time,
+            "last_fresh_time": self._last_times[Priority.FRESH],
+            "last_bulk_time": self._last_times[Priority.BULK],
+            "stopped_streams": 0,
             "arrival_times": self._arrival_times,
             "mismatch_count": self._mismatch_count,
             "cpu_s": time.process_time(),
@@ -111,8 +121,7 @@ class BenchmarkNode:
             self._received_bytes[chunk.urgency.priority] += Chunk(
                 chunk.file, start, stop, chunk.urgency, 0.0
             ).size
-            if chunk.urgency is Urgency.FRESH:
-                self._last_fresh_time = time.monotonic()
+            self._last_times[chunk.urgency.priority] = time.monotonic()
 
     def _handle_message(self, envelope: Envelope) -> None:
         message = envelope.message
@@ -124,7 +133,7 @@ class BenchmarkNode:
 
 
 async def run_node(config_path: str, name: str) -> None:
-    logging.basicConfig(level=logging.ERROR)
+    logging.basicConfig(level=logging.WARNING, format=f"%(relativeCreated)d ms {name}: %(message)s")
     node = BenchmarkNode(load_config(config_path), name)
     await node.mesh.start()
     while line := await asyncio.to_thread(sys.stdin.readline):

@@ -1,8 +1,10 @@
 import itertools
+from collections import Counter
 
 import pytest
 
 from polaris_relay.custody.relay.transfer_queue import (
+    BACKLOG_CREDIT_RATIO,
     MIN_BACKOFF_S,
     QUERY_TIMEOUT_S,
     QUERY_WINDOW_FILES,
@@ -13,6 +15,7 @@ from polaris_relay.custody.relay.transfer_queue import (
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.protocol.custody_messages import FileCustody, Refusal, Urgency
+from polaris_relay.protocol.network import Priority
 from polaris_relay.protocol.scheduling import SchedulingKey
 
 
@@ -175,3 +178,35 @@ def test_unanswered_queries_delay_a_later_image_only_for_a_bounded_time(queue):
         queue.handle_tick(now)
         list(queue.take_queries(now))
     assert [chunk.file for chunk in take_chunks(queue)] == [later]
+
+
+def count_completed_images(queue, blocks_per_period, period_count):
+    """Offer a ten-block image in each period, which is fresh until the next. Return the completed ones."""
+    files, sent_counts = [], Counter()
+    for index in range(period_count):
+        if files:
+            queue.demote_object(files[-1].object_key, Urgency.BACKLOG)
+        files.append(add_file(queue, f"image-{index}", readout=index, block_count=10))
+        for _ in range(blocks_per_period):
+            if chunk := queue.take_chunk(BLOCK_BYTES, queue.get_pending_priority(), index):
+                sent_counts[chunk.file] += 1
+    return sum(sent_counts[file] == 10 for file in files)
+
+
+def test_overloaded_link_completes_whole_images(queue):
+    assert count_completed_images(queue, blocks_per_period=7, period_count=100) >= 0.8 * 70
+
+
+def test_fresh_image_precedes_the_backlog_again_after_a_bounded_number_of_bytes(queue):
+    add_file(queue, "backlog", Urgency.BACKLOG, block_count=100)
+    unfinished = add_file(queue, "unfinished", readout=1, block_count=2)
+    queue.take_chunk(BLOCK_BYTES, Priority.FRESH, 1.0)
+    queue.demote_object(unfinished.object_key, Urgency.BACKLOG)
+    add_file(queue, "fresh", readout=2)
+    order = [chunk.file.object_key.object_id for chunk in take_chunks(queue)]
+    assert order.index("fresh") == BACKLOG_CREDIT_RATIO
+
+
+def test_image_that_was_sent_while_fresh_gives_the_backlog_no_precedence(queue):
+    add_file(queue, "backlog", Urgency.BACKLOG, block_count=1000)
+    assert count_completed_images(queue, blocks_per_period=10, period_count=20) == 20

@@ -4,7 +4,6 @@ import pytest
 
 from polaris_relay.protocol.network import LinkEstimate, Priority
 from polaris_relay.transport.frames import LinkReport, LinkRoute
-from tests.polling import wait_until
 from tests.transport.harness import BACKUP, PRIMARY, create_message
 from tests.transport.test_router import deliver_frames
 from tests.transport.virtual_node import RTT_S, VirtualNode
@@ -89,17 +88,3 @@ def test_link_stalls_sooner_only_if_the_peer_announces_faster_heartbeats(is_anno
         silence_s += 0.08
         channel.monitor.check_timeout(silence_s)
     assert silence_s == pytest.approx(expected_silence_s)
-
-
-async def test_session_with_a_stuck_data_stream_is_replaced(cluster, monkeypatch):
-    monkeypatch.setattr("polaris_relay.transport.channel.TRANSFER_TIMEOUT_S", 3.0)
-    sender, receiver = cluster.nodes["summit-relay-0"], cluster.nodes["base-relay-0"]
-    (channel,) = sender.mesh._table.by_peer["base-relay-0"]
-    for stream in channel.data_streams:
-        monkeypatch.setattr(stream, "write_frame", lambda frame: None)
-    ended_count, message = channel.ended_session_count, create_message(400_000)
-    sender.mesh.send("base-relay-0", message, Priority.BULK)
-    await wait_until(lambda: channel.ended_session_count > ended_count)
-    await wait_until(lambda: channel.is_accepted(Priority.BULK))
-    sender.mesh.send("base-relay-0", message, Priority.BULK)
-    await wait_until(lambda: message in receiver.messages)

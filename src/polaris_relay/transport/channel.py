@@ -1,7 +1,8 @@
 """The streams to one peer over one link, and the transfers on them. Sans-I/O.
 
 Invariants:
-- The streams of a session fail together. A transfer is acknowledged, refused, or returned by `end_session`.
+- A transfer is acknowledged, refused, or returned by `close_data_stream` or `end_session`.
+- A data stream fails alone. A control stream fails the session.
 - A transfer is written only to a stream with almost nothing unsent, in class order.
 - Control streams carry no transfers.
 """
@@ -26,6 +27,7 @@ from polaris_relay.transport.peering import ChannelSpec
 from polaris_relay.transport.rate_control import BbrRateController, RateController, SenderState
 from polaris_relay.transport.retirement import StreamRetirement
 from polaris_relay.transport.stream_demand import StreamDemand, count_minimum_streams
+from polaris_relay.transport.stream_watchdog import StreamWatchdog
 from polaris_relay.transport.transfer import Stream, Transfer
 
 _TAIL_PADDING_INTERVAL_S = 0.02
@@ -50,10 +52,10 @@ _REVERSE_PROBE_SHARE = 0.25
 _BULK_READ_AHEAD = 2
 """Chunks loading per stream. With one, a relay that is busy receiving starves the next hop."""
 _MAX_READ_AHEAD_BYTES = 48 * 1024**2
+_MAX_IDLE_BYTES_PER_S = 16_000
+"""Heartbeats and control messages stay below this rate."""
 _ACKNOWLEDGEMENT_REPEAT_COUNT = 3
 """Consecutive feedback frames use different streams, so a repeat bypasses a stream that lost a packet."""
-TRANSFER_TIMEOUT_S = 60.0
-"""Windows follow the rate, so a written transfer is acknowledged within seconds even on a slow link."""
 
 
 class Channel:
@@ -61,6 +63,7 @@ class Channel:
         self.spec = spec
         self.monitor = LinkMonitor(settings.link_timeout_s, is_link=spec.link is not None)
         self.estimator = CapacityEstimator()
+        self.watchdog = StreamWatchdog()
         self.rate_controller = (
             BbrRateController(self.monitor, self.estimator, spec.partner_count)
             if uses_bbr and settings.rate_control
@@ -92,6 +95,7 @@ class Channel:
         self._transfer_counts = [0] * len(Priority)
         self._demand = StreamDemand()
         self._throttled_streams: set[Stream] = set()
+        self._overdue_streams: set[Stream | None] = set()
         self._unwritten_bytes = [0] * len(Priority)
         self._ready_ids: list[deque[int]] = [deque() for _ in Priority]
         self._received_bytes = 0
@@ -135,6 +139,7 @@ class Channel:
             self._probe_start_time = math.inf
         self.monitor.start_session(now)
         self.estimator.start_session()
+        self.watchdog.restart_timeouts(now)
 
     def end_session(self) -> list[Transfer]:
         """Close every stream, and return the transfers that were not acknowledged."""
@@ -146,6 +151,15 @@ class Channel:
         self._clear_session()
         self.rate_controller.end_session()
         self.update_limits()
+        return transfers
+
+    def close_data_stream(self, stream: Stream) -> list[Transfer]:
+        """Close a stream that is in use or retired, and return its unacknowledged transfers."""
+        transfer_ids = [key for key, transfer in self.transfers.items() if transfer.stream is stream]
+        transfers = [self.remove_transfer(transfer_id) for transfer_id in transfer_ids]
+        self.data_streams.pop(stream, None)
+        self.retirement.streams.discard(stream)
+        stream.close()
         return transfers
 
     def count_required_streams(self, *, is_control: bool) -> int:
@@ -170,7 +184,8 @@ class Channel:
             rate = self.downstream_capacity or math.inf
         minimum_count = count_minimum_streams(self.spec, self.rtt_s, rate)
         stream_count = max(minimum_count, min(self.limits.stream_count, self._demand.stream_count))
-        return stream_count + self._count_message_streams() * (stream_count >= FAST_CHANNEL_STREAM_COUNT)
+        stream_count += self._count_message_streams() * (stream_count >= FAST_CHANNEL_STREAM_COUNT)
+        return max(stream_count, len(self._overdue_streams) + 1)  # A hedge needs another stream.
 
     def _count_message_streams(self) -> int:
         """Return the streams that a pool keeps free of chunks. A smaller pool has idle ones anyway."""
@@ -271,11 +286,25 @@ class Channel:
             for item in self.transfers.values()
         )
 
-    def has_stuck_transfer(self, now: float) -> bool:
-        """Whether a data stream has all but stopped, which heartbeats on the control streams do not show."""
-        return any(
-            item.stream and now - item.write_time > TRANSFER_TIMEOUT_S for item in self.transfers.values()
+    def create_hedge(self, now: float) -> Transfer | None:
+        """Return a duplicate of an overdue stream's oldest chunk, or padding of the size of its transfer."""
+        if not self.transfers:
+            self._overdue_streams.clear()
+            return None
+        if self.monitor.is_stalled or self._throttled_streams:
+            self.watchdog.restart_timeouts(now)
+        is_delivering = self.estimator.recent_rate >= _MAX_IDLE_BYTES_PER_S
+        overdue = self.watchdog.list_overdue_transfers(
+            self.transfers.values(), now, is_delivering=is_delivering
         )
+        self._overdue_streams = {transfer.stream for transfer in overdue}
+        for transfer in overdue if self.data_streams.keys() - self._overdue_streams else ():
+            if not (self.is_accepted(transfer.priority) and self.watchdog.acquire_hedge(transfer, now)):
+                continue
+            if isinstance(transfer.header, ChunkHeader) and not (transfer.is_duplicated or transfer.original):
+                return transfer.create_duplicate(is_hedge=True)
+            return Transfer(Padding(), Priority.BULK, transfer.size, bytes(transfer.size), is_hedge=True)
+        return None
 
     def is_slow(self, now: float) -> bool:
         """Return whether a long link has measured slow, or is as slow now while chunks are long overdue."""
@@ -389,8 +418,14 @@ class Channel:
         return transfer
 
     def mark_ready(self, transfer_id: int, now: float) -> None:
-        self._ready_ids[self.transfers[transfer_id].priority].append(transfer_id)
-        self.write_transfers(now)
+        transfer = self.transfers[transfer_id]
+        if transfer.is_hedge and (
+            streams := [stream for stream in self.data_streams if stream not in self._overdue_streams]
+        ):
+            self._write_transfer(transfer_id, min(streams, key=self.data_streams.__getitem__), now)
+        else:
+            self._ready_ids[transfer.priority].append(transfer_id)
+            self.write_transfers(now)
 
     def write_transfers(self, now: float) -> None:
         """Write each ready transfer to the writable stream with the fewest unacknowledged bytes."""

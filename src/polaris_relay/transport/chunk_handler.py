@@ -16,7 +16,7 @@ class ChunkHandler(Protocol):
         """Return the most urgent class that has a chunk for `peer`. Called for every scheduling decision."""
 
     def take_chunk(self, peer: str, max_bytes: int, priority: Priority) -> Chunk | None:
-        """Dequeue a chunk of exactly class `priority`: one block or more, of one file, up to `max_bytes`."""
+        """Dequeue a chunk to be sent in class `priority`: one or more blocks of a file, up to `max_bytes`."""
 
     async def read_chunk(self, chunk: Chunk) -> ChunkData | None:
         """Return the bytes of a taken chunk. After None, the transport drops the chunk without a callback."""

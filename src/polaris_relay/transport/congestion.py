@@ -25,6 +25,8 @@ _BBR_INFO = struct.Struct("=12xI4x")
 _MIN_STARTUP_GAIN = 2 * 256
 _SO_MAX_PACING_RATE = 47
 _UNLIMITED_PACING_RATE = 2**32 - 1
+_MAX_SEGMENT_INTERVAL_S = 0.4
+"""Linux fixes a stream's next send time when it sends a segment, and a higher limit does not advance it."""
 _MIN_LINK_PACING_BYTES_PER_S = 500_000
 """Below this rate, delayed acknowledgements look like a queue, which would keep a low limit low."""
 
@@ -218,4 +220,6 @@ class CongestionControl:
         limit = int(min(rate_bytes_per_s, _UNLIMITED_PACING_RATE))
         if limit != self._pacing_limit and is_bbr_available():
             self._pacing_limit = limit
+            segment_bytes = self._connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+            limit = max(limit, int(segment_bytes / _MAX_SEGMENT_INTERVAL_S))
             self._connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, struct.pack("=I", limit))

@@ -167,7 +167,10 @@ class Mesh:
             self.notify_chunks(channel.spec.peer)
 
     def _handle_stream_error(self, channel: Channel, stream: EncryptedStream, error: Exception) -> None:
-        if not channel.retirement.close_stream(stream):
+        if isinstance(error, OSError) and stream not in channel.control_streams:
+            self._scheduler.close_data_stream(channel, stream)
+            self._request_scheduling(self._table.by_peer)
+        else:
             self._fail_channel(channel, error)
 
     def _fail_channel(self, channel: Channel, error: Exception) -> None:
@@ -336,10 +339,16 @@ class Mesh:
             timeout_s = self._config.settings.link_timeout_s
             self._fail_channel(channel, TimeoutError(f"the peer is silent: link_timeout_s={timeout_s}"))
             return
-        if now >= self._next_estimate_time and channel.has_stuck_transfer(now):
-            self._fail_channel(channel, TimeoutError("a written transfer is still unacknowledged"))
-            return
         if now >= channel.next_feedback_time:
             self._write_feedback([channel])
         if channel.transfers:
             self.notify_chunks(channel.spec.peer)
+        if stopped_count := self._scheduler.check_streams(channel, now):
+            self._router.counters["stopped_streams"] += stopped_count
+            logger.warning(
+                "replacing data streams that stopped: peer=%s link=%s count=%d",
+                channel.spec.peer,
+                channel.spec.link,
+                stopped_count,
+            )
+            self._request_scheduling(self._router.queue.list_waiting_peers())

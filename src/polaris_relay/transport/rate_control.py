@@ -21,7 +21,7 @@ _RESTART_SAMPLE_COUNT = 3
 """A restart during loss recovery costs a few round trips, which a short burst would not regain."""
 _MIN_STREAM_BYTES_PER_S = 32 * 1024
 _THROTTLED_LINK_BYTES_PER_S = 250_000
-"""A stream resumes only after its last packet's pacing interval, which is 0.4 s with 64 throttled streams."""
+"""A fifth of a 10 Mb/s link, and one 1,500-byte packet in 0.4 s for each of 64 streams."""
 _MAX_MODEL_AGE_S = 8.0
 """After 10 s, BBR's PROBE_RTT would stop all streams together for 0.2 s and two round trips.
 

@@ -19,7 +19,7 @@ from polaris_relay.transport.channel_table import ChannelTable
 from polaris_relay.transport.chunk_handler import ChunkHandler
 from polaris_relay.transport.frames import MAX_APPENDED_CHUNKS, ChunkHeader, Feedback, Fragment
 from polaris_relay.transport.router import MessageRouter
-from polaris_relay.transport.transfer import Transfer
+from polaris_relay.transport.transfer import Stream, Transfer
 
 _DUPLICATION_DELAY_RTT_COUNT = 3.5
 """Sending a chunk and repairing one loss takes three round trips. An earlier duplicate gains nothing."""
@@ -97,7 +97,21 @@ class Scheduler:
             if isinstance(transfer.header, Fragment):
                 self._router.queue.handle_acknowledged(transfer, transfer.header)
             (transfer.original or transfer).is_delivered = True
+            channel.watchdog.handle_receipt(transfer, channel.transfers.values(), now)
         self._return_transfers(channel.spec.peer, _remove_written(channel, feedback.refused_ids))
+
+    def check_streams(self, channel: Channel, now: float) -> int:
+        """Start a hedge if one is due, close the streams that have stopped, and return their number."""
+        if hedge := channel.create_hedge(now):
+            self._start_transfer(channel, hedge, now)
+        stopped_streams = channel.watchdog.take_stopped_streams(now)
+        for stream in stopped_streams:
+            self.close_data_stream(channel, stream)
+        return len(stopped_streams)
+
+    def close_data_stream(self, channel: Channel, stream: Stream) -> None:
+        """Close `stream`, route its fragments again, and report its chunks as lost."""
+        self._return_transfers(channel.spec.peer, channel.close_data_stream(stream))
 
     def end_session(self, channel: Channel) -> None:
         """Close `channel`, route its fragments again, and report its chunks as lost."""
@@ -203,8 +217,7 @@ class Scheduler:
             return None
         for transfer in overdue:
             if not (transfer.is_duplicated or transfer.original):
-                transfer.is_duplicated = True
-                return Transfer(transfer.header, transfer.priority, transfer.size, original=transfer)
+                return transfer.create_duplicate()
         return None
 
     def _start_transfer(self, channel: Channel, transfer: Transfer, now: float) -> None:

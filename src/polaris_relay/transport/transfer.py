@@ -35,7 +35,9 @@ class Transfer:
     stream: Stream | None = None
     write_time: float = 0.0
     original: "Transfer | None" = None
-    """Set on a tail duplicate."""
+    """Set on a duplicate of a chunk."""
+    is_hedge: bool = False
+    """Whether this duplicate or padding tests an overdue stream. It bypasses the window and the queues."""
     is_duplicated: bool = False
     is_delivered: bool = False
     """Whether this transfer, its duplicate, or its fragment on another link has been acknowledged."""
@@ -44,6 +46,10 @@ class Transfer:
     def cost_bytes(self) -> int:
         """Share of the read-ahead limit. The minimum bounds the number of tiny files that are loading."""
         return max(self.size, 16 * 1024)
+
+    def create_duplicate(self, *, is_hedge: bool = False) -> "Transfer":
+        self.is_duplicated = True
+        return Transfer(self.header, self.priority, self.size, original=self, is_hedge=is_hedge)
 
 
 def _get_fragment_key(fragment: Fragment) -> tuple[object, ...]:

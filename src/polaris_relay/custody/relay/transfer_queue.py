@@ -6,6 +6,8 @@ Invariants:
 - After a refusal, one block is sent alone until the peer has accepted it, so a peer that keeps refusing a
   file costs one query and at most one block per back-off interval.
 - A fresh image does not start while an earlier one awaits the answer to a query.
+- Fresh images that the link cannot deliver while they are fresh get a fifth of it at most. The rest goes to
+  the oldest images, so an overloaded link completes whole ones.
 - A transfer ends only with a custody signal for the whole file, or when the caller removes it.
 """
 
@@ -14,6 +16,8 @@ import itertools
 import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+
+from cachetools import FIFOCache
 
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
@@ -42,6 +46,10 @@ FIRST_QUERY_FILES = 64
 """The link idles until the first query is answered, so that query is small enough to be sent as copies."""
 QUERY_WINDOW_FILES = 2048
 """Files queried ahead of sending. It bounds the control traffic that a reconnection causes."""
+BACKLOG_CREDIT_RATIO = 4
+"""Bytes of older images that precede fresh ones, for each byte of an image that was demoted unfinished."""
+_MAX_FRESH_OBJECTS = 256
+"""Objects whose fresh bytes are counted. A fresh reference is never demoted, so its entry must expire."""
 
 
 @dataclass(eq=False, slots=True)
@@ -128,6 +136,10 @@ class TransferQueue:
         self._create_query_id = create_query_id
         self._transfers: dict[ObjectKey, dict[FileKey, FileTransfer]] = {}
         self._sendable = _TransferHeap()
+        self._sendable_bulk = _TransferHeap()
+        self._fresh_sent_bytes: FIFOCache[ObjectKey, int] = FIFOCache(_MAX_FRESH_OBJECTS)
+        self._credit_bytes, self._credit_urgency = 0, Urgency.BACKLOG
+        """Bytes of transfers of that urgency or a higher one that are sent instead of fresh chunks."""
         self._unqueried = _TransferHeap()
         self._awaiting_answer = _TransferHeap()
         """Fresh transfers that wait only for a query, unless the peer has ignored many."""
@@ -169,7 +181,12 @@ class TransferQueue:
         self._remove_from_queues(transfer)
 
     def demote_object(self, object_key: ObjectKey, urgency: Urgency) -> None:
-        for transfer in self._transfers.get(object_key, {}).values():
+        transfers = self._transfers.get(object_key, {}).values()
+        sent_bytes = self._fresh_sent_bytes.pop(object_key, 0)
+        if sent_bytes and any(transfer.unsent for transfer in transfers):
+            self._credit_bytes += BACKLOG_CREDIT_RATIO * sent_bytes
+            self._credit_urgency = urgency
+        for transfer in transfers:
             self._set_urgency(transfer, max(transfer.urgency, urgency))
 
     def get_pending_priority(self) -> Priority | None:
@@ -180,6 +197,11 @@ class TransferQueue:
         transfer = self._get_next_transfer()
         if transfer is None or transfer.urgency.priority is not priority:
             return None
+        oldest = self._sendable_bulk.get_first()
+        if oldest is None or oldest.urgency > min(self._credit_urgency, self.lowest_sent_urgency):
+            self._credit_bytes = 0
+        elif self._credit_bytes:
+            transfer = oldest  # It takes the fresh chunk's class, so that no pause of bulk idles the link.
         start, stop = transfer.unsent.boundaries[:2]
         max_blocks = 1 if transfer.is_probing else max(1, max_bytes // BLOCK_BYTES)
         if stop - start > max_blocks:
@@ -194,6 +216,10 @@ class TransferQueue:
             now - transfer.order.readout_monotonic,
             transfer.forwarding,
         )
+        if transfer.order.is_fresh:
+            key = chunk.file.object_key
+            self._fresh_sent_bytes[key] = self._fresh_sent_bytes.get(key, 0) + chunk.size
+        self._credit_bytes = max(self._credit_bytes - chunk.size, 0)
         transfer.in_flight |= chunk.blocks
         transfer.send_time = now
         self._timers[transfer] = now + SIGNAL_TIMEOUT_S
@@ -313,11 +339,14 @@ class TransferQueue:
 
     def _remove_from_queues(self, transfer: FileTransfer) -> None:
         self._sendable.set_membership(transfer, False)
+        self._sendable_bulk.set_membership(transfer, False)
         self._unqueried.set_membership(transfer, False)
         self._awaiting_answer.set_membership(transfer, False)
 
     def _update_queues(self, transfer: FileTransfer) -> None:
-        self._sendable.set_membership(transfer, bool(transfer.unsent))
+        is_sendable = bool(transfer.unsent)
+        self._sendable.set_membership(transfer, is_sendable)
+        self._sendable_bulk.set_membership(transfer, is_sendable and not transfer.order.is_fresh)
         is_responsive = not transfer.is_probing and len(transfer.query_ids) < MAX_UNANSWERED_QUERIES
         self._awaiting_answer.set_membership(
             transfer, transfer.order.is_fresh and transfer.acknowledged is None and is_responsive
