@@ -25,6 +25,9 @@ nothing on a 10 Mb/s link with that MTU, whose queue holds one packet: the batch
 `stream --image-mb 20` paces one stream at 10 bytes a second before each image. The images took 1.12, 1.30, 1.37 and 1.57 s, with no channel failure. At 2 Mb/s, a minute
 with a queue of 2 s closed no stream, and a minute in which 46% of the packets overflowed closed one.
 
+With the queue of 2 s, sessions still ended three times a minute, because a control stream reached `TCP_USER_TIMEOUT`. The probable cause is that the
+retransmission timeout is capped below that round trip. A session now outlives any stream but its last control stream.
+
 A first version repeated unanswered hedges every 16 s. In a model of a 10 kB/s link with chunks of 1 MiB, they took the whole link. The interval now doubles without a limit.
 
 ## An overloaded link

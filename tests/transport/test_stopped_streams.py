@@ -76,7 +76,17 @@ def test_slow_link_keeps_its_streams_and_carries_few_hedges(rate_bytes_per_s, de
     assert run_link(node, channel, 600, rate_bytes_per_s, delay_s=delay_s)
     assert streams == {*channel.data_streams, *channel.retirement.streams} and not node.handler.lost
     hedge_bytes = channel.sent_bytes["duplicate"] + channel.sent_bytes["probe"]
-    assert hedge_bytes <= 0.05 * channel.sent_bytes["BULK"] + 5 * chunks[0].size
+    doubling_count = 6  # From the longest timeout to the end of the run.
+    assert hedge_bytes <= 0.05 * channel.sent_bytes["BULK"] + doubling_count * chunks[0].size
+
+
+async def test_session_outlives_the_reset_of_one_control_stream(cluster):
+    (channel,) = cluster.nodes["summit-relay-0"].mesh._table.by_peer["base-relay-0"]
+    await wait_until(lambda: len(channel.control_streams) == 4)
+    stream, *others = channel.control_streams
+    cluster.nodes["summit-relay-0"].mesh._handle_stream_error(channel, stream, ConnectionResetError())
+    assert channel.control_streams == others and channel.monitor.is_up
+    await wait_until(lambda: len(channel.control_streams) == 4)
 
 
 async def test_session_outlives_a_data_stream_that_stopped(cluster, monkeypatch):

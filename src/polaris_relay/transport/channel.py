@@ -1,8 +1,8 @@
 """The streams to one peer over one link, and the transfers on them. Sans-I/O.
 
 Invariants:
-- A transfer is acknowledged, refused, or returned by `close_data_stream` or `end_session`.
-- A data stream fails alone. A control stream fails the session.
+- A transfer is acknowledged, refused, or returned by `close_stream` or `end_session`.
+- A stream fails alone, unless it is the last control stream.
 - A transfer is written only to a stream with almost nothing unsent, in class order.
 - Control streams carry no transfers.
 """
@@ -153,10 +153,13 @@ class Channel:
         self.update_limits()
         return transfers
 
-    def close_data_stream(self, stream: Stream) -> list[Transfer]:
-        """Close a stream that is in use or retired, and return its unacknowledged transfers."""
+    def close_stream(self, stream: Stream) -> list[Transfer]:
+        """Close `stream`, and return its unacknowledged transfers."""
         transfer_ids = [key for key, transfer in self.transfers.items() if transfer.stream is stream]
         transfers = [self.remove_transfer(transfer_id) for transfer_id in transfer_ids]
+        if stream in self.control_streams:
+            self.control_streams.remove(stream)
+            self._sent_report = None
         self.data_streams.pop(stream, None)
         self.retirement.streams.discard(stream)
         stream.close()

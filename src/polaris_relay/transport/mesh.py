@@ -167,8 +167,8 @@ class Mesh:
             self.notify_chunks(channel.spec.peer)
 
     def _handle_stream_error(self, channel: Channel, stream: EncryptedStream, error: Exception) -> None:
-        if isinstance(error, OSError) and stream not in channel.control_streams:
-            self._scheduler.close_data_stream(channel, stream)
+        if isinstance(error, OSError) and channel.control_streams not in ([], [stream]):
+            self._scheduler.close_stream(channel, stream)
             self._request_scheduling(self._table.by_peer)
         else:
             self._fail_channel(channel, error)

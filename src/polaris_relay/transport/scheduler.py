@@ -106,12 +106,12 @@ class Scheduler:
             self._start_transfer(channel, hedge, now)
         stopped_streams = channel.watchdog.take_stopped_streams(now)
         for stream in stopped_streams:
-            self.close_data_stream(channel, stream)
+            self.close_stream(channel, stream)
         return len(stopped_streams)
 
-    def close_data_stream(self, channel: Channel, stream: Stream) -> None:
+    def close_stream(self, channel: Channel, stream: Stream) -> None:
         """Close `stream`, route its fragments again, and report its chunks as lost."""
-        self._return_transfers(channel.spec.peer, channel.close_data_stream(stream))
+        self._return_transfers(channel.spec.peer, channel.close_stream(stream))
 
     def end_session(self, channel: Channel) -> None:
         """Close `channel`, route its fragments again, and report its chunks as lost."""
