@@ -56,7 +56,7 @@ def print_coverage(record: AuditRecord) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path, help="new directory for logs, disk images and record.json")
+    parser.add_argument("directory", type=Path, help="new directory for logs, disk images and results")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--image-count", type=int, default=500, help="with 0, only --extra-faults run")
     parser.add_argument("--fault-count", type=int, default=220)
@@ -125,6 +125,7 @@ def main() -> None:
     (directory / "record.json").write_bytes(msgspec.json.encode(record))
     print_coverage(record)
     violations = {name: list(check(record)) for name, check in CHECKS.items()}
+    (directory / "violations.json").write_bytes(msgspec.json.format(msgspec.json.encode(violations)))
     for name, messages in violations.items():
         print(f"{'FAIL' if messages else 'pass'}  {name}: violation_count={len(messages)}")
         for message in messages[:MAX_PRINTED_VIOLATIONS]:
