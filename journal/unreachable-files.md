@@ -30,3 +30,22 @@ The wait had a reason: a detector named as lost got its alerts only from `polari
 ## What went wrong
 
 The first cluster test saw a whole batch, because the camera's open client uploaded the files again. The fault needs a camera that has exited.
+
+## The wait starts at the failed search
+
+The first rule measured the wait from the readout. Every image of a backlog is past that time, so its batch gave up a file about
+4 s after the link to `base` had returned, even if the file's host was only paused. The camera should have uploaded the file again by
+then, but the watcher checked only its oldest unsaved image, which cannot be saved during that outage. The batch then said "the only
+copy of the file was lost", which was false. Seed 921 of the audit has this order of faults, and it once failed with one such kind of
+violation. Its messages were lost, so the link is an inference from the code; both parts have a test that fails on the earlier code.
+
+| Change | Reason |
+| --- | --- |
+| The watcher checks every unsaved image in turn, five a second. | It also restores the summit's only copy during a long outage. |
+| The batch waits for half of the deadline after the search has failed. | A fresh image still has its batch after about 37 s, and a backlog gives the camera the same chance. |
+| The summit keeps the failed searches and repeats `FilesLost` every second. | The search of a late image repeats only every 30 s. |
+| The reason says that no host that answers has the file. | That is all a site can know. The earlier text is still recognized. |
+| A saved image waits at least 30 s for its two dead hosts, and no longer forever. | Either host may return, and the camera has left. |
+| A manifest that is older than the process and new to its catalog counts as held by the unheard sites. | The stored receipts of those sites are lost with the catalog, and miss whatever passed while the ledger was down. |
+
+We rejected a wait for as long as some client polls the image. A coordinator that has no files polls too, and would hold the batch forever.

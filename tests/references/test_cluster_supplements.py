@@ -10,6 +10,9 @@ from msgspec.structs import replace
 
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.reprocessing import reprocess_image
+from polaris_relay.client.upload import FileUploader
+from polaris_relay.client.watch.planner import WatchOptions
+from polaris_relay.client.watch.watcher import DirectoryWatcher
 from polaris_relay.model.api import DeclaredFile, Milestone
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -87,6 +90,48 @@ async def test_batch_does_not_wait_for_a_dead_summit_relay_whose_files_yield_the
     assert 0 < len(parent.alerts) < len(expected_sources)
     await survey.cluster.start_nodes("summit-relay-1")
     assert list_sources(parent, await survey.wait_for_batch("image+supp1")) == expected_sources
+
+
+async def test_watcher_uploads_the_lost_files_of_every_unsaved_image_again(start_survey):
+    survey = await start_survey()
+    await survey.set_links(["summit-base"], "down")
+    directory, image_ids = survey.directory / "watched", ["first", "second", "third"]
+    for index, image_id in enumerate(image_ids):
+        survey.sky.write_exposure(directory / image_id, index)
+    held = []
+    watcher = DirectoryWatcher(survey.camera, directory, WatchOptions(file_count=len(survey.paths)))
+    task = asyncio.create_task(watcher.submit_images(held.append))
+
+    async def are_held_without(*dead_relays):
+        paths = survey.cluster.directory.glob("data/summit-relay-*/images/*/*/*.fz")
+        files = {path.parts[-2:] for path in paths if path.parts[-5] not in dead_relays}
+        return len(held) == len(image_ids) and len(files) == len(image_ids) * len(survey.paths)
+
+    try:
+        await poll_until(are_held_without)
+        await survey.cluster.kill_nodes("summit-relay-1")
+        await poll_until(lambda: are_held_without("summit-relay-1"))
+    finally:
+        task.cancel()
+        await asyncio.gather(task, return_exceptions=True)
+
+
+async def test_upload_that_outlasts_the_seal_timeout_is_sealed(start_survey, monkeypatch):
+    survey = await start_survey(seal_timeout_s=3.0)
+    declaration = create_declaration(ObjectKey(ObjectKind.IMAGE, "slow"), survey.paths)
+    declaration = await survey.camera.declare_object(declaration)
+    upload_files = FileUploader.upload_files
+
+    async def upload_after_the_timeout(uploader, uploads):
+        monkeypatch.undo()
+        await upload_files(uploader, uploads[:2])
+        await survey.wait_for_batch("slow")
+        await asyncio.sleep(3.5)
+        await upload_files(uploader, uploads[2:])
+
+    monkeypatch.setattr(FileUploader, "upload_files", upload_after_the_timeout)
+    await survey.camera.upload_files(declaration, survey.paths, timeout_s=TIMEOUT_S)
+    await survey.wait_for_batch("slow+supp1")
 
 
 async def test_reprocessing_publishes_each_skipped_detector_once_during_an_ocean_outage(start_survey):

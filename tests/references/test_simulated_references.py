@@ -105,6 +105,18 @@ def test_base_without_its_catalog_takes_the_references_from_its_relays():
     assert wait_for_reference_ids(cluster, manifest) == {expected_id}
 
 
+def test_replica_takes_no_history_from_a_sibling_that_is_still_reading_its_relays():
+    cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3)
+    cluster.cut_links("summit-base", *OFFLINE_LINKS)
+    cluster.network.add_filter(ManifestDelivery, source="base-relay-0")
+    cluster.network.add_filter(RelayReport, destination=BASE)
+    replace_disks(cluster, dict.fromkeys(cluster.config.list_ledgers("base")))
+    cluster.scheduler.advance_clock(10.0)
+    core = cluster.ledgers[BASE].machine
+    assert not core.manifests.references and not core._knowledge.has_history
+    assert core._knowledge.explain_uncertainty()
+
+
 def test_base_without_its_catalog_trusts_its_relays_after_a_restart_before_their_first_report():
     cluster = RecordingCluster(Scope.SYSTEM)
     expected_id = add_reference(cluster)
@@ -116,7 +128,7 @@ def test_base_without_its_catalog_trusts_its_relays_after_a_restart_before_their
     cluster.network.filters.remove(withheld)
     cluster.scheduler.advance_clock(5.0)
     knowledge = cluster.ledgers[BASE].machine._knowledge
-    assert knowledge.has_history and knowledge.explain_uncertainty(cluster.scheduler.now) is None
+    assert knowledge.has_history and knowledge.explain_uncertainty() is None
     cluster.cut_links()
     assert wait_for_reference_ids(cluster, seal_image(cluster)) == {expected_id}
 

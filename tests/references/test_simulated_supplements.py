@@ -51,8 +51,7 @@ def request_reprocessing(cluster, name, image_id):
 
     def send_request():
         with contextlib.suppress(NotFoundError, RetryableError):
-            supplements, now = ledger.machine.supplements, cluster.scheduler.now
-            replies.append(supplements.reprocess_image(image_id, ReprocessRequest(), now))
+            replies.append(ledger.machine.supplements.reprocess_image(image_id, ReprocessRequest()))
 
     ledger.run_event(send_request)
     return replies[0] if replies else None
@@ -193,4 +192,7 @@ def test_lost_late_file_does_not_withhold_the_alerts_of_another():
     batches = cluster.ledgers[BASE].batches
     cluster.wait_until(lambda: batches.find_sequence(f"{image_id}+supp1"), "the batch at base")
     results = batches.get_batch(batches.find_sequence(f"{image_id}+supp1")).decode_batch().results
-    assert [result.reason for result in results] == [None, "the only copy of the file was lost"]
+    assert [result.reason for result in results] == [
+        None,
+        "no host that answers has an intact copy of the file",
+    ]

@@ -8,6 +8,7 @@ from polaris_relay.protocol.custody_messages import ProcessResults
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.publication.recording import OCEAN_LINKS
+from tests.simulation.test_sealing import wait_until_saved
 
 DEADLINE_S = Settings().deadline_s
 
@@ -91,7 +92,7 @@ def test_recovered_file_does_not_wait_for_another_that_is_still_lost():
         assert cluster.checker.alert_images[image_id, name] == f"{image_id}+supp{number}"
 
 
-@pytest.mark.parametrize(("outage_s", "restart_s"), [(0, 30), (100, 8)])
+@pytest.mark.parametrize(("outage_s", "restart_s"), [(0, 30), (100, 8), (100, 30)])
 def test_batch_waits_for_a_relay_that_restarts(outage_s, restart_s):
     cluster = create_cluster()
     submission, holders = seal_isolated_image(cluster)
@@ -124,3 +125,22 @@ def test_batch_waits_for_a_file_that_is_slow(monkeypatch, is_at_base):
     monkeypatch.undo()
     cluster.network.filters.clear()
     assert list_reasons(cluster, submission.key.object_id) == [LOST_FILE_REASON, None]
+
+
+def test_batch_meets_its_deadline_when_hosts_of_summit_and_base_die_with_the_same_file():
+    cluster = create_cluster()
+    submission, holders = seal_isolated_image(cluster)
+    image_id, file = submission.key.object_id, submission.files["D1.fits"]
+    results = cluster.network.add_filter(ProcessResults)
+    restore_links(cluster, OCEAN_LINKS)
+    wait_until_saved(cluster, submission)
+    death_time = cluster.scheduler.now
+    cluster.checker.failing_files.add(file)
+    for relay in cluster.relays.values():
+        if relay.disk.holds_file(file):
+            relay.crash_process()
+    cluster.network.filters.remove(results)
+    assert list_reasons(cluster, image_id) == [None, LOST_FILE_REASON]
+    assert cluster.scheduler.now - death_time < 0.8 * DEADLINE_S
+    holders["D1.fits"].start_process()
+    assert list_reasons(cluster, f"{image_id}+supp1") == [None]

@@ -1,15 +1,23 @@
 """A later submission joins an image's declaration or is its rival. All times are virtual."""
 
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model.api import Abandonment, Declaration, DeclaredFile
-from polaris_relay.model.errors import ConflictError
+from polaris_relay.ledger.manifest_offers import ManifestOffers
+from polaris_relay.ledger.status import get_site_status
+from polaris_relay.model.api import Abandonment, Declaration, DeclaredFile, Milestone
+from polaris_relay.model.errors import ConflictError, RetryableError
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.partner import decode_partner
+from polaris_relay.model.sequence import EMPTY_SEQUENCES
+from polaris_relay.protocol.custody_messages import ManifestDelivery
+from polaris_relay.protocol.ingest_messages import SubmissionUpdate
 from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope
+from polaris_relay.testbed.simulation.network import MessageFilter
 from tests.publication.recording import RecordingCluster
 from tests.simulation.test_sealing import (
     FILE_SIZES,
@@ -265,3 +273,77 @@ def test_further_file_is_refused_without_a_verified_superset(files):
 def test_superset_is_refused_for_a_reference_or_unverifiable_content(stored_files, kind, is_single_host):
     with pytest.raises(ConflictError, match="already exists with other files"):
         declare_after_sealing(stored_files, [*stored_files, FURTHER], kind, is_single_host=is_single_host)
+
+
+def test_resubmitted_subset_is_not_saved_while_the_summit_fetches_the_larger_declaration():
+    cluster = RecordingCluster(Scope.SYSTEM, seal_timeout_s=5.0)
+    submission = upload_once(cluster, stalled=NAMES[2:])
+    cluster.wait_until(lambda: submission.key.object_id in cluster.checker.published, "the batch")
+    cluster.cut_links("summit-base", "public-internet")
+    for process in cluster.list_site_processes("summit"):
+        process.replace_disk(None)
+        process.start_process()
+    cluster.scheduler.advance_clock(25.0)
+    upload_once(cluster, create_subset(submission, NAMES[:1], is_first=False))
+    deliveries = cluster.network.add_filter(ManifestDelivery, destination=SUMMIT)
+    cluster.cut_links()
+    cluster.scheduler.advance_clock(15.0)
+    assert Milestone.SAVED not in get_status(cluster, submission).milestones
+    cluster.network.filters.remove(deliveries)
+    cluster.scheduler.advance_clock(5.0)
+    status = get_status(cluster, submission)
+    assert (status.milestones, status.missing_files) == ([], NAMES[2:])
+
+
+def seal_rivals_at_two_replicas(cluster):
+    """Each replica knows only the manifest that it has sealed."""
+    cluster.network.filters += [MessageFilter((ManifestDelivery, SubmissionUpdate))]
+    submission = upload_once(cluster, ledger=REPLICAS[0])
+    rival = create_rival(submission)
+    for item in (submission, rival):
+        item.declaration = None
+    with mock.patch.object(ManifestOffers, "find_unknown_manifests", return_value=EMPTY_SEQUENCES):
+        upload_once(cluster, rival, ledger=REPLICAS[1])
+        wait_for_manifest(cluster, rival, REPLICAS[1])
+    return submission, rival
+
+
+def declare_again(cluster, submission, ledger):
+    declaration = cluster.camera._prepare_declaration(submission)
+    return cluster.ledgers[ledger].machine.ingest.declare_object(declaration, cluster.scheduler.now)
+
+
+def test_replica_that_knows_one_of_two_manifests_refuses_neither_camera():
+    cluster = create_cluster(3)
+    submission, rival = seal_rivals_at_two_replicas(cluster)
+    for item, ledger in ((rival, REPLICAS[0]), (submission, REPLICAS[1])):
+        with pytest.raises(RetryableError, match="no batch has decided"):
+            declare_again(cluster, item, ledger)
+    cluster.network.filters.clear()
+    cluster.scheduler.advance_clock(10.0)
+    plans = [declare_again(cluster, item, REPLICAS[0]) for item in (submission, rival)]
+    winner_files = list_files(cluster.ledgers[MAIN].machine.contents.get_contents(rival.key).manifests[0])
+    assert [sorted(upload.stored for upload in plan.uploads) for plan in plans] == [winner_files] * 2
+
+
+def test_lost_file_of_a_defeated_rival_is_no_gap():
+    cluster = create_cluster(3)
+    cameras = seal_rivals_at_two_replicas(cluster)
+    cluster.network.filters.clear()
+    cluster.scheduler.advance_clock(10.0)
+    (defeated,) = cluster.ledgers[MAIN].machine.contents.get_contents(cameras[0].key).rivals
+    for relay in cluster.relays.values():
+        if relay.disk.holds_file(defeated.entries[0].file):
+            relay.corrupt_file(defeated.entries[0].file)
+    cluster.scheduler.advance_clock(90.0)
+    for ledger in (SUMMIT, MAIN):
+        core, reports = cluster.ledgers[ledger].machine, []
+        assert defeated.sequence not in core.holdings.receipts
+        core.verifier.start_verification(
+            core.manifests.sequences,
+            lambda item, now, add=reports.append: add(item.report),
+            cluster.scheduler.now,
+        )
+        cluster.scheduler.advance_clock(2.0)
+        site_status = get_site_status(core, cluster.scheduler.now)
+        assert (reports[0].problems, site_status.lost_files, site_status.backlog_count) == ([], {}, 0)

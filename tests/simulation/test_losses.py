@@ -1,5 +1,7 @@
 """A file counts as lost only if no site may have it."""
 
+import pytest
+
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.protocol.custody_messages import ProcessResults
 from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope, SimulationOptions
@@ -8,7 +10,8 @@ from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.simulation.test_repair import OCEAN_LINKS, cut_links
 
 
-def test_restart_in_an_outage_does_not_fail_a_detector_whose_file_main_holds():
+@pytest.mark.parametrize("is_catalog_lost", [False, True])
+def test_restart_in_an_outage_does_not_fail_a_detector_whose_file_main_holds(is_catalog_lost):
     cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, 1, gateways_per_site=0, tick_interval_s=0.1))
     cluster.network.filters.append(MessageFilter((ProcessResults,)))
     submission = cluster.submit_object()
@@ -19,10 +22,16 @@ def test_restart_in_an_outage_does_not_fail_a_detector_whose_file_main_holds():
         process = (cluster.relays | cluster.ledgers)[name]
         process.replace_disk(None)
         process.start_process()
+    if is_catalog_lost:
+        cluster.ledgers[SUMMIT].crash_process()
+        del cluster.ledgers[SUMMIT].disk.state["set/remote-receipts"]
+        del cluster.ledgers[SUMMIT].disk.state["set/manifests"]
+        cluster.ledgers[SUMMIT].start_process()
+        cluster.scheduler.advance_clock(3.0)
     cluster.restart_ledger(SUMMIT)
     cluster.relays["summit-relay-0"].corrupt_file(next(iter(submission.files.values())))
     cluster.network.filters.clear()
-    cluster.scheduler.advance_clock(50.0)
+    cluster.scheduler.advance_clock(100.0)
 
     cut_links(cluster, [])
     cluster.wait_for_commit()

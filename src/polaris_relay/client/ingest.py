@@ -42,9 +42,9 @@ from polaris_relay.model.api import (
     SummitIdentity,
     UploadPlan,
 )
-from polaris_relay.model.errors import InvalidInputError, NotFoundError, RetryableError
+from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import scale_retry_interval
+from polaris_relay.model.manifest import ImageManifest, scale_retry_interval
 from polaris_relay.protocol.scheduling import is_within_deadline
 from polaris_relay.security.credentials import choose_client_name
 
@@ -105,6 +105,19 @@ async def _retry_operation(
                 await asyncio.sleep(delay_s)
                 delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
     raise RetryableError(f"{object_key} timed out after {timeout_s:g} s: {last_error or 'still in progress'}")
+
+
+def _warn_of_unknown_declaration(status: ObjectStatus) -> None:
+    """Warn if only resubmissions describe the image, because its camera may have declared more files."""
+    manifests = [manifest for manifest in status.manifests if isinstance(manifest, ImageManifest)]
+    if manifests and all(item.provenance and item.provenance.is_resubmission for item in manifests):
+        logger.warning(
+            "no site that answers has the camera's declaration of %s, so the image has only the resubmitted "
+            "files: file_count=%d; if the camera declared more, submit all of them",
+            status.summary.object_key,
+            len({entry.file.name for manifest in status.manifests for entry in manifest.entries}),
+            extra={"image_id": status.summary.object_key.object_id},
+        )
 
 
 class AsyncIngestClient(AsyncClient):
@@ -236,9 +249,11 @@ class AsyncIngestClient(AsyncClient):
 
         async def attempt_upload() -> None:
             await self._upload_declared_files(declaration, uploader)
-            # Another camera's submission may have won meanwhile, or the declaring ledger may have died.
-            with contextlib.suppress(RetryableError):
-                await uploader.check_plan((await self._request_plan(declaration)).uploads)
+            # Another camera may have won meanwhile, or the summit may have closed the submission.
+            uploads = (await self._request_plan(declaration)).uploads
+            await uploader.check_plan(uploads)
+            if unrecorded := [u.name for u in uploads if u.is_needed and u.name in uploader.paths_by_name]:
+                raise _MilestonePendingError(f"still without the file {unrecorded[0]!r}")
 
         with contextlib.closing(self._create_uploader(declaration, files, None)) as uploader:
             await _retry_operation(attempt_upload, declaration.object_key, timeout_s)
@@ -337,9 +352,15 @@ class AsyncIngestClient(AsyncClient):
             )
             status = await self._poll_milestone(object_key, milestone)
             sealed_files = [entry.file for manifest in status.manifests for entry in manifest.entries]
-            await uploader.check_digests(sealed_files)
+            try:
+                await uploader.check_digests(sealed_files)
+            except ConflictError as error:
+                # Another replica may have sealed these files. Only a plan states the final decision.
+                raise _MilestonePendingError(f"contested: {error}") from error
             if unsealed := uploader.paths_by_name.keys() - {file.name for file in sealed_files}:
                 raise _MilestonePendingError(f"no manifest lists the file {min(unsealed)!r} yet")
+            if resubmit:
+                _warn_of_unknown_declaration(status)
             return status
 
         with contextlib.closing(self._create_uploader(declaration, files, on_progress)) as uploader:

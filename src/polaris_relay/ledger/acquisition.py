@@ -354,8 +354,7 @@ class Acquirer:
         acquisition.query_time = now + scale_retry_interval(interval_s, acquisition.queued_file_count)
         if not acquisition.holders and acquisition.failure_count >= MAX_FAILURE_COUNT:
             if acquisition.source is not None:
-                sequence, age_s = acquisition.manifest.sequence, self._estimate_age(acquisition, now)
-                self._losses.record_failed_search(sequence, list(acquisition.missing), age_s, now)
+                self._losses.record_failed_search(acquisition.manifest, list(acquisition.missing), now)
             if not is_fresh:
                 self._exhausted = self._exhausted.with_number(acquisition.manifest.sequence)
                 self._deferred = self._deferred.with_number(acquisition.manifest.sequence)

@@ -114,7 +114,7 @@ class LedgerCore:
         self.second_copies = second_copies = SecondCopyPlanner(
             context, manifests, images, holdings, inventories, context.sets
         )
-        self.losses = losses = LossDetector(context, images, holdings, inventories, context.replicas)
+        self.losses = losses = LossDetector(context, images, holdings, inventories)
         self._custodian = Custodian(
             context,
             manifests,
@@ -294,6 +294,7 @@ class LedgerCore:
             if event.stage == "committed":
                 self.images.record_batch(key)
                 self._record_committed_manifest(key)
+                self.contents.examine_object(key)
                 self._announce_batch(key)
                 self._record_commit_latency(key, now)
         self.images.update_states(now)
@@ -328,6 +329,7 @@ class LedgerCore:
     def _admit_manifest(self, manifest: Manifest, now: float) -> None:
         self.context.timeline.record_manifest(manifest, now)
         self.contents.examine_object(manifest.object_key)
+        self.losses.admit_manifest(manifest, now)
         if self.ingest is not None:
             self.ingest.handle_manifest(manifest)
         if not isinstance(manifest, BatchManifest):

@@ -77,7 +77,14 @@ class Custodian:
         if object_store := context.config.sites[context.site].object_store:
             self._offloader = Offloader(*common, inventories, object_store, bucket, self._bucket_requests)
         self.verifier = Verifier(
-            context.site, manifests, holdings, share_queries, bucket, self._bucket_requests, check_batch
+            context.site,
+            manifests,
+            holdings,
+            share_queries,
+            bucket,
+            self._bucket_requests,
+            losses,
+            check_batch,
         )
         self._evictor = Evictor(*common, inventories)
         self._rebalancer = Rebalancer(*common, second_copies)
@@ -93,6 +100,7 @@ class Custodian:
             case FilesStored(files):
                 for key in dict.fromkeys(file.object_key for file in files):
                     self._context.timeline.record_file_arrival(key, now)
+                    self._losses.handle_file_stored(key)
                     if self._offloader:
                         self._offloader.handle_file_stored(key)
                 self.acquirer.handle_files_stored(files, now)
@@ -116,7 +124,7 @@ class Custodian:
         self._holdings.handle_tick(now)
         if self._offloader:
             self._offloader.handle_tick(now)
-        self._losses.handle_tick()
+        self._losses.handle_tick(now)
         self.acquirer.handle_tick(self._context.view, now, is_active=self._context.replicas.is_active)
         self._second_copies.handle_tick(self._rebalancer.stalled, now)
         self._evictor.handle_tick(now, has_second_copies=self._second_copies.can_free_space)
@@ -126,7 +134,7 @@ class Custodian:
             )
             self._scrubber.handle_tick(now)
         else:
-            self._scrubber.scrub_batch(now)
+            self._scrubber.scrub_batches(now)
         self.verifier.handle_tick(now)
 
     def finish_step(self, now: float) -> None:

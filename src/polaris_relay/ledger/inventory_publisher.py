@@ -51,7 +51,7 @@ class InventoryPublisher:
             under_replicated=self._find_under_replicated(),
             is_full=not self._holdings.has_free_space(BULK_SPACE_MULTIPLE),
             references=self._manifests.references,
-            has_reference_history=knowledge.has_history,
+            has_reference_history=knowledge.has_complete_history,
             has_stored_history=knowledge.has_stored_history,
             lost_references=knowledge.lost_references,
             duplicated=self._holdings.duplicated,

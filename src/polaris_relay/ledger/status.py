@@ -29,7 +29,7 @@ from polaris_relay.model.batch import Problem
 from polaris_relay.model.batch_outcome import list_detector_problems
 from polaris_relay.model.errors import NotFoundError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import BatchManifest, Exposure, Manifest
+from polaris_relay.model.manifest import BatchManifest, Exposure, ImageManifest, Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.publication.waits import describe_partner
 from polaris_relay.storage.catalog import CatalogRow
@@ -47,7 +47,7 @@ def list_milestones(core: LedgerCore, sequences: list[SequenceNumber]) -> list[M
         Milestone.HELD: lambda sequence: (
             sequence in core.holdings.receipts or core.inventories.was_saved(sequence)
         ),
-        Milestone.SAVED: core.inventories.is_saved,
+        Milestone.SAVED: lambda sequence: _is_saved(core, sequence),
         Milestone.DISTRIBUTED: lambda sequence: _is_distributed(core, sequence),
     }
     return [
@@ -57,6 +57,23 @@ def list_milestones(core: LedgerCore, sequences: list[SequenceNumber]) -> list[M
 
 def has_reached(core: LedgerCore, key: ObjectKey, milestone: Milestone) -> bool:
     return milestone in list_milestones(core, core.contents.list_complete_sequences(key))
+
+
+def _is_saved(core: LedgerCore, sequence: SequenceNumber) -> bool:
+    return core.inventories.is_saved(sequence) and not _may_have_unknown_manifest(core, sequence)
+
+
+def _may_have_unknown_manifest(core: LedgerCore, sequence: SequenceNumber) -> bool:
+    """Whether a manifest that this ledger is fetching may declare more files of the image, or be a rival.
+
+    A batch excludes that, unless the image was resubmitted to a summit that did not know it.
+    """
+    if core.ingest is None or not core.offers.find_unknown_manifests():
+        return False
+    if not isinstance(manifest := core.manifests.get_manifest(sequence), ImageManifest):
+        return False
+    is_resubmission = manifest.provenance is not None and manifest.provenance.is_resubmission
+    return is_resubmission or sequence in core.images.without_local_batch
 
 
 def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectStatus:
@@ -154,6 +171,7 @@ def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
     """Return the status without link figures and node counters, which the driver adds."""
     inventory = core.inventories.get_inventory(core.context.site)
     backlog = inventory.manifests - inventory.receipts - inventory.unavailable - inventory.evicted
+    backlog -= core.losses.find_discarded()
     newest_headers = core.batches.list_headers(None, None, _RECENT_BATCH_COUNT)
     visible_sites = [core.context.site, *core.inventories.reachable_sites]
     unavailable = health_facts.find_unavailable_images(core)
@@ -340,7 +358,7 @@ def _summarize_object(
         exposure=exposure,
         total_bytes=total_bytes,
         copies=get_copy_states(_get_site_copies(core), sequences),
-        saved=bool(sequences) and all(map(core.inventories.is_saved, sequences)),
+        saved=bool(sequences) and all(_is_saved(core, sequence) for sequence in sequences),
         batch=core.batches.get_summary(key.object_id) if key.kind is ObjectKind.IMAGE else None,
         retired=key.kind is ObjectKind.REFERENCE
         and len(sequences) > 1
@@ -385,6 +403,8 @@ def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
     if not core.inventories.is_saved(sequence):
         has_link = bool(list_neighbors(core.context.config, core.context.view.live_links, core.context.site))
         return f"no second site has confirmed a copy{'' if has_link else ', and no link is up'}"
+    if _may_have_unknown_manifest(core, sequence):
+        return "this ledger is fetching manifests, which may declare more files of the image"
     if sequence not in core.images.without_local_batch:
         return None
     if reason := core.pins.explain_wait(sequence):

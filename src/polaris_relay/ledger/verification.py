@@ -10,6 +10,7 @@ from functools import partial
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.losses import LossDetector
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.object_store.requests import BucketRequestTracker
@@ -23,6 +24,7 @@ CONCURRENT_OBJECTS = 4
 MAX_REPORTED_PROBLEMS = 10_000
 BATCHES_PER_TICK = 4
 BATCH_SCRUB_INTERVAL_S = 1.0
+BATCHES_PER_SCRUB = 4
 SCRUB_PASS_INTERVAL_S = 10.0
 MIN_SCRUB_INTERVAL_S = 0.1
 MAX_SCRUBBED_FILES_PER_S = 100
@@ -82,8 +84,10 @@ class Verifier:
         share_queries: ShareQueryTracker,
         bucket: BucketContents,
         bucket_requests: BucketRequestTracker,
+        losses: LossDetector,
         check_batch: BatchCheck,
     ) -> None:
+        self._losses = losses
         self._site = site
         self._manifests = manifests
         self._holdings = holdings
@@ -171,7 +175,7 @@ class Verifier:
             report.verified_bytes += manifest.total_bytes
         elif manifest.sequence in self._holdings.evicted:
             report.evicted_count += 1
-        elif missing_names:
+        elif missing_names and manifest.sequence not in self._losses.find_discarded():
             report.problems.append(VerifyProblem(str(manifest.object_key), "missing", missing_names))
         if isinstance(manifest, BatchManifest):
             self._check_batch(manifest, report)
@@ -211,17 +215,17 @@ class Scrubber:
             self._next_scrub_time = float("inf")
             self._verifier.start_verification([sequence], partial(self._schedule_next, sequence), now)
 
-    def scrub_batch(self, now: float) -> None:
-        """Verify the next batch if one is due. A replica that is not active calls this on each tick."""
+    def scrub_batches(self, now: float) -> None:
+        """Verify the next batches if they are due. A replica that is not active calls this on each tick."""
         if now < self._next_batch_time:
             return
-        if (sequence := next(iter(self._sets.unscrubbed_batches), None)) is None:
+        if not (sequences := list(itertools.islice(self._sets.unscrubbed_batches, BATCHES_PER_SCRUB))):
             self._sets.unscrubbed_batches = self._manifests.images
             self._next_batch_time = now + SCRUB_PASS_INTERVAL_S
         else:
-            self._sets.unscrubbed_batches = self._sets.unscrubbed_batches.with_membership(sequence, False)
+            self._sets.unscrubbed_batches -= SequenceSet.from_numbers(sequences)
             self._next_batch_time = now + BATCH_SCRUB_INTERVAL_S
-            self._verifier.start_batch_verification([sequence], lambda verification, now: None)
+            self._verifier.start_batch_verification(sequences, lambda verification, now: None)
 
     def _schedule_next(self, sequence: SequenceNumber, verification: Verification, now: float) -> None:
         if self._holdings.has_no_pending_relays:

@@ -12,8 +12,9 @@ from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Label
 
 RETRIED_STATUSES = (DetectorStatus.FAILED, DetectorStatus.NO_REFERENCE)
 """A stored detector or extension with such a status has no alerts, and can be processed again."""
-LOST_FILE_REASON = "the only copy of the file was lost"
-"""A detector that failed for this reason is owed its alerts as soon as the file is stored again."""
+LOST_FILE_REASON = "no host that answers has an intact copy of the file"
+LOST_FILE_REASONS = (LOST_FILE_REASON, "the only copy of the file was lost")
+"""A detector with this reason, or that of release 0.4, is owed its alerts once the file is stored again."""
 
 _SUFFIX_PATTERN = re.compile(r"\+supp[1-9][0-9]*\Z")
 _MAX_PREFIX_LENGTH = 116

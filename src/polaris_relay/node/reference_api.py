@@ -46,6 +46,6 @@ class ReferenceApi:
                 raise InvalidInputError(
                     f"this route is served by the ledgers of the processing sites, not by {core.context.site}"
                 )
-            return core.supplements.reprocess_image(request.match_info["id"], body, now)
+            return core.supplements.reprocess_image(request.match_info["id"], body)
 
         return create_json_response(await self._driver.call_core(reprocess_image, is_write=True))

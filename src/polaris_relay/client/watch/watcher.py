@@ -5,6 +5,7 @@ Invariants:
   or of the summit, even with an empty disk, leads to another idempotent submission.
 - No complete file is dropped. One that does not become part of its image, because it changed or because
   the ID names other bytes, is planned again and gets the next ID.
+- A file that the summit loses is uploaded again, also while older images are still unsaved.
 - The watcher never abandons a file. An image that lacks one stays partial, and delays no other image.
 - The watcher never modifies the directory.
 - `on_saved` returns before the journal records an image as saved, so a crash can only repeat the call.
@@ -45,6 +46,7 @@ logger = logging.getLogger(__name__)
 _SCAN_INTERVAL_S = 0.1
 _MAX_CONCURRENT_IMAGES = 4
 _MIN_RETRY_DELAY_S = 0.5
+_LOSS_CHECK_INTERVAL_S = 0.2
 _IMAGE_ERRORS = (AuthenticationError, InvalidInputError, NotFoundError, OSError)
 """An AuthenticationError ends when the camera's host gets its new bundle."""
 
@@ -90,6 +92,8 @@ class DirectoryWatcher:
         }
         self._held_ids: set[str] = set()
         self._unsaved_images: asyncio.Queue[PendingImage] = asyncio.Queue()
+        self._confirming_id: str | None = None
+        """The submission that `_confirm_saved_images` is waiting for."""
         self._retry_delays_s: dict[str, float] = {}
         self._checked_sequences: dict[str, list[SequenceNumber]] = {}
         """By submission ID, the manifests of an unsaved image when its files were last compared with them."""
@@ -134,6 +138,7 @@ class DirectoryWatcher:
             tasks.create_task(self._client.open_connections())
             tasks.create_task(send_heartbeats(config, self._directory))
             tasks.create_task(self._confirm_saved_images(on_saved))
+            tasks.create_task(self._monitor_unsaved_images())
             while True:
                 pending, held_ids = list(self._pending.values()), set(self._held_ids)
                 images = await asyncio.to_thread(planner.plan_images, pending, held_ids, time.monotonic())
@@ -148,7 +153,9 @@ class DirectoryWatcher:
     async def _confirm_saved_images(self, on_saved: SavedCallback) -> None:
         """Wait for one image at a time, so that a long outage puts a constant load on the summit."""
         while True:
+            self._confirming_id = None
             image = await self._unsaved_images.get()
+            self._confirming_id = image.submission_id
             with self._retry_on_error(image, self._unsaved_images.put_nowait):
                 is_held = image.submission_id in self._held_ids
                 if is_held and await self._is_waiting_for_other_files(image):
@@ -166,6 +173,25 @@ class DirectoryWatcher:
                 self._retry_delays_s.pop(image.submission_id, None)
                 self._checked_sequences.pop(image.submission_id, None)
                 del self._pending[image.submission_id]
+
+    async def _monitor_unsaved_images(self) -> None:
+        """Check the images that are queued for confirmation in turn, at a constant rate."""
+        while True:
+            await asyncio.sleep(_LOSS_CHECK_INTERVAL_S)
+            for submission_id in sorted(self._held_ids):
+                if submission_id != self._confirming_id and (image := self._pending.get(submission_id)):
+                    # The confirmation of the image handles and reports these errors.
+                    with contextlib.suppress(ConflictError, *_IMAGE_ERRORS):
+                        await self._upload_lost_files(image)
+                    await asyncio.sleep(_LOSS_CHECK_INTERVAL_S)
+
+    async def _upload_lost_files(self, image: PendingImage) -> None:
+        status = await self._client.get_object_status(image.declaration.object_key, timeout_s=math.inf)
+        if {file.name for file in image.files}.isdisjoint(status.unheld_files or ()):
+            return
+        if await asyncio.to_thread(self._list_unchanged_files, image) == image.files:
+            with link_files({file.name: Path(os.fsdecode(file.path)) for file in image.files}) as paths:
+                await self._submit_files(image.declaration, paths, Milestone.HELD)
 
     async def _is_waiting_for_other_files(self, image: PendingImage) -> bool:
         """Whether the summit holds the files of a partial image. A declaration would only reopen it there."""

@@ -32,8 +32,13 @@ class ObjectContents:
     abandoned_names: frozenset[str]
     rivals: list[Manifest]
     """The manifests of other exposures with the same ID."""
-    is_contested: bool
-    """There are `rivals`, and no batch has chosen between the exposures yet."""
+    has_batch: bool
+    """The first of `manifests` is the committed one."""
+
+    @property
+    def is_contested(self) -> bool:
+        """Whether there are `rivals`, and no batch has chosen between the exposures yet."""
+        return bool(self.rivals) and isinstance(self.manifests[0], ImageManifest) and not self.has_batch
 
     @property
     def is_sealed(self) -> bool:
@@ -150,9 +155,9 @@ class ContentsIndex:
         )
         absent_names = declared_names.difference(entries)
         abandoned_names = absent_names & {name for m in partial for name in m.abandoned_files}
-        is_contested = bool(rivals) and isinstance(manifests[0], ImageManifest) and not committed_sequence
+        has_batch = bool(manifests) and manifests[0].sequence == committed_sequence
         return ObjectContents(
-            manifests, entries, absent_names - abandoned_names, abandoned_names, rivals, is_contested
+            manifests, entries, absent_names - abandoned_names, abandoned_names, rivals, has_batch
         )
 
     def has_single_complete_manifest(self, sequence: SequenceNumber) -> bool:
@@ -173,7 +178,7 @@ class ContentsIndex:
         return contents.sequences if contents.is_complete else []
 
     def examine_object(self, key: ObjectKey) -> None:
-        """Call this when `key` has a new manifest."""
+        """Call this when `key` has a new manifest or its batch."""
         contents, sets = self.get_contents(key), self._context.sets
         sequences = self._context.catalog.list_sequences(key)
         needs_manifest_merge = len(sequences) > 1 or bool(contents.absent_names) or not contents.is_sealed
@@ -184,6 +189,8 @@ class ContentsIndex:
             )
             is_incomplete = bool(contents.missing_names) and sequence == contents.manifests[0].sequence
             sets.incomplete = sets.incomplete.with_membership(sequence, is_incomplete)
+        if contents.has_batch:
+            sets.defeated |= SequenceSet.from_numbers(rival.sequence for rival in contents.rivals)
 
     def list_unexamined(self) -> SequenceSet:
         return self._manifests.sequences - self._context.sets.examined

@@ -39,7 +39,7 @@ from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.model.api import Abandonment, Declaration, Upload, UploadPlan
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.manifest import ImageManifest, Manifest
 from polaris_relay.model.unnamed_files import fit_placeholders
 from polaris_relay.protocol.ingest_messages import (
     DeclarationReport,
@@ -116,6 +116,10 @@ class IngestCore:
         if (clocks := declaration.clocks) and self._is_token_issuer(clocks.summit.incarnation):
             self._context.timeline.camera_clock.set_time(clocks.camera_time, clocks.summit.monotonic_time)
         contents = self._contents.get_contents(declaration.object_key)
+        if self._is_undecided_rival(declaration, contents):
+            raise RetryableError(
+                f"{declaration.object_key} has the files of another camera, and no batch has decided yet"
+            )
         if contents.entries.keys() >= set(names) and contents.is_contested:
             # The batch may choose either camera, so neither learns of other digests before it exists.
             uploads = self._create_upload_plan(names, convert_contents(contents), contents, now).uploads
@@ -189,6 +193,27 @@ class IngestCore:
 
     def _has_waited_for_peers(self, now: float) -> bool:
         return now > self._context.start_time + 2 * self._context.config.settings.link_timeout_s
+
+    def _is_undecided_rival(self, declaration: Declaration, contents: ObjectContents) -> bool:
+        """Whether `declaration` differs from the sealed files, and a sibling may have sealed its own.
+
+        A sibling that lists the manifest seals no rival afterwards, and lists any that it sealed before.
+        """
+        first, siblings = next(iter(contents.manifests), None), self._context.replicas.siblings
+        if not isinstance(first, ImageManifest) or first.provenance is None or contents.is_contested:
+            return False
+        sealed = first.provenance.fingerprints
+        if not siblings or all(
+            sealed.get(file.name, file.fingerprint) == file.fingerprint
+            for file in declaration.files
+            if file.fingerprint
+        ):
+            return False
+        inventories = self._inventories.sibling_inventories
+        is_only_manifest = not self._offers.find_unknown_manifests() and all(
+            name in inventories and first.sequence in inventories[name].manifests for name in siblings
+        )
+        return not is_only_manifest and not contents.has_batch
 
     def _list_validated_names(self, declaration: Declaration) -> list[str]:
         """Return the file names of `declaration`. Raises InvalidInputError if it is invalid."""

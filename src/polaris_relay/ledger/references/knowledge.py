@@ -6,6 +6,8 @@ has it.
 Invariant: a replacement is distributed only when it is stored at two sites that the proposer of any later
 image can ask, because one site may lose its disks. The summit, which sealed it, is always one of them.
 
+A ledger neither uses nor advertises the history before it has read the references that its relays store.
+
 - The standby site holds every distributed reference, so it trusts its own record of having the history.
 - Without a bypass, the standby site distributes references alone during an outage. Every image then reaches
   the primary site through the standby site's relays, so the primary site asks those if no ledger can tell.
@@ -75,6 +77,8 @@ class ReferenceKnowledge:
         self._is_catalog_new = self._is_durable and stored in (None, _NEW_CATALOG_RECORD)
         self._is_record_pending = self._is_catalog_new and not manifests.sequences
         self._reported_relays: set[str] = set()
+        self._first_report_time = math.inf
+        self._has_read_relays = context.role is SiteRole.SOURCE
         self._uncataloged = EMPTY_SEQUENCES
         """Manifests that the relays held when they first reported, and that the catalog still lacks."""
         self.has_history = self._is_durable and stored == b"1"
@@ -94,6 +98,11 @@ class ReferenceKnowledge:
             self._record_history(stored is None)
 
     @property
+    def has_complete_history(self) -> bool:
+        """Whether a peer that merges this ledger's references has the history."""
+        return self.has_history and self._has_read_relays
+
+    @property
     def has_stored_history(self) -> bool:
         """A summit that has the history itself need not say so."""
         return (
@@ -110,6 +119,11 @@ class ReferenceKnowledge:
         if self._context.role is SiteRole.SOURCE:
             self._update_summit_records()
         has_relay_history = self._merge_first_reports() and self._is_catalog_new
+        if self._reported_relays and not self._has_read_relays:
+            self._first_report_time = min(self._first_report_time, now)
+            timeout_s = self._context.config.settings.link_timeout_s
+            has_reports = self._holdings.has_all_relays or now >= self._first_report_time + timeout_s
+            self._has_read_relays = has_reports and bool(self._holdings.reports) and not self._is_merging()
         if self._polls_standby_relays:
             self._poll_standby_relays(now)
         elif not self.has_history and (has_relay_history or self._has_merged_history()):
@@ -125,17 +139,12 @@ class ReferenceKnowledge:
             and bool(source and source.has_stored_history)
         )
 
-    def explain_uncertainty(
-        self, now: float, *, needs_history: bool = True, since: float = -math.inf
-    ) -> str | None:
+    def explain_uncertainty(self, *, needs_history: bool = True, since: float = -math.inf) -> str | None:
         """Return why this site may not know a reference that was distributed before `since`, or None."""
-        if (
-            not self._holdings.has_all_relays
-            and now < self._context.start_time + self._context.config.settings.link_timeout_s
-        ):
-            return "this ledger has just started, and its relays have not all reported"
-        if self._offers.find_unmerged_references() or self._uncataloged & self._manifests.references:
+        if self._is_merging():
             return "this ledger is fetching manifests that may be references"
+        if not self._has_read_relays:
+            return "this ledger has just started, and its relays have not all reported"
         if not needs_history:
             return None
         if self._inventories.get_inventory(self._source_site).lost_references - self._manifests.references:
@@ -145,6 +154,9 @@ class ReferenceKnowledge:
         if self._is_durable:
             return "this site started with empty disks, and no site that knows all references has answered"
         return "the summit has restarted, and the standby site's ledgers and most of its relays are silent"
+
+    def _is_merging(self) -> bool:
+        return bool(self._offers.find_unmerged_references() or self._uncataloged & self._manifests.references)
 
     def _get_reachable_inventory(self, site: str) -> Inventory | None:
         return self._inventories.get_inventory(site) if site in self._inventories.reachable_sites else None

@@ -112,9 +112,7 @@ class PinResolver:
         if manifest.reference_selection is None:
             return None
         needs_history = manifest.reference_selection is ReferenceSelection.NEWEST
-        if reason := self._knowledge.explain_uncertainty(
-            now, needs_history=needs_history, since=image.open_time
-        ):
+        if reason := self._knowledge.explain_uncertainty(needs_history=needs_history, since=image.open_time):
             return f"the reference cannot be checked: {reason}"
         if manifest.reference_id is None or self._references.list_manifests(manifest.reference_id):
             return None

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from polaris_relay.model.batch import CommittedBatch, DetectorResult, DetectorStatus
 from polaris_relay.model.manifest import FileEntry
-from polaris_relay.model.supplements import LOST_FILE_REASON, RETRIED_STATUSES
+from polaris_relay.model.supplements import LOST_FILE_REASONS, RETRIED_STATUSES
 
 _PUBLISHED_STATUSES = (DetectorStatus.OK, DetectorStatus.TRUNCATED)
 
@@ -30,7 +30,7 @@ class Coverage:
             file_names = {entry.detector: entry.file.name for entry in batch.manifest.batch_entries}
             self._lost_names.difference_update(file_names.values())
             for result in batch.decode_batch().results:
-                if result.status is DetectorStatus.FAILED and result.reason == LOST_FILE_REASON:
+                if result.status is DetectorStatus.FAILED and result.reason in LOST_FILE_REASONS:
                     self._lost_names.add(file_names[result.detector])
                 if result.status in _PUBLISHED_STATUSES:
                     name, failed = file_names[result.detector], _find_failed_extensions(result)

@@ -129,9 +129,9 @@ class SupplementSealer:
         for sequence in sequences:
             if now >= self._due_times.setdefault(sequence, now + delay_s):
                 del self._due_times[sequence]
-                self._examine_manifest(sequence, now)
+                self._examine_manifest(sequence)
 
-    def reprocess_image(self, image_id: str, request: ReprocessRequest, now: float) -> ReprocessReply:
+    def reprocess_image(self, image_id: str, request: ReprocessRequest) -> ReprocessReply:
         """Seal a supplementary image for every detector of the image that has no alerts yet."""
         if not (manifests := self._manifests.list_manifests(ObjectKey(ObjectKind.IMAGE, image_id))):
             raise NotFoundError(f"site {self._context.site} knows no image {image_id!r}")
@@ -149,7 +149,7 @@ class SupplementSealer:
         entries = list(filter(coverage.lacks_alerts, entries))
         if not entries:
             return ReprocessReply(ReprocessState.COMPLETE, parent_id)
-        self._check_preconditions(now)
+        self._check_preconditions()
         pipeline_id = request.pipeline_id or self._pipelines.get_active_pipeline()
         if pipeline_id not in self._inventories.get_inventory(self._context.site).pipeline_ids:
             raise ConflictError(f"not every relay of site {self._context.site} has pipeline {pipeline_id!r}")
@@ -188,18 +188,18 @@ class SupplementSealer:
         sets = self._context.sets
         sets.examined_for_owed_alerts = sets.examined_for_owed_alerts.with_number(sequence)
 
-    def _examine_manifest(self, sequence: SequenceNumber, now: float) -> None:
+    def _examine_manifest(self, sequence: SequenceNumber) -> None:
         """Mark the manifest as examined only when the committed batches cover all of its science files."""
         if (manifest := self._manifests.get_manifest(sequence)) is not None:
             with contextlib.suppress(RetryableError):
-                self._publish_owed_files(sequence, get_parent_id(manifest) or manifest.object_id, now)
+                self._publish_owed_files(sequence, get_parent_id(manifest) or manifest.object_id)
 
-    def _publish_owed_files(self, sequence: SequenceNumber, image_id: str, now: float) -> None:
+    def _publish_owed_files(self, sequence: SequenceNumber, image_id: str) -> None:
         """Seal a supplementary image if one is needed, or else record what `sequence` still waits for."""
         if self._batches.find_sequence(image_id) is None or (chain := self._load_chain(image_id)).is_pending:
             return
         parent, coverage = chain.parent, Coverage(chain.batches)
-        self._check_preconditions(now)
+        self._check_preconditions()
         entries = [] if parent.exposure.is_calibration else self._list_late_entries(parent, coverage, {})
         if lost_entries := coverage.list_lost_entries():
             stored_files = self._find_stored_files(parent.object_key)
@@ -244,8 +244,8 @@ class SupplementSealer:
         )
         return [entry for entry in named if entry.detector]
 
-    def _check_preconditions(self, now: float) -> None:
-        if reason := self._knowledge.explain_uncertainty(now):
+    def _check_preconditions(self) -> None:
+        if reason := self._knowledge.explain_uncertainty():
             raise RetryableError(f"cannot select a reference: {reason}")
 
     def _select_reference(self, parent: ImageManifest, reference_id: str | None) -> ReferenceManifest | None:
