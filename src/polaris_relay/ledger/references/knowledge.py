@@ -111,8 +111,8 @@ class ReferenceKnowledge:
 
     @property
     def lost_references(self) -> SequenceSet:
-        """See `Inventory.lost_references`."""
-        return self._recorded_references - self._context.sets.distributed
+        """See `Inventory.lost_references`. A peer's `distributed` can arrive before the manifest does."""
+        return self._recorded_references - (self._context.sets.distributed & self._manifests.references)
 
     def update_state(self, now: float) -> None:
         self._update_distributed(now)
@@ -168,7 +168,7 @@ class ReferenceKnowledge:
         sets.distributed |= self._recorded_references & self._manifests.references
         references = self._recorded_references | sets.distributed
         if self._inventories.has_reached_all_voters() and not self._offers.find_unmerged_references():
-            references = sets.distributed  # No voting site has the others, so no batch may wait for them.
+            references &= self._manifests.references  # No voting site has the others, so none is awaited.
         if references != self._recorded_references:
             self._recorded_references, record = references, msgspec.msgpack.encode(references)
             self._records.store_record(self._context.node_name, _DISTRIBUTED_RECORD_NAME, record)
