@@ -1,21 +1,18 @@
 """Publishes the alerts that an image's batch lacks, and retires a mistaken reference."""
 
 import asyncio
-import tempfile
-from pathlib import Path
 
 import msgspec
 
 from polaris_relay.client.connections import Request
-from polaris_relay.client.declaration import create_declaration
-from polaris_relay.client.download import download_object
+from polaris_relay.client.migration import read_late_detectors
 from polaris_relay.client.operator import AsyncOperatorClient, select_replies
 from polaris_relay.config.cluster import SiteRole
-from polaris_relay.model.api import BatchSummary, ObjectStatus
+from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch_outcome import ProblemCount
 from polaris_relay.model.errors import NotFoundError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import LateFilesManifest, SupplementaryManifest
+from polaris_relay.model.manifest import SupplementaryManifest
 from polaris_relay.model.supplements import RETRIED_STATUSES, ReprocessReply, ReprocessRequest, ReprocessState
 
 DEFAULT_TIMEOUT_S = 300.0
@@ -152,25 +149,6 @@ class _Reprocessor:
         self._request = ReprocessRequest(
             self._request.reference_id,
             statuses[summit].active_pipeline_id if summit in statuses else None,
-            self._request.detectors or await self._read_detectors(images[site]),
+            self._request.detectors or await read_late_detectors(client, self._key, images[site]),
         )
         return await client.select_ledger(site)
-
-    async def _read_detectors(self, status: ObjectStatus) -> dict[str, str]:
-        """Read the headers of the late files that release 0.3.0 stored without a detector name."""
-        names = {
-            entry.file.name
-            for manifest in status.manifests
-            if isinstance(manifest, LateFilesManifest)
-            and not any(entry.detector for entry in manifest.entries)
-            for entry in manifest.entries
-        }
-        if not names:
-            return {}
-        with tempfile.TemporaryDirectory() as directory:
-            await download_object(self._client, self._key, Path(directory), file_names=names)
-            paths = [Path(directory, name) for name in sorted(names)]
-            declaration = await asyncio.to_thread(
-                create_declaration, self._key, paths, keywords=self._client.config.keywords
-            )
-        return {file.name: file.detector or file.name for file in declaration.files if file.is_image}
