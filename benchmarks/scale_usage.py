@@ -7,16 +7,13 @@ import time
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
+from cpu_time import read_process_cpu_time
+
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.network.conditions import DIRECTIONS
 
 BACKUP_LINK = "base-main-backup"
-
-
-def read_cpu_seconds(cluster: LocalCluster, node_name: str) -> float:
-    fields = Path(f"/proc/{cluster.get_pid(node_name)}/stat").read_text().rpartition(")")[2].split()
-    return sum(map(int, fields[11:13])) / os.sysconf("SC_CLK_TCK")
 
 
 def read_peak_mib(cluster: LocalCluster, node_name: str) -> float:
@@ -36,7 +33,7 @@ def print_by_role(cluster: LocalCluster, label: str, get_value: Callable[[str], 
 @contextlib.asynccontextmanager
 async def report_usage(cluster: LocalCluster, label: str) -> AsyncIterator[None]:
     start_time = time.monotonic()
-    cpu_s = {name: read_cpu_seconds(cluster, name) for name in cluster.config.nodes}
+    cpu_s = {name: read_process_cpu_time(cluster.get_pid(name)) for name in cluster.config.nodes}
     counters = {
         direction: await cluster.get_link_counters(BACKUP_LINK, direction) for direction in DIRECTIONS
     }
@@ -47,7 +44,7 @@ async def report_usage(cluster: LocalCluster, label: str) -> AsyncIterator[None]
     print_by_role(
         cluster,
         f"{label} cpu_percent",
-        lambda name: 100 * (read_cpu_seconds(cluster, name) - cpu_s[name]) / elapsed_s,
+        lambda name: 100 * (read_process_cpu_time(cluster.get_pid(name)) - cpu_s[name]) / elapsed_s,
     )
     print_by_role(cluster, f"{label} peak_mib", lambda name: read_peak_mib(cluster, name))
     rates = []

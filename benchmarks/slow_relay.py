@@ -13,11 +13,10 @@ import tempfile
 from pathlib import Path
 
 from polaris_relay.cli.scenario import print_report
+from polaris_relay.deployment.topology import OCEAN_LINKS
 from polaris_relay.testbed.cluster_control import StatusCommand, send_command
 from polaris_relay.testbed.scenario.definition import CameraTable, Fault, Scenario, SubscriberTable
 from polaris_relay.testbed.scenario.runner import run_scenario
-
-OCEAN_LINKS = ("base-main-primary", "base-main-backup", "base-archive")
 
 
 def list_process_tree(pid: int) -> list[int]:

@@ -15,6 +15,7 @@ from playwright.async_api import expect
 
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.dashboard.server import serve_dashboard
+from polaris_relay.deployment.topology import OCEAN_LINKS
 from polaris_relay.model.api import Milestone
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.testbed.cluster_config import ClusterOptions
@@ -24,8 +25,6 @@ from tests.health.displays import retry_assertions
 from tests.health.observatory import MARKS, run_observatory
 
 pytestmark = MARKS
-
-OCEAN_LINKS = ["base-main-primary", "base-main-backup", "base-archive"]
 
 
 @pytest_asyncio.fixture(scope="module", loop_scope="module")

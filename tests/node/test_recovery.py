@@ -14,6 +14,7 @@ from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.watch import planner, scanner, watcher
+from polaris_relay.deployment.topology import OCEAN_LINKS
 from polaris_relay.model.api import CopyState
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.errors import PolarisError
@@ -24,7 +25,6 @@ from polaris_relay.storage.files.chunk_cache import BLOCK_TIMEOUT_S
 from polaris_relay.testbed.network.conditions import LinkChange
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 
-OCEAN_LINKS = ("base-main-primary", "base-main-backup", "base-archive")
 TIMEOUT_S = 120
 
 

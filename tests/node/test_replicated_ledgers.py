@@ -6,14 +6,13 @@ import shutil
 import pytest
 
 from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.deployment.topology import OCEAN_LINKS
 from polaris_relay.model.api import Milestone
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.testbed.network.conditions import LinkChange
 from tests.node.test_site_faults import TIMEOUT_S, run_survey
 
 pytestmark = pytest.mark.slow
-
-OCEAN_LINKS = ("base-main-primary", "base-main-backup", "base-archive")
 
 
 async def change_links(cluster, names, state):

@@ -7,12 +7,12 @@ import shutil
 import subprocess
 import sys
 
+from polaris_relay.deployment.topology import OCEAN_LINKS as OCEAN_LINKS
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.testbed.network.conditions import LinkChange
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 
-OCEAN_LINKS = ("base-main-primary", "base-main-backup", "base-archive")
 TIMEOUT_S = 120
 
 

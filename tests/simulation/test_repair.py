@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.deployment.topology import STANDARD_SITES
+from polaris_relay.deployment.topology import OCEAN_LINKS, STANDARD_SITES
 from polaris_relay.ledger import acquisition, second_copies
 from polaris_relay.ledger.status import get_site_status, has_reached
 from polaris_relay.model.api import Milestone
@@ -18,7 +18,6 @@ from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions
 from polaris_relay.testbed.simulation.relay_process import RelayProcess
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 
-OCEAN_LINKS = ("base-main-primary", "base-main-backup", "base-archive")
 SMALL_FILES = {f"D{index}.fits": 1000 for index in range(2)}
 
 

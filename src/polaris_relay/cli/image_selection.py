@@ -7,14 +7,13 @@ import typer
 
 from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption, parse_time_range
 from polaris_relay.gateway_api.image_selection import ImageSelection, ProblemKind
-from polaris_relay.gateway_api.stream import FrameType, ImageListing
+from polaris_relay.gateway_api.stream import MAX_LISTED_IMAGES, FrameType, ImageListing
 from polaris_relay.model.supplements import is_supplement_id
 from polaris_relay.model.times import format_time
 
 if TYPE_CHECKING:
     from polaris_relay.client.subscriber import GatewayAccess
 
-MAX_LISTED_IMAGES = 10_000
 LATEST_TIME = "4999-12-31"
 
 

@@ -8,7 +8,7 @@ from polaris_relay.cli.gateway_options import GatewayOptions
 from polaris_relay.cli.image_selection import ImageOptions
 from polaris_relay.cli.options import JsonOption, create_app, expand_option_groups
 from polaris_relay.cli.output import print_json, print_table
-from polaris_relay.gateway_api.stream import ImageListing
+from polaris_relay.gateway_api.stream import MAX_LISTED_IMAGES, ImageListing
 from polaris_relay.health.notes import format_image_note
 from polaris_relay.model.repairs import is_repaired
 from polaris_relay.model.times import parse_time
@@ -46,7 +46,9 @@ def _format_note(image: ImageListing) -> str | None:
 @expand_option_groups
 def list_images(
     *,
-    limit: Annotated[int, typer.Option(min=1, max=10_000, help="List only the newest images.")] = 10_000,
+    limit: Annotated[
+        int, typer.Option(min=1, max=MAX_LISTED_IMAGES, help="List only the newest images.")
+    ] = MAX_LISTED_IMAGES,
     as_json: JsonOption = False,
     gateway: GatewayOptions,
     image_options: ImageOptions,

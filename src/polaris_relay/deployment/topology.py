@@ -21,6 +21,8 @@ STANDARD_LINKS = {
     "base-archive": LinkConfig(("base", "archive"), cost=200),
     "public-internet": LinkConfig(("base", "main"), role="gateway"),
 }
+OCEAN_LINKS = ("base-main-primary", "base-main-backup", "base-archive")
+"""Cutting these separates `summit` and `base` from `main` and `archive`."""
 
 
 class PlannedNode(NamedTuple):

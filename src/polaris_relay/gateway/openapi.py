@@ -17,7 +17,6 @@ from polaris_relay.model.avro import Codec
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.protocol.gateway_messages import CUTOUT_KINDS
 
-MAX_LISTED_IMAGES = 10_000
 PENDING_HEADER = "Polaris-Includes-Pending"
 SCHEMAS: dict[str, Callable[[StreamSchema], object]] = {
     "alert": lambda schema: define_alert_schema(schema.alert_version),
@@ -168,8 +167,8 @@ _PATHS = {
             "Row count.",
             type="integer",
             minimum=1,
-            maximum=MAX_LISTED_IMAGES,
-            default=MAX_LISTED_IMAGES,
+            maximum=stream.MAX_LISTED_IMAGES,
+            default=stream.MAX_LISTED_IMAGES,
         ),
     ),
     alert_search.ALERTS_PATH: _describe_get(

@@ -49,6 +49,7 @@ STREAM_VERSION = 4
 """The latest value of that header. Versions 2 and 3 lack the fields that `gateway_api.stream_codec` lists."""
 BINARY_QUERY = {"format": "avro", "codec": "zstandard"}
 """Selects the form that gateway_api.stream_codec.StreamDecoder reads."""
+MAX_LISTED_IMAGES = 10_000
 MAX_FILTER_LENGTH = 4096
 FILTER_LENGTH_MESSAGE = (
     f"a filter has at most {MAX_FILTER_LENGTH} characters; for many positions, use a watch list (--watchlist)"

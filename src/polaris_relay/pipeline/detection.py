@@ -23,7 +23,7 @@ from polaris_relay.pipeline.plugin import Detections, Image, Parameters, Pipelin
 
 MAX_ALERTS_PER_DETECTOR = 50_000
 _MAX_EXTENSION_ATTEMPTS = 3
-_MAX_REASON_LENGTH = 600
+MAX_REASON_LENGTH = 600
 _MAX_TIME_DIFFERENCE_DAYS = 1 / 86_400
 _COLUMN_NAMES = ("magnitude", "magnitudeErr", "reliability")
 _ROW_FIELDS = [*DETECTION_FIELDS, *((name, "<f4") for name in _COLUMN_NAMES), ("extension_index", "<i4")]
@@ -110,7 +110,7 @@ def _process_extension(
     ):
         rows[field] = columns[name]
     rows["reliability"], rows["extension_index"] = columns.get("reliability", np.nan), index
-    warnings = (str(detections.warning)[:_MAX_REASON_LENGTH],) if detections.warning else ()
+    warnings = (str(detections.warning)[:MAX_REASON_LENGTH],) if detections.warning else ()
     return rows, warnings + _calibrate_detections(files, index, columns, rows)
 
 
@@ -151,7 +151,7 @@ def _process_extensions(
                 raise
             is_unpaired = isinstance(error, NoReferenceExtensionError)
             status = DetectorStatus.NO_REFERENCE if is_unpaired else DetectorStatus.FAILED
-            problems.append(Problem(status, str(error)[:_MAX_REASON_LENGTH], name))
+            problems.append(Problem(status, str(error)[:MAX_REASON_LENGTH], name))
             continue
         problems += [Problem(DetectorStatus.OK, text, name if files.is_mosaic else None) for text in reasons]
         total_count += len(added)
@@ -196,7 +196,7 @@ def _list_skipped_hdus(files: FilePair) -> list[Problem]:
     if not (reasons := files.science.skip_reasons):
         return []
     text = "; ".join(f"HDU {index} {reason}" for index, reason in reasons.items())
-    return [Problem(DetectorStatus.OK, f"not searched: HDU {list(reasons)}. {text}"[:_MAX_REASON_LENGTH])]
+    return [Problem(DetectorStatus.OK, f"not searched: HDU {list(reasons)}. {text}"[:MAX_REASON_LENGTH])]
 
 
 def _list_copied_wcs(files: FilePair, rows: Rows) -> list[Problem]:

@@ -15,12 +15,11 @@ import numpy as np
 
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.pipeline.cutouts import compute_cutouts
-from polaris_relay.pipeline.detection import run_pipeline
+from polaris_relay.pipeline.detection import MAX_REASON_LENGTH, run_pipeline
 from polaris_relay.pipeline.inputs import open_file_pair
 from polaris_relay.pipeline.jobs import FRAME_LENGTH, CorruptInputError, FailureKind, Job, Reply, encode_frame
 from polaris_relay.pipeline.registry import load_pipeline
 
-_MAX_REASON_LENGTH = 600
 _IDLE_TIMEOUT_S = 120.0
 """Above the cadence, so that a worker keeps its buffers only while images are arriving."""
 
@@ -30,7 +29,7 @@ _get_pipeline = functools.cache(load_pipeline)
 
 
 def _describe_failure(failure: FailureKind, reason: str) -> Reply:
-    return Reply(failure=failure, reason=reason[:_MAX_REASON_LENGTH])
+    return Reply(failure=failure, reason=reason[:MAX_REASON_LENGTH])
 
 
 def run_job(job: Job, report_extension: Callable[[int], None] | None = None) -> Reply:

@@ -20,13 +20,14 @@ from aiohttp import web
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.limits import check_queue_length
-from polaris_relay.gateway.openapi import MAX_LISTED_IMAGES, PENDING_HEADER, parse_count
+from polaris_relay.gateway.openapi import PENDING_HEADER, parse_count
 from polaris_relay.gateway.scheduler import Account, Steps, WorkScheduler
 from polaris_relay.gateway.sky_selections.store import SelectionStore
 from polaris_relay.gateway.state import StoreSnapshot
 from polaris_relay.gateway_api.alert_search import CONTENT_TYPES, WARNING_HEADER, ResultFormat
 from polaris_relay.gateway_api.image_selection import parse_selection
 from polaris_relay.gateway_api.sky_selections import SelectionKind
+from polaris_relay.gateway_api.stream import MAX_LISTED_IMAGES
 from polaris_relay.model.errors import InvalidInputError, PolarisError, RetryableError
 from polaris_relay.runtime.http import create_json_response
 from polaris_relay.runtime.tasks import TaskSet

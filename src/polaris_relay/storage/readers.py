@@ -40,7 +40,7 @@ class _ReadOnlyDatabase(Database):
         self._unlocked_version = None if has_wal_index else self._read_file_version()
         uri = f"{path.absolute().as_uri()}?mode=ro&immutable={self._unlocked_version is not None:d}"
         try:
-            self._connection = sqlite3.connect(uri, _BUSY_TIMEOUT_S, uri=True)
+            self._connection = sqlite3.connect(uri, timeout=_BUSY_TIMEOUT_S, uri=True)
         except sqlite3.DatabaseError as error:
             raise self.discard(str(error)) from error
 
