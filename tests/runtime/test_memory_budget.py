@@ -1,5 +1,6 @@
 import asyncio
 
+from polaris_relay.runtime.buffers import BufferPool
 from polaris_relay.runtime.memory_budget import TRANSFER_HEADROOM_BYTES, MemoryBudget, MemoryUse
 
 
@@ -25,3 +26,13 @@ async def test_transfers_get_memory_in_the_order_of_their_requests():
         assert not sizes
     await transfers
     assert sizes == [100, 1] and not any(memory.used_bytes.values())
+
+
+def test_send_buffers_displace_caches_and_idle_buffers_yield_to_memory_files():
+    pool = BufferPool()
+    memory = MemoryBudget(pool=pool)
+    buffers = [pool.allocate_buffer(2**22) for _ in range(memory.limit_bytes // 2**22 - 1)]
+    assert not memory.try_reserve(MemoryUse.FORWARDING, 2**22)
+    buffers.clear()
+    assert memory.try_reserve(MemoryUse.TRANSIT, memory.limit_bytes // 2)
+    assert 0 < pool.mapped_bytes <= memory.limit_bytes // 2

@@ -7,36 +7,61 @@ Ownership follows references, so there is no release call and no use after relea
 - Only the caller of `allocate_buffer` writes to the buffer, and only before it passes a view on.
 """
 
-import contextlib
 import ctypes
 import mmap
+import threading
 import weakref
 from collections import deque
 
 PAGE_BYTES = mmap.PAGESIZE
-_MAX_IDLE_CLASS_BYTES = 320 * 1024**2
-"""Idle buffers of one size class. Further ones return to the kernel."""
-_MAX_UNSUITABLE_BYTES = 128 * 1024**2
-"""Idle buffers of other size classes that remain when a class needs new memory."""
-
-_idle_mappings: dict[int, deque[mmap.mmap]] = {}
-"""By capacity. A finalizer can interrupt any code, so the pool uses atomic operations instead of a lock."""
+_DEFAULT_LIMIT_BYTES = 256 * 1024**2
 
 
-def allocate_buffer(size: int) -> memoryview:
-    """Return `size` writable bytes that start on a page boundary. They hold data of the previous user."""
-    # The extra page keeps a full chunk and its authentication tag in the chunk's size class.
-    capacity = (1 << (max(size - PAGE_BYTES, PAGE_BYTES) - 1).bit_length()) + PAGE_BYTES
-    if (idle_mappings := _idle_mappings.get(capacity)) is None:
-        idle_mappings = _idle_mappings.setdefault(capacity, deque(maxlen=_MAX_IDLE_CLASS_BYTES // capacity))
-    try:
-        mapping = idle_mappings.pop()
-    except IndexError:
-        release_idle_buffers()
-        mapping = mmap.mmap(-1, capacity, mmap.MAP_PRIVATE)
-    lease = (ctypes.c_ubyte * capacity).from_buffer(mapping)
-    weakref.finalize(lease, idle_mappings.append, mapping).atexit = False
-    return memoryview(lease).cast("B")[:size]
+class BufferPool:
+    """Thread-safe. It keeps idle buffers only while all of its buffers together fit in `limit_bytes`."""
+
+    def __init__(self) -> None:
+        self._limit_bytes = _DEFAULT_LIMIT_BYTES
+        self.mapped_bytes = 0
+        self._idle_mappings: dict[int, deque[mmap.mmap]] = {}
+        """By capacity. A finalizer can interrupt any code, so it appends without `_mutex`."""
+        self._mutex = threading.Lock()
+
+    @property
+    def used_bytes(self) -> int:
+        with self._mutex:
+            return self.mapped_bytes - sum(size * len(idle) for size, idle in self._idle_mappings.items())
+
+    def allocate_buffer(self, size: int) -> memoryview:
+        """Return `size` writable bytes that start on a page boundary. They hold data of the previous user."""
+        # The extra page keeps a full chunk and its authentication tag in the chunk's size class.
+        capacity = (1 << (max(size - PAGE_BYTES, PAGE_BYTES) - 1).bit_length()) + PAGE_BYTES
+        with self._mutex:
+            idle_mappings = self._idle_mappings.setdefault(capacity, deque())
+            mapping = idle_mappings.pop() if idle_mappings else None
+        if mapping is None:
+            mapping = mmap.mmap(-1, capacity, mmap.MAP_PRIVATE)
+            self._release_idle_buffers(added_bytes=capacity)
+        lease = (ctypes.c_ubyte * capacity).from_buffer(mapping)
+        weakref.finalize(lease, idle_mappings.append, mapping).atexit = False
+        return memoryview(lease).cast("B")[:size]
+
+    def set_limit(self, limit_bytes: int) -> None:
+        self._limit_bytes = limit_bytes
+        self._release_idle_buffers(added_bytes=0)
+
+    def _release_idle_buffers(self, added_bytes: int) -> None:
+        released = []  # They are unmapped on return, outside `_mutex`.
+        with self._mutex:
+            self.mapped_bytes += added_bytes
+            while self.mapped_bytes > self._limit_bytes and any(self._idle_mappings.values()):
+                capacity = max(self._idle_mappings, key=lambda size: size * len(self._idle_mappings[size]))
+                released.append(self._idle_mappings[capacity].popleft())
+                self.mapped_bytes -= capacity
+
+
+BUFFER_POOL = BufferPool()
+allocate_buffer = BUFFER_POOL.allocate_buffer
 
 
 def is_page_aligned(buffer: bytes | bytearray | memoryview) -> bool:
@@ -45,13 +70,3 @@ def is_page_aligned(buffer: bytes | bytearray | memoryview) -> bool:
     if view.readonly or not view:
         return False
     return ctypes.addressof(ctypes.c_ubyte.from_buffer(view)) % PAGE_BYTES == 0
-
-
-def release_idle_buffers() -> None:
-    """Shrink the pool before memory of another kind or size is allocated, or each would keep its own peak."""
-    with contextlib.suppress(IndexError):  # Another thread took the last mapping of the class.
-        while True:
-            idle_bytes = {capacity: capacity * len(idle) for capacity, idle in _idle_mappings.copy().items()}
-            if sum(idle_bytes.values()) <= _MAX_UNSUITABLE_BYTES:
-                return
-            _idle_mappings[max(idle_bytes, key=idle_bytes.__getitem__)].popleft()

@@ -24,6 +24,7 @@ from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.ranges import EMPTY_RANGES
 from polaris_relay.protocol.block_digests import compute_block_digests
 from polaris_relay.protocol.custody_messages import Chunk, ChunkData, FileCustody, Refusal, Urgency
+from polaris_relay.runtime.buffers import BUFFER_POOL
 from polaris_relay.runtime.durable import convert_os_error, open_descriptor
 from polaris_relay.runtime.memory_budget import MemoryBudget, MemoryUse
 from polaris_relay.storage.files.chunk_cache import ChunkCache
@@ -63,7 +64,7 @@ class ChunkStore:
         self.counters = StoreCounters()
         self.faults = FaultLog()
         self.locks = FileLocks()
-        self.memory = MemoryBudget(worker_count)
+        self.memory = MemoryBudget(worker_count, BUFFER_POOL)
         self.reorder_cache = ChunkCache(self.memory, MemoryUse.REORDERING)
         self.forwarding_cache = ChunkCache(self.memory, MemoryUse.FORWARDING)
         """Under a FileKey, it has only blocks that are verified and synced."""

@@ -14,10 +14,10 @@ import contextlib
 import logging
 import sqlite3
 import threading
-from collections import OrderedDict
 from collections.abc import Collection, Container, Iterator, Mapping
 
 import msgspec
+from cachetools import LRUCache
 from msgspec.structs import replace
 
 from polaris_relay.model.errors import CorruptDataError, RetryableError
@@ -39,8 +39,10 @@ _SCHEMA = """
 CREATE TABLE objects (key TEXT PRIMARY KEY, record BLOB NOT NULL);
 CREATE TABLE summary (id INTEGER PRIMARY KEY, record BLOB NOT NULL)
 """
-_CACHE_LIMITS = ((512, 0), (64, 12_000), (0, 200_000))
-"""The cache exceeds no pair of a row count and an entry count. 200,000 entries take about 60 MB."""
+_MAX_CACHED_ENTRIES = 24_000
+"""They take about 7 MB."""
+_MIN_ROW_ENTRIES, _MAX_ROW_ENTRIES = 48, 6000
+"""A row counts within these limits, so the cache has 4 to 500 rows."""
 
 
 class IndexEntry(msgspec.Struct, frozen=True, array_like=True):
@@ -69,6 +71,10 @@ class Summary(msgspec.Struct, frozen=True):
     used_bytes: int = 0
 
 
+def _measure_row(row: ObjectRow) -> int:
+    return min(max(len(row.entries), _MIN_ROW_ENTRIES), _MAX_ROW_ENTRIES)
+
+
 def _get_entry_key(file: FileKey, is_alternate: bool) -> str:
     return f"{file.digest.hex()}/{file.name}" if is_alternate else file.name
 
@@ -92,7 +98,7 @@ class FileIndex:
         self._layout = layout
         self._mutex = threading.Lock()
         self._database_mutex = threading.Lock()
-        self._cached_rows: OrderedDict[ObjectKey, ObjectRow] = OrderedDict()
+        self._cached_rows = LRUCache[ObjectKey, ObjectRow](_MAX_CACHED_ENTRIES, _measure_row)
         self._dirty_rows: dict[ObjectKey, ObjectRow] = {}
         self._suspended_keys: list[ObjectKey] = []
         self._revocation_count = self._committed_revocation_count = 0
@@ -221,6 +227,7 @@ class FileIndex:
         self._database.check_file()
         with self._mutex:
             rows = [replace(row, entries=row.entries.copy()) for row in self._dirty_rows.values()]
+            self._cached_rows.update(self._dirty_rows)  # This measures the rows that have grown.
             self._dirty_rows.clear()
             summary, revocation_count = self.summary, self._revocation_count
         for row in rows:
@@ -258,23 +265,13 @@ class FileIndex:
     def _lock_row(self, key: ObjectKey) -> Iterator[ObjectRow]:
         with self._mutex:
             if row := self._cached_rows.get(key):
-                self._cached_rows.move_to_end(key)
                 yield row
                 return
         with self._database_mutex:
             stored = self._query_records(ObjectRow, "objects WHERE key = ?", str(key))
             with self._mutex:
                 row = self._dirty_rows.get(key) or (stored[0][1] if stored else ObjectRow(key))
-                row = self._cached_rows.setdefault(key, row)
-                self._trim_cache()
-                yield row
-
-    def _trim_cache(self) -> None:
-        entry_count = sum(len(row.entries) for row in self._cached_rows.values())
-        while any(
-            len(self._cached_rows) > rows and entry_count >= entries for rows, entries in _CACHE_LIMITS
-        ):
-            entry_count -= len(self._cached_rows.popitem(last=False)[1].entries)
+                yield self._cached_rows.setdefault(key, row)
 
     def _query_records(self, record_type: type[T], source: str, *parameters: object) -> list[tuple[int, T]]:
         if self._database is None:

@@ -11,7 +11,6 @@ import time
 from pathlib import Path
 
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.runtime.buffers import release_idle_buffers
 from polaris_relay.runtime.memory_budget import MemoryBudget, MemoryUse
 from polaris_relay.runtime.shared_memory import create_memory_file
 from polaris_relay.storage.files.chunk_cache import ChunkCache
@@ -52,7 +51,6 @@ class TransitCache:
             except OSError:
                 self._memory.release_bytes(MemoryUse.TRANSIT, file.size)
                 raise
-            release_idle_buffers()
             path = Path(f"/proc/{os.getpid()}/fd/{descriptor}")
             partial = PartialFile(
                 file, path, self._locks.get_lock(file), self._reorder_cache, is_durable=False
