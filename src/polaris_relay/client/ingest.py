@@ -248,12 +248,13 @@ class AsyncIngestClient(AsyncClient):
             raise InvalidInputError(f"{declaration.object_key} does not declare the file {min(undeclared)!r}")
 
         async def attempt_upload() -> None:
-            await self._upload_declared_files(declaration, uploader)
+            used_plan = await self._upload_declared_files(declaration, uploader)
             # Another camera may have won meanwhile, or the summit may have closed the submission.
-            uploads = (await self._request_plan(declaration)).uploads
-            await uploader.check_plan(uploads)
-            if unrecorded := [u.name for u in uploads if u.is_needed and u.name in uploader.paths_by_name]:
-                raise _MilestonePendingError(f"still without the file {unrecorded[0]!r}")
+            plan = await self._request_plan(declaration)
+            await uploader.check_plan(plan.uploads)
+            needed_names = uploader.paths_by_name.keys() & {u.name for u in plan.uploads if u.is_needed}
+            if needed_names and plan.submission_id != used_plan.submission_id:
+                raise _MilestonePendingError(f"still without the file {min(needed_names)!r}")
 
         with contextlib.closing(self._create_uploader(declaration, files, None)) as uploader:
             await _retry_operation(attempt_upload, declaration.object_key, timeout_s)
@@ -381,7 +382,7 @@ class AsyncIngestClient(AsyncClient):
         if declaration.object_key.kind is ObjectKind.IMAGE:
             await asyncio.to_thread(self.journal.record_declaration, declaration)
 
-    async def _upload_declared_files(self, declaration: Declaration, uploader: FileUploader) -> None:
+    async def _upload_declared_files(self, declaration: Declaration, uploader: FileUploader) -> UploadPlan:
         """Declare, and upload what the summit lacks. The journal's sync overlaps the uploads."""
         plan = await self._request_plan(declaration)
         await uploader.check_plan(plan.uploads)
@@ -390,6 +391,7 @@ class AsyncIngestClient(AsyncClient):
             await uploader.upload_files(plan.uploads)
         finally:
             await recording
+        return plan
 
     def _create_uploader(
         self, declaration: Declaration, files: list[Path], on_progress: ProgressCallback | None

@@ -102,6 +102,8 @@ class Upload(msgspec.Struct):
 
 class UploadPlan(msgspec.Struct):
     uploads: list[Upload]
+    submission_id: bytes = b""
+    """An upload counts only for the submission of its ticket."""
 
 
 class Milestone(enum.StrEnum):

@@ -383,4 +383,4 @@ class IngestCore:
                 digest=stored.digest if stored else None,
             )
             uploads.append(Upload(name, encode_ticket(ticket), ranking, stored, stored not in held_files))
-        return UploadPlan(uploads)
+        return UploadPlan(uploads, submission.submission_id)
