@@ -3,7 +3,13 @@
 from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment.topology import STANDARD_SITES
 from polaris_relay.protocol.custody_messages import ProcessResults
-from polaris_relay.protocol.publication_messages import AcceptRequest, BatchTransfer, Candidate, RegisterReply
+from polaris_relay.protocol.publication_messages import (
+    AcceptRequest,
+    BatchTransfer,
+    Candidate,
+    RegisterReply,
+    ResultPreview,
+)
 from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 
@@ -13,7 +19,7 @@ OCEAN_DELAY_S = 0.075
 
 
 def carries_batch(message):
-    return isinstance(message, BatchTransfer | Candidate | RegisterReply) or (
+    return isinstance(message, BatchTransfer | Candidate | RegisterReply | ResultPreview) or (
         isinstance(message, AcceptRequest) and message.batch
     )
 

@@ -21,20 +21,22 @@ from tests.publication.recording import (
 )
 
 
-@pytest.mark.parametrize(("links", "crossing"), [((), (MAIN, BASE)), (OCEAN_LINKS[:1], (BASE, MAIN))])
-def test_batch_crosses_the_ocean_once_and_reaches_each_node_once(links, crossing):
+@pytest.mark.parametrize(("links", "main_delay_s"), [((), 0.4), ((), 8.0), (OCEAN_LINKS[:1], 8.0)])
+@pytest.mark.usefixtures("equal_results")
+def test_batch_crosses_the_ocean_once_and_reaches_each_node_once(links, main_delay_s):
     cluster = RecordingCluster()
     cluster.cut_links(*links)
-    cluster.delay_results("main", 8.0 if links else 0.0)  # The time that the files need on the backup link.
+    cluster.delay_results("main", main_delay_s)
     cluster.publish_image()
     cluster.wait_for_convergence()
-    expected = [crossing, (BASE, SUMMIT), (MAIN, ARCHIVE), (BASE, BASE_GATEWAY), (MAIN, MAIN_GATEWAY)]
+    expected = [(BASE, MAIN), (BASE, SUMMIT), (MAIN, ARCHIVE), (BASE, BASE_GATEWAY), (MAIN, MAIN_GATEWAY)]
     assert sorted(cluster.list_transfers()) == sorted(expected)
 
 
 @pytest.mark.parametrize(("deadline_s", "expected"), [(60.0, Priority.ALERT), (0.01, Priority.BULK)])
 def test_batch_bytes_have_alert_priority_only_before_the_deadline(deadline_s, expected):
     cluster = RecordingCluster(deadline_s=deadline_s)
+    cluster.delay_results("base", 0.02)  # The preview would precede even the shorter deadline.
     cluster.publish_image()
     assert {outgoing.priority for _, outgoing in cluster.sent if carries_batch(outgoing.message)} == {
         expected

@@ -70,6 +70,20 @@ def test_explicit_threshold_gives_that_wait(settings):
     assert find_failover(lambda now: TASK_COUNT * now, **settings) == (FailoverReason.TIMEOUT, 12.0)
 
 
+@pytest.mark.parametrize(("threshold_s", "expected_site"), [(1.0, "base"), (5.0, "main")])
+def test_finished_result_does_not_wait_for_a_link_that_has_just_returned(threshold_s, expected_site):
+    cluster = RecordingCluster(failover_threshold_s=threshold_s)
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.network.cuts = []
+    cluster.update_topology()
+    cluster.wait_until(lambda: cluster.ledgers[BASE].machine.publisher.replicas.has_majority("main"), "main")
+    cluster.delay_results("main", 0.5)
+    assert cluster.publish_image()[0] == expected_site
+    cluster.scheduler.advance_clock(3.0)
+    cluster.delay_results("main", 0.5)
+    assert cluster.publish_image()[0] == "main"
+
+
 def test_main_publishes_by_default_and_base_counts_its_differing_result():
     cluster = RecordingCluster()
     assert cluster.publish_image()[0] == "main"

@@ -32,14 +32,15 @@ def list_site_transfers(cluster):
     return sorted(pair for pair in sites if pair[0] != pair[1])
 
 
-@pytest.mark.parametrize(("links", "crossing"), [((), ("main", "base")), (OCEAN_LINKS[:1], ("base", "main"))])
-def test_batch_enters_each_site_once(links, crossing):
+@pytest.mark.parametrize("links", [(), OCEAN_LINKS[:1]])
+@pytest.mark.usefixtures("equal_results")
+def test_batch_enters_each_site_once(links):
     cluster = RecordingCluster(ledger_count=3)
     cluster.cut_links(*links)
-    cluster.delay_results("main", 8.0 if links else 0.0)
+    cluster.delay_results("main", 8.0 if links else 0.4)
     cluster.publish_image()
     cluster.wait_for_convergence()
-    assert list_site_transfers(cluster) == sorted([crossing, ("base", "summit"), ("main", "archive")])
+    assert list_site_transfers(cluster) == [("base", "main"), ("base", "summit"), ("main", "archive")]
 
 
 def test_siblings_add_no_ocean_round_trip():

@@ -3,6 +3,7 @@
 from typing import Annotated
 
 import msgspec
+from blake3 import blake3
 
 from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import CommittedBatch
@@ -30,6 +31,27 @@ class BatchHeader(msgspec.Struct, frozen=True, array_like=True):
         alert_count = batch.decode_batch().alert_count
         summary = BatchSummary(batch.digest, alert_count, batch.processing_site, batch.publication_time)
         return cls(manifest.sequence, manifest.object_id, manifest.exposure.readout_time, summary)
+
+
+class BatchReference(msgspec.Struct, frozen=True, array_like=True):
+    """With a header, it restores a value from any batch that has the same manifest and the same data."""
+
+    manifest_digest: bytes
+    failover_reason: str | None
+
+    @classmethod
+    def from_batch(cls, batch: CommittedBatch) -> "BatchReference":
+        return cls(blake3(msgspec.msgpack.encode(batch.manifest)).digest(), batch.failover_reason)
+
+    def restore_value(self, header: BatchHeader, source: CommittedBatch | None) -> CommittedBatch | None:
+        """Return the value that `header` identifies, or None if `source` has other contents."""
+        summary = header.summary
+        if source is None or source.digest != summary.digest:
+            return None
+        if self.from_batch(source).manifest_digest != self.manifest_digest:
+            return None
+        envelope_fields = summary.processing_site, summary.publication_time, self.failover_reason
+        return CommittedBatch(source.manifest, source.data, *envelope_fields)
 
 
 class Ballot(msgspec.Struct, frozen=True, order=True, array_like=True):
@@ -175,6 +197,23 @@ class Candidate(Message, frozen=True):
     age_s: float | None
 
 
+class CandidateOffer(Message, frozen=True):
+    """A Candidate without its bytes. The answer is a CandidateRequest if the recipient's result differs."""
+
+    header: BatchHeader
+    reference: BatchReference
+    age_s: float | None
+
+
+class ResultPreview(Message, frozen=True):
+    """The result of a standby site that is waiting for the primary. Nobody votes on it.
+
+    Whichever site's result is then committed, a message without bytes usually suffices to tell the other.
+    """
+
+    batch: CommittedBatch
+
+
 class CandidateQuery(Message, frozen=True):
     """Follows a Candidate until the commit. The answer is a CommitNotice, a CandidateRequest or nothing."""
 
@@ -233,6 +272,7 @@ class CommitNotice(Message, frozen=True):
     header: BatchHeader
     age_s: float | None
     commit_time: float | None = None
+    reference: BatchReference | None = None
 
 
 class BatchAdvertisement(Message, frozen=True):

@@ -1,7 +1,8 @@
 """Delivers this site's result for one image to the site that proposes it.
 
-The bytes go to that site's active ledger once. They go again only if another ledger has become active, or if
-the recipient reports that it lacks them after the transfer has timed out.
+An offer without the bytes goes first, because the recipient usually has the same result. The bytes go to that
+site's active ledger once, unless its preview has shown that it has them. They go again only if another ledger
+has become active, or if the recipient reports that it lacks them after the transfer has timed out.
 """
 
 import math
@@ -9,7 +10,12 @@ from collections.abc import Callable
 
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.protocol.network import Priority
-from polaris_relay.protocol.publication_messages import Candidate, CandidateQuery
+from polaris_relay.protocol.publication_messages import (
+    BatchReference,
+    Candidate,
+    CandidateOffer,
+    CandidateQuery,
+)
 from polaris_relay.publication.context import VoterContext
 from polaris_relay.publication.peers import double_timeout, estimate_size_bytes
 from polaris_relay.publication.poll import RetryTimer
@@ -33,22 +39,30 @@ class CandidateSender:
         if source == self._recipient and now >= self._deadline:
             self._recipient = None
 
-    def advance_transfer(self, age_s: float | None, priority: Priority, now: float) -> None:
+    def advance_transfer(
+        self, preview: CommittedBatch | None, age_s: float | None, priority: Priority, now: float
+    ) -> None:
         replicas = self._replicas
         if not replicas.is_active or not replicas.has_majority(self._site):
             return
         ledger = replicas.get_active_ledger(self._site)
         if replicas.runs_older_protocol(ledger):
             return
-        siblings = replicas.siblings if self.value is None else []
-        self.value = value = self.value or Value.from_batch(self._create_batch())
+        if (value := self.value) is None:
+            self.value = value = Value.from_batch(self._create_batch())
+            reference = BatchReference.from_batch(value.batch)
+            self._outbox.send(ledger, CandidateOffer(value.header, reference, age_s))
+            if reference.restore_value(value.header, preview):
+                self._recipient, self._deadline = ledger, now
+                self._timer.record_request(now)
+            for sibling in replicas.siblings:
+                self._outbox.send(sibling, Candidate(value.batch, age_s), priority)
         if ledger != self._recipient:
             timeout_s = replicas.peers.get_transfer_timeout_s(ledger, estimate_size_bytes(value.batch))
             self._recipient, self._deadline = ledger, now + double_timeout(timeout_s, self._transfer_count)
             self._transfer_count += 1
             self._timer.record_request(now)
-            for recipient in (ledger, *siblings):
-                self._outbox.send(recipient, Candidate(value.batch, age_s), priority)
+            self._outbox.send(ledger, Candidate(value.batch, age_s), priority)
         elif self._timer.is_due(replicas.peers.get_reply_timeout_s(ledger), now):
             self._timer.record_request(now)
             self._outbox.send(ledger, CandidateQuery(value.header.image_id))

@@ -2,21 +2,25 @@
 
 There is one rule: the standby waits only while the primary can still finish within the threshold of the
 standby's own result. The primary reports how many of the image's results it has. It is at least as far behind
-as the age of the standby's next result, and its missing files need their time on the route.
+as the age of the standby's next result, and its missing files need their time on the route, whose links are
+slow for a while after they return.
 """
 
 import dataclasses
 import enum
+import math
 
 from cachetools import FIFOCache
 
 from polaris_relay.config.cluster import ClusterConfig
-from polaris_relay.protocol.network import Outbox
+from polaris_relay.protocol.network import NetworkView, Outbox
 from polaris_relay.protocol.publication_messages import ResultProgress
 from polaris_relay.publication.replicas import ReplicaMonitor
-from polaris_relay.transport.routing import estimate_transfer_s
+from polaris_relay.transport.routing import estimate_transfer_s, list_path_links
 
 _MAX_TRACKED_IMAGES = 1024
+_RECONNECTION_S = 3.0
+"""After a link's return, its streams take this long to connect and to carry an image at the link's rate."""
 _ON_DEMAND_DEADLINE_SHARE = 0.25
 """A standby without results would need time too, so it leaves the route this share of `deadline_s`."""
 
@@ -48,6 +52,14 @@ class FailoverPolicy:
         self._primary_site, self._standby_site = config.processing_sites
         self._images: FIFOCache[str, _Progress] = FIFOCache(_MAX_TRACKED_IMAGES)
         self._unreported_counts: dict[str, int] = {}
+        self._live_links: set[str] = set()
+        self._return_times: dict[str, float] = {}
+        """When each link last came up after it had been up before."""
+
+    def handle_view(self, view: NetworkView, now: float) -> None:
+        for link in view.live_links.keys() - self._live_links:
+            self._return_times[link] = now if link in self._return_times else -math.inf
+        self._live_links = set(view.live_links)
 
     def record_results(self, image_id: str, result_count: int, now: float) -> None:
         """Record that this site now has `result_count` results of the image."""
@@ -94,15 +106,17 @@ class FailoverPolicy:
         times = progress.result_times or [progress.report_time]
         deadline = max(times[-1], manifest_time) + threshold_s
         missing_bytes = image_bytes * max(0, task_count - progress.primary_count) // max(1, task_count)
-        transfer_s = estimate_transfer_s(
-            self._config, self._replicas.peers.view, self._standby_site, self._primary_site, missing_bytes
-        )
+        route = self._config, self._replicas.peers.view, self._standby_site, self._primary_site
+        transfer_s = estimate_transfer_s(*route, missing_bytes)
         if transfer_s is None or not self._replicas.has_majority(self._primary_site):
             return FailoverReason.UNREACHABLE
         route_timeout_s = 0.0 if progress.result_times else settings.deadline_s * _ON_DEMAND_DEADLINE_SHARE
         if transfer_s > max(deadline - progress.start_time, route_timeout_s):
             return FailoverReason.SLOW_ROUTE
         if progress.primary_count < len(progress.result_times):
+            return_times = (self._return_times.get(link, -math.inf) for link in list_path_links(*route) or ())
+            if max(return_times) + _RECONNECTION_S > deadline:
+                return FailoverReason.SLOW_ROUTE
             deadline = (
                 progress.result_times[0 if progress.has_backups else progress.primary_count] + threshold_s
             )

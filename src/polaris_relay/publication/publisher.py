@@ -115,6 +115,7 @@ class Publisher:
                 replicator=self._replicator,
                 outbox=outbox,
                 rng=rng,
+                find_own_batch=self._find_own_batch,
             )
         self._catch_ups = self._voter.catch_ups if self._voter else {}
 
@@ -171,6 +172,7 @@ class Publisher:
         if self._voter and view.exclude_stalled_links().has_new_route(self.replicas.peers.view):
             self._voter.reset_backoffs()
         self._replicator.monitor.update_view(view)
+        self._policy.handle_view(view, now)
         self.handle_tick(now)
 
     def add_image(self, manifest: BatchManifest, readout_monotonic: float, now: float) -> None:
@@ -265,6 +267,8 @@ class Publisher:
                 self._request_results(image, now)
             return
         self._record_stage(image, "processed")
+        if self._voter and not may_offer:
+            self._voter.send_preview(image.manifest, now)
         if self._voter and may_offer and not image.is_offered:
             image.is_offered = True
             self._record_stage(image, "proposed")
@@ -309,6 +313,10 @@ class Publisher:
         order = get_order(image)
         preceding = (other for other in self._images.values() if get_order(other) <= order)
         return sum(len(other.results.missing_tasks) for other in preceding)
+
+    def _find_own_batch(self, image_id: str) -> CommittedBatch | None:
+        image = self._images.get(image_id)
+        return self._create_value(image) if image and not image.results.missing_tasks else None
 
     def _create_value(self, image: _PendingImage) -> CommittedBatch:
         data = encode_record(assemble_batch(image.manifest, image.results.by_task))

@@ -216,15 +216,21 @@ class BatchReplicator:
             if peer.advertisement.is_following and (readout_monotonic is not None or self._is_local(name)):
                 self.push_batch(name, batch, now)
 
-    def push_batch(self, peer_name: str, batch: CommittedBatch, now: float) -> None:
-        """Send the stored `batch` to `peer_name` unasked, if that peer is live and lacks it."""
+    def push_batch(
+        self, peer_name: str, batch: CommittedBatch, now: float, *, is_in_transit: bool = False
+    ) -> None:
+        """Send the stored `batch` to `peer_name` unasked, if that peer is live and lacks it.
+
+        `is_in_transit` means that another message carries the bytes, so the push is only recorded.
+        """
         peer, sequence = self._peers.get(peer_name), batch.manifest.sequence
         if peer is None or sequence in peer.sequences or not self.monitor.is_live(peer_name, now):
             return
         peer.push_deadlines = {key: time for key, time in peer.push_deadlines.items() if time > now}
         queued_bytes = estimate_size_bytes(batch) * (len(peer.push_deadlines) + 1)
         peer.push_deadlines[sequence] = now + self.monitor.get_transfer_timeout_s(peer_name, queued_bytes)
-        self._send_batch(peer_name, batch, now)
+        if not is_in_transit:
+            self._send_batch(peer_name, batch, now)
 
     @property
     def _is_active(self) -> bool:

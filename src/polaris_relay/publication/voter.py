@@ -12,6 +12,8 @@ import math
 import random
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.manifest import BatchManifest
@@ -23,7 +25,9 @@ from polaris_relay.protocol.publication_messages import (
     AcceptReply,
     AcceptRequest,
     BatchHeader,
+    BatchReference,
     Candidate,
+    CandidateOffer,
     CandidateQuery,
     CandidateRequest,
     CatchUpReply,
@@ -37,6 +41,7 @@ from polaris_relay.protocol.publication_messages import (
     PrepareRequest,
     RegisterReply,
     RegisterRequest,
+    ResultPreview,
     VoteRejection,
     VoteReply,
     VoteRequest,
@@ -72,6 +77,11 @@ class _OpenCommit:
     sender: CandidateSender | None = None
     sibling_value: Value | None = None
     """The candidate that a sibling has sent to the proposing site."""
+    preview: CommittedBatch | None = None
+    """The standby site's result, as it was sent or received."""
+    preview_recipient: str | None = None
+    notice: CommitNotice | None = None
+    """A notice that has overtaken the preview."""
 
 
 class Voter:
@@ -86,8 +96,11 @@ class Voter:
         replicator: BatchReplicator,
         outbox: Outbox,
         rng: random.Random,
+        find_own_batch: Callable[[str], CommittedBatch | None],
     ) -> None:
+        """`find_own_batch` returns this site's result for an image ID, if it is complete."""
         self._config = config
+        self._find_own_batch = find_own_batch
         self._replicas = replicas
         self._registers = registers
         self._batches = batches
@@ -135,6 +148,18 @@ class Voter:
             commit.sender = CandidateSender(self._context, site, create_batch) if create_batch else None
         self._advance_commit(commit, now)
 
+    def send_preview(self, manifest: BatchManifest, now: float) -> None:
+        """Send this site's result to the primary site, so that a later commit here sends no bytes."""
+        commit, site = self._open_commit(manifest), self._config.get_site(SiteRole.PRIMARY)
+        ledger = self._replicas.get_active_ledger(site)
+        if commit.preview or not commit.proposer or commit.readout_monotonic is None:
+            return
+        is_fresh = select_priority(self._config, now - commit.readout_monotonic) is Priority.ALERT
+        is_useful = is_fresh and self._replicas.is_active and not self._replicas.runs_older_protocol(ledger)
+        if is_useful and (batch := self._find_own_batch(manifest.object_id)):
+            commit.preview, commit.preview_recipient = batch, ledger
+            self._outbox.send(ledger, ResultPreview(batch), Priority.ALERT)
+
     def close_image(self, image_id: str) -> None:
         self._commits.pop(image_id, None)
 
@@ -164,6 +189,10 @@ class Voter:
                 self._handle_vote_reply(message, now)
             case Candidate():
                 self._handle_candidate(envelope, message, now)
+            case CandidateOffer():
+                self._handle_offer(envelope, message, now)
+            case ResultPreview(batch) if not self._acceptor.find_decision(batch.manifest.object_id):
+                self._handle_preview(batch, now)
             case CandidateQuery(image_id) if not self._answer_if_decided(source, image_id, now):
                 proposer = self._commits[image_id].proposer if image_id in self._commits else None
                 if not (proposer and proposer.candidate) and not self._acceptor.get_register(image_id).value:
@@ -172,7 +201,7 @@ class Voter:
                 commit.sender.handle_request(source, now)
             case CommitNotice():
                 readout_monotonic = None if message.age_s is None else envelope.sent_time - message.age_s
-                self._learn_commit(message.header, readout_monotonic, message.commit_time, now)
+                self._handle_notice(message, readout_monotonic, now)
             case RegisterRequest():
                 self._handle_register_request(source, message, now)
             case RegisterReply(register):
@@ -236,7 +265,7 @@ class Voter:
         if commit.proposer and self.may_vote(commit.proposer.partner):
             commit.proposer.advance_ballot(priority, now)
         if commit.sender:
-            commit.sender.advance_transfer(age_s, priority, now)
+            commit.sender.advance_transfer(commit.preview, age_s, priority, now)
 
     def _advance_catch_ups(self, now: float) -> None:
         if not all(catch_up.is_recovered for catch_up in self.catch_ups.values()):
@@ -298,6 +327,35 @@ class Voter:
             self._forward_to_siblings(envelope.source, candidate)
         self._advance_commit(commit, now)
 
+    def _restore_value(self, header: BatchHeader, reference: BatchReference) -> CommittedBatch | None:
+        preview = self._commits.get(header.image_id, _OpenCommit()).preview
+        return reference.restore_value(header, preview) or reference.restore_value(
+            header, self._find_own_batch(header.image_id)
+        )
+
+    def _handle_offer(self, envelope: Envelope, offer: CandidateOffer, now: float) -> None:
+        if batch := self._restore_value(offer.header, offer.reference):
+            self._handle_candidate(envelope, Candidate(batch, offer.age_s), now)
+        elif not self._answer_if_decided(envelope.source, offer.header.image_id, now):
+            self._outbox.send(envelope.source, CandidateRequest(offer.header.image_id))
+
+    def _handle_preview(self, batch: CommittedBatch, now: float) -> None:
+        commit = self._open_commit(batch.manifest)
+        commit.preview = batch
+        if commit.notice:
+            self._handle_notice(commit.notice, None, now)
+
+    def _handle_notice(self, notice: CommitNotice, readout_monotonic: float | None, now: float) -> None:
+        header, reference = notice.header, notice.reference
+        if self._learn_commit(header, readout_monotonic, notice.commit_time, now) or reference is None:
+            return
+        if commit := self._commits.get(header.image_id):
+            commit.notice = notice
+            if readout_monotonic is not None:
+                commit.readout_monotonic = readout_monotonic
+            if batch := self._restore_value(header, reference):
+                self._replicator.add_batch(batch, commit.readout_monotonic, now, notice.commit_time)
+
     def _forward_to_siblings(self, source: str, message: Candidate | AcceptRequest) -> None:
         if self._config.nodes[source].site != self._replicas.site:
             for sibling in self._replicas.siblings:
@@ -347,19 +405,25 @@ class Voter:
     def _declare_commit(
         self, value: Value, partner: Partner | None, readout_monotonic: float | None, now: float
     ) -> None:
-        """Publish the value, notify the sites that hold it, and push it to the other processing site."""
+        """Publish the value, notify every voter, and push it to a processing site that cannot restore it."""
         header, batch = value
         commit_time = None if readout_monotonic is None else header.readout_time + now - readout_monotonic
         self._replicator.add_batch(batch, readout_monotonic, now, commit_time)
-        self.close_image(header.image_id)
-        holding_sites = {*list_quorum_sites(self._config, partner), batch.processing_site}
-        notice = self._create_notice(header, now)
+        commit, reference = (
+            self._commits.pop(header.image_id, _OpenCommit()),
+            BatchReference.from_batch(batch),
+        )
+        notice = replace(self._create_notice(header, now), reference=reference)
         for peer in self._peers:
-            if self._config.nodes[peer].site in holding_sites:
-                self._outbox.send(peer, notice)
+            self._outbox.send(peer, notice)
+        holding_sites = {*list_quorum_sites(self._config, partner), batch.processing_site}
         for site in self._config.processing_sites:
             if site not in holding_sites:
-                self._replicator.push_batch(self._replicas.get_active_ledger(site), batch, now)
+                ledger = self._replicas.get_active_ledger(site)
+                is_sent = ledger == commit.preview_recipient and reference.restore_value(
+                    header, commit.preview
+                )
+                self._replicator.push_batch(ledger, batch, now, is_in_transit=bool(is_sent))
 
     def _learn_commit(
         self, header: BatchHeader, readout_monotonic: float | None, commit_time: float | None, now: float

@@ -58,6 +58,19 @@ def find_tree_path(
     return None
 
 
+def list_path_links(
+    config: ClusterConfig, view: NetworkView, source_site: str, destination_site: str
+) -> list[str] | None:
+    """Return the links of the tree between two sites, or None without a route."""
+    path = find_tree_path(config, view.live_links, source_site, destination_site)
+    if path is None:
+        return None
+    hops = [set(hop) for hop in itertools.pairwise(path)]
+    return [
+        name for name in list_tree_links(config, view.live_links) if set(config.links[name].sites) in hops
+    ]
+
+
 def estimate_transfer_s(
     config: ClusterConfig, view: NetworkView, source_site: str, destination_site: str, size_bytes: int
 ) -> float | None:
@@ -65,11 +78,9 @@ def estimate_transfer_s(
 
     Hops overlap, so only the slowest link's rate counts. A link with no measured rate counts as fast.
     """
-    path = find_tree_path(config, view.live_links, source_site, destination_site)
-    if path is None:
+    links = list_path_links(config, view, source_site, destination_site)
+    if links is None:
         return None
-    hops = [set(hop) for hop in itertools.pairwise(path)]
-    tree_links = list_tree_links(config, view.live_links)
-    estimates = [view.live_links[name] for name in tree_links if set(config.links[name].sites) in hops]
+    estimates = [view.live_links[name] for name in links]
     durations = [size_bytes / link.rate_bytes_per_s for link in estimates if link.rate_bytes_per_s]
     return sum(link.rtt_s for link in estimates) / 2 + max(durations, default=0.0)
