@@ -2,7 +2,7 @@
 
 ## Problem
 
-`model` had 55 modules and 5,900 lines. Beside the data types it held fsync, TLS, JWT, TOML and FITS code, so "may import `model`"
+`model` had 54 modules and 5,900 lines. Beside the data types it held fsync, TLS, JWT, TOML and FITS code, so "may import `model`"
 permitted everything. The import contract was one total order, in which every server could import `client`, and the summit relay did.
 
 ## The split
