@@ -40,7 +40,7 @@ I expected dead and repeated code after a release that grew by 12,000 lines, and
 
 | Search | Result |
 | --- | --- |
-| Unused functions, attributes and constants (vulture) | None in the product. The reports were routes, commands, callbacks, format fields and functions that tests call. |
+| Unused functions, attributes and constants (vulture), and unused parameters | One function and two parameters. The other reports were routes, commands, callbacks, format fields and functions that tests call. |
 | Settings, messages and message fields that nothing reads | None |
 | Runs of six equal lines | 167 pairs. Most are constructor signatures of ledger collaborators, and the option lists of six commands. |
 | Functions with over a third of their token pairs in common | About 70 pairs, nearly all under ten lines and in tests or benchmarks |

@@ -172,6 +172,6 @@ def list_alerts(batch: Batch) -> list[Alert]:
     return create_alerts(collect_values(batch))
 
 
-def encode_alerts(batch: Batch, schema_version: int = SCHEMA_VERSION) -> list[bytes]:
+def encode_alerts(batch: Batch) -> list[bytes]:
     """Return the Avro record of each alert, in the order of `list_alerts`."""
-    return encode_records(collect_values(batch), schema_version)
+    return encode_records(collect_values(batch), SCHEMA_VERSION)

@@ -92,7 +92,7 @@ class VoterHeartbeat(Message, frozen=True):
     is_active: bool = False
     """The sender is the active replica of its site."""
     live_siblings: dict[str, bytes] = msgspec.field(default_factory=dict)
-    """The incarnation of each sibling that the sender hears."""
+    """The incarnation of each sibling that the sender has contact with."""
     site_size: int = 1
     is_recovered: bool = False
     is_writable: bool = True

@@ -178,7 +178,7 @@ class Publisher:
     def add_image(self, manifest: BatchManifest, readout_monotonic: float, now: float) -> None:
         """Work on `manifest` until its image has a committed batch.
 
-        The first sequence number of an image stands. Its manifest may change, to pin another reference.
+        The first sequence number of an image is kept. Its manifest may change, to pin another reference.
         """
         image_id = manifest.object_id
         if self._voter is None or self._role is SiteRole.SOURCE:

@@ -1,9 +1,8 @@
-"""Sky positions and the exposure midpoint as plain numbers, for callers that do not report problems."""
+"""Sky positions as plain numbers, for callers that do not report problems."""
 
 import numpy as np
 
-from polaris_relay.fits.header import CardError, Header
-from polaris_relay.pipeline.fits.exposure_time import read_exposure_time
+from polaris_relay.fits.header import CardError
 from polaris_relay.pipeline.fits.reader import FitsFile, Hdu
 from polaris_relay.pipeline.fits.world_coordinates import Coordinates
 
@@ -14,8 +13,3 @@ def compute_sky_positions(file: FitsFile, hdu: Hdu, positions: Coordinates) -> C
         return file.read_wcs(hdu).compute_icrs_positions(positions)
     except CardError:
         return np.full(np.shape(positions), np.nan)
-
-
-def compute_midpoint_mjd_tai(header: Header, readout_time: float) -> float:
-    """Return the middle of the exposure, by the common keywords."""
-    return read_exposure_time(header, readout_time).midpoint_mjd_tai

@@ -53,9 +53,7 @@ def _is_declared_offset(science: FileImage, reference: FileImage, offset: Column
     return math.hypot(*errors) < _MAX_OFFSET_ERROR_PIXELS
 
 
-def _describe_pointing_error(
-    science: FileImage, reference: FileImage, position: Coordinates, world: Coordinates
-) -> str | None:
+def _describe_pointing_error(science: FileImage, position: Coordinates, world: Coordinates) -> str | None:
     """Compare `world`, from the reference's WCS, with the science WCS at `position`. Both have one row."""
     file, hdu = science
     try:
@@ -93,7 +91,7 @@ def _locate_sources(
                 return world, f"ra and dec may be inexact: in the {role} image, {transform.problem}"
             if role == "science" or _is_declared_offset(science, reference, positions[0] - pixels[0]):
                 return world, None
-            return world, _describe_pointing_error(science, reference, positions[:1], world[:1])
+            return world, _describe_pointing_error(science, positions[:1], world[:1])
         return world, f"some alerts have no ra and dec: they are outside the {role} image's CTYPE1 projection"
     reason = errors["science"]
     if errors.get("reference", reason) != reason:
