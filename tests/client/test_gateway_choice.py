@@ -2,14 +2,15 @@
 
 import asyncio
 from collections import Counter
+from unittest.mock import AsyncMock
 
 import pytest
 
-from polaris_relay.client import standby
+from polaris_relay.client import gateway_ranking, standby
 from polaris_relay.client.gateway_ranking import GatewayRanking
 from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.tls_sessions import TlsContexts
-from polaris_relay.gateway_api.stream import Heartbeat
+from polaris_relay.gateway_api.stream import Announcement, Heartbeat
 from polaris_relay.model.errors import RetryableError
 from tests.polling import wait_until
 
@@ -127,3 +128,40 @@ async def test_requests_wait_for_a_silent_gateway_only_once(monkeypatch):
     monkeypatch.setattr(pool, "_read_body", read_body)
     assert [await pool.fetch_body("/", {}) for _ in range(3)] == [b"reply"] * 3
     assert requested_urls == [MAIN_URLS[0], *[MAIN_URLS[1]] * 3]
+
+
+def test_standby_is_a_sibling_until_the_reports_on_a_failed_site_are_valid_again(monkeypatch):
+    ranking = create_ranking(IDLE)
+    ranking.record_failure(BASE_URLS[0])
+    assert ranking.list_standby_urls()[0] in MAIN_URLS
+    monkeypatch.setattr(gateway_ranking, "ADVERTISEMENT_LAG_S", -1)
+    assert ranking.list_standby_urls()[0] in BASE_URLS[1:]
+
+
+def test_standby_is_on_another_host_than_the_active_gateway():
+    for _ in range(20):
+        ranking = GatewayRanking(["https://first:1", "https://first:2", "https://second:1"])
+        ranking.set_active_url("https://first:1")
+        assert ranking.list_standby_urls()[0] == "https://second:1"
+
+
+async def test_standby_that_is_reported_down_is_replaced_without_the_delay_of_an_upgrade(monkeypatch):
+    async def open_standby(url):
+        return AsyncMock(receive=asyncio.Event().wait), Announcement(True, [])
+
+    monkeypatch.setattr(standby, "_REPLACEMENT_DELAY_RANGE_S", (1000, 1000))
+    monkeypatch.setattr(standby, "_SILENCE_TIMEOUT_S", 1000)
+    pool = ScriptedPool(None, [])
+    report_loads(pool.ranking, MAIN_URLS[0], IDLE)
+    connection = standby.Standby(pool, lambda: None, lambda image_ids: None)
+    monkeypatch.setattr(connection, "_open_standby", open_standby)
+    connection.review_choice(is_needed=False)
+    await wait_until(lambda: connection.is_current)
+    dead_url = connection.url
+    report_loads(pool.ranking, MAIN_URLS[0], {url: 0 for url in URLS if url != dead_url})
+    connection.review_choice(is_needed=False)
+    assert not connection.is_current
+    await wait_until(lambda: connection.is_current)
+    assert connection.url in set(BASE_URLS) - {dead_url}
+    await connection.close()
+    await pool.close()

@@ -151,6 +151,8 @@ class EventStream:
         decoder, clock = self._create_decoder(), GatewayClock()
         self.is_current, self._silence_s = True, 0.0
         self._ranking.set_active_url(self.gateway_url)
+        if self._previous_url:  # This gateway may have failed too, and then sends no heartbeat.
+            self._standby.review_choice(is_needed=False)
         try:
             while not self._next_url and not self._should_leave():
                 data, wait_s = await self._read_data(connection)

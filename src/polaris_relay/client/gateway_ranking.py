@@ -1,19 +1,29 @@
 """The order in which a subscriber tries gateways, from its own failures and from heartbeats. No I/O."""
 
+import functools
 import math
 import random
 import statistics
 import time
 from collections.abc import Sequence
+from urllib.parse import urlsplit
 
 from polaris_relay.gateway_api.stream import OVERLOAD_DELAY_S, Heartbeat
 
+ADVERTISEMENT_LAG_S = 4.0
+"""For this long after a gateway has failed, heartbeats can report it and its failed siblings as current."""
 _NEGLIGIBLE_LOAD = 10
 """Streams for each worker, which it serves in a few milliseconds."""
 _MAX_FRESH_BATCHES = 2
 _TOLERATED_LOAD_RATIO = 1.2
 _REMOTE_CURRENT, _REMOTE_UNKNOWN, _LOCAL_CURRENT, _REMOTE_DOUBTFUL, _LOCAL_DOUBTFUL, _DOWN = range(6)
 """The tiers of standby gateways. Another site comes first, because a whole site can fail."""
+
+
+@functools.lru_cache(maxsize=1024)
+def _get_host(url: str) -> str:
+    """Gateways on one host fail together."""
+    return urlsplit(url).hostname or ""
 
 
 class GatewayRanking:
@@ -79,9 +89,15 @@ class GatewayRanking:
 
     def list_urls(self) -> list[str]:
         """Return every gateway: the active one unless it has failed, and then as `list_standby_urls`."""
+        active_host = _get_host(self.active_url)
         return sorted(
             self._urls,
-            key=lambda url: (self.get_failure_time(url), url != self.active_url, self._get_tier(url)),
+            key=lambda url: (
+                self.get_failure_time(url),
+                url != self.active_url,
+                self._get_tier(url),
+                _get_host(url) == active_host,
+            ),
         )
 
     def list_standby_urls(self) -> list[str]:
@@ -138,6 +154,11 @@ class GatewayRanking:
             return _DOWN
         if url not in remote_urls:
             return _LOCAL_CURRENT if url in self._loads else _LOCAL_DOUBTFUL
+        failures = self._failure_times.items()
+        remote_failure_time = max(
+            (when for other, when in failures if other in remote_urls), default=-math.inf
+        )
         if url in self._loads:
-            return _REMOTE_CURRENT
-        return _REMOTE_UNKNOWN if self._failure_times.keys().isdisjoint(remote_urls) else _REMOTE_DOUBTFUL
+            is_report_valid = time.monotonic() - remote_failure_time > ADVERTISEMENT_LAG_S
+            return _REMOTE_CURRENT if is_report_valid else _REMOTE_DOUBTFUL
+        return _REMOTE_UNKNOWN if remote_failure_time == -math.inf else _REMOTE_DOUBTFUL

@@ -205,7 +205,11 @@ class GatewayPool:
             return None
 
     async def race_connections(
-        self, urls: Sequence[str], connect: Callable[[str], Awaitable[T]], discard_result: Callable[[T], None]
+        self,
+        urls: Sequence[str],
+        connect: Callable[[str], Awaitable[T]],
+        discard_result: Callable[[T], None],
+        added_stagger_s: float = 0.0,
     ) -> tuple[str, T]:
         """Return the first success of `connect`. Each URL that fails or is overtaken loses its rank."""
 
@@ -220,7 +224,7 @@ class GatewayPool:
                 raise
 
         started_urls: list[str] = []
-        stagger_s = (
+        stagger_s = added_stagger_s + (
             random.uniform(*_RECONNECTION_STAGGER_RANGE_S) if self._connected_urls else _REQUEST_STAGGER_S
         )
         url, result = await self._race_gateways(connect_in_time, discard_result, stagger_s, urls)

@@ -15,21 +15,20 @@ from collections.abc import Callable
 import aiohttp
 import msgspec
 
+from polaris_relay.client.gateway_ranking import ADVERTISEMENT_LAG_S
 from polaris_relay.client.gateways import GatewayPool, StreamRequest
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
 from polaris_relay.gateway_api.stream import STANDBY_INTERVAL_S, Announcement
 from polaris_relay.model.errors import PolarisError, RetryableError
 
 _SILENCE_TIMEOUT_S = 2.5 * STANDBY_INTERVAL_S
-_CONNECTION_DELAY_RANGE_S = (0.3, 3.0)
-"""Spreads out the handshakes of subscribers that have moved or connected at the same moment."""
-_DELAY_S_PER_LOAD = 0.01
+_CONNECTION_DELAY_RANGE_S = (0.05, 0.2)
+_DELAY_S_PER_LOAD = 0.005
 _MAX_ADDED_DELAY_S = 15.0
-"""The range grows with the load, so that a worker gets about a hundred of these handshakes a second."""
-_REPLACEMENT_DELAY_FACTOR = 3
-"""Applies while a current standby exists."""
-_ADVERTISEMENT_LAG_S = 4.0
-"""For this long after a gateway has failed, heartbeats can report its failed siblings as current."""
+"""The range grows with the load, so that a worker gets about 200 of these handshakes a second."""
+_REPLACEMENT_DELAY_RANGE_S = (1.0, 9.0)
+_REPLACEMENT_LOAD_FACTOR = 6
+"""These two apply while a current standby exists, so that a better one is not urgent."""
 _RETRY_DELAY_RANGE_S = (20.0, 60.0)
 """For a failed gateway of which nothing better is known. It is also the interval for a polled gateway."""
 _SEARCH_INTERVAL_RANGE_S = (0.25, 4.0)
@@ -88,6 +87,11 @@ class Standby:
             self._search_interval_s = 0.0
         if self.url == self._ranking.active_url or (self._socket is None and not is_needed):
             self._drop_connection()
+        elif self.is_current and self._ranking.is_reported_down(self.url):
+            self.is_current = False
+            if self._attempt is not None:  # It may be waiting for a replacement's longer delay.
+                self._attempt.cancel()
+                self._attempt = None
         if (self._attempt is None or self._attempt.done()) and self._list_candidates():
             self._attempt = asyncio.create_task(self._connect_later())
 
@@ -116,20 +120,26 @@ class Standby:
             for url in ranking.list_standby_urls()
             if url != self.url
             and not ranking.is_reported_down(url)
-            and (
-                now - ranking.get_failure_time(url) > self._retry_delay_s
-                or (is_early_retry and ranking.is_reported_current(url))
+            and now - ranking.get_failure_time(url)
+            > (
+                ADVERTISEMENT_LAG_S
+                if is_early_retry and ranking.is_reported_current(url)
+                else self._retry_delay_s
             )
         ]
 
+    def _get_load_delay_s(self) -> float:
+        return min(_DELAY_S_PER_LOAD * self._ranking.active_load, _MAX_ADDED_DELAY_S)
+
     def _choose_delay_s(self) -> float:
-        minimum_s, maximum_s = _CONNECTION_DELAY_RANGE_S
-        maximum_s += min(_DELAY_S_PER_LOAD * self._ranking.active_load, _MAX_ADDED_DELAY_S)
-        delay_s = random.uniform(minimum_s, maximum_s) * (_REPLACEMENT_DELAY_FACTOR if self.is_current else 1)
-        if (lag_s := self._takeover_time + _ADVERTISEMENT_LAG_S - time.monotonic()) <= 0:
-            return delay_s
-        # After a failure, the remaining gateways are busiest with the replays, which are not urgent.
-        return self._retry_delay_s if self._ranking.is_replaying else delay_s + lag_s
+        """Spread out the handshakes of subscribers that have moved or connected at the same moment."""
+        if self._ranking.is_replaying and time.monotonic() - self._takeover_time < ADVERTISEMENT_LAG_S:
+            return (
+                self._retry_delay_s
+            )  # The remaining gateways are busiest with replays, which are not urgent.
+        minimum_s, maximum_s = _REPLACEMENT_DELAY_RANGE_S if self.is_current else _CONNECTION_DELAY_RANGE_S
+        load_factor = _REPLACEMENT_LOAD_FACTOR if self.is_current else 1
+        return random.uniform(minimum_s, maximum_s + load_factor * self._get_load_delay_s())
 
     async def _connect_later(self) -> None:
         if self._is_needed.is_set():
@@ -140,12 +150,17 @@ class Standby:
                     await self._is_needed.wait()
         minimum_s, maximum_s = _SEARCH_INTERVAL_RANGE_S
         self._search_interval_s = min(max(2 * self._search_interval_s, minimum_s), maximum_s)
-        # Unless the standby is needed now, a busy gateway is no reason for handshakes with further ones.
-        if urls := self._list_candidates()[: None if self._is_needed.is_set() else 1]:
+        urls, added_stagger_s = self._list_candidates(), 0.0
+        if not self._is_needed.is_set():  # A busy gateway is no reason for handshakes with all the others.
+            urls, added_stagger_s = urls[: 1 if self.is_current else 2], self._get_load_delay_s()
+        if urls:
             self._attempt_count += 1
             with contextlib.suppress(PolarisError):
                 url, (socket, announcement) = await self._gateways.race_connections(
-                    urls, self._open_standby, lambda result: self._gateways.close_socket(result[0])
+                    urls,
+                    self._open_standby,
+                    lambda result: self._gateways.close_socket(result[0]),
+                    added_stagger_s,
                 )
                 self._adopt_connection(url, socket, announcement)
         self._attempt = None
