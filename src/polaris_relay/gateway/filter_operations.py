@@ -9,6 +9,7 @@ as the field's values were, so a stored 0.9 equals the constant 0.9.
 
 import fnmatch
 import functools
+import math
 import operator
 import re
 from collections.abc import Callable
@@ -43,6 +44,8 @@ def round_constants(constants: Any, operand: Any) -> Any:
     if operand.dtype != np.float32:
         return constants
     rounded = constants.astype(np.float32)
+    if not constants.ndim and 0 < abs(float(rounded)) < math.inf:
+        return rounded  # Unlike the result below, it lets a comparison run in 32 bits.
     return np.where(np.isinf(rounded) | (rounded == 0), constants, rounded)
 
 
@@ -51,7 +54,8 @@ def compute_in_double(function: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def divide_numbers(dividend: Any, divisor: Any) -> Any:
-    return np.where(divisor == 0, np.nan, dividend / divisor)
+    quotient = dividend / divisor
+    return quotient if divisor.all() else np.where(divisor == 0, np.nan, quotient)
 
 
 def compute_log10(value: Any) -> Any:
@@ -67,6 +71,10 @@ def convert_to_number(value: Any) -> Any:
     return _NUMBERS_BY_TRUTH[value] if value.dtype == np.int8 else value
 
 
+def _has_null(value: Any) -> bool:
+    return math.isnan(value.min(initial=0) if value.ndim else value)  # The minimum is NaN if any item is.
+
+
 def compare_values(compare: Comparison, left: Any, right: Any) -> Truth:
     """Compare two numbers or two truth values."""
     left, right = convert_to_number(left), convert_to_number(right)
@@ -75,7 +83,7 @@ def compare_values(compare: Comparison, left: Any, right: Any) -> Truth:
         right if right.ndim else round_constants(right, left),
     )
     truth: Truth = TRUE * compare(left, right).view(np.int8)  # A view avoids the slower mixed-type loop.
-    if np.isnan(left).any() or np.isnan(right).any():
+    if _has_null(left) or _has_null(right):
         return np.where(np.isnan(left) | np.isnan(right), UNKNOWN, truth)
     return truth
 

@@ -115,7 +115,8 @@ class AlertFilter:
                 result = function(*arguments, *operands)
             stack.append((yield from result) if isinstance(result, GeneratorType) else result)
             yield
-        return np.flatnonzero(np.broadcast_to(stack.pop() == TRUE, columns.alert_count))
+        is_selected = stack.pop() == TRUE
+        return np.flatnonzero(is_selected if is_selected.ndim else np.full(columns.alert_count, is_selected))
 
     def select_indexes(self, columns: AlertColumns) -> NDArray[np.intp]:
         return run_steps(self.evaluate_in_steps(columns))

@@ -27,7 +27,7 @@ T = TypeVar("T")
 Steps = Generator[None, None, T]
 
 _SLICE_S = 0.005
-_ITERATION_S = 0.02
+_ITERATION_S = 0.01
 """The time for which urgent slices follow each other before the event loop serves its sockets."""
 _QUIET_INTERVAL_S = 0.25
 """Deferrable work resumes this long after the last urgent write, by when sibling workers have finished."""

@@ -2,7 +2,7 @@
 
 import functools
 import io
-import itertools
+import operator
 import struct
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple, Self
@@ -47,6 +47,7 @@ from polaris_relay.model.avro import (
     encode_string,
 )
 from polaris_relay.model.errors import CorruptDataError, ProtocolError
+from polaris_relay.model.records import decompress_frame
 
 _MAGIC = b"Obj\x01"
 _METADATA_SCHEMA = {"type": "map", "values": "bytes"}
@@ -77,6 +78,9 @@ _OPTIONAL_FIELDS: dict[int, dict[str, dict[str, object]]] = {
     },
 }
 """By stream version and record name, the nullable fields that the version appends."""
+_CONSTANT_FIELDS = "empty_reason", "parent_image_id", "time_source", "reference_id", "pipeline_id", "field"
+"""The envelope's fields after `detector_problems`, except `matches`. No filter changes them."""
+_get_constant_fields = operator.attrgetter(*_CONSTANT_FIELDS)
 
 
 class StreamSchema(NamedTuple):
@@ -182,14 +186,16 @@ class _EnvelopeParts(NamedTuple):
     head: Any
     problems: Any
     middle: Any
-    matches: Any
     tail: Any
+    """The fields after `matches`."""
+    remainder: Any
+    """`middle`, `matches` and `tail` together."""
 
     @classmethod
     def from_schema(cls, schema: list[dict[str, Any]]) -> Self:
         fields = schema[_BATCH_BRANCH]["fields"][0]["type"]["fields"]
         first, second = map([field["name"] for field in fields].index, ("detector_problems", "matches"))
-        bounds = itertools.pairwise((0, first, first + 1, second, second + 1, len(fields)))
+        bounds = (0, first), (first, first + 1), (first + 1, second), (second + 1, None), (first + 1, None)
         records = ({"type": "record", "name": "Part", "fields": fields[start:stop]} for start, stop in bounds)
         return cls(*map(fastavro.parse_schema, records))
 
@@ -239,16 +245,19 @@ def encode_batch_record(
     match_blocks: Sequence[bytes] | None = None,
 ) -> bytes:
     """`problem_block` follows the envelope's own problems, and `match_blocks` replace `envelope.matches`."""
-    parts, fields = _parse_envelope_parts(schema), msgspec.to_builtins(envelope)
-    output = io.BytesIO()
-    output.write(encode_long(_BATCH_BRANCH))
-    fastavro.schemaless_writer(output, parts.head, fields)
-    output.writelines((encode_problems(envelope.detector_problems), problem_block, _ARRAY_END))
-    fastavro.schemaless_writer(output, parts.middle, fields)
-    output.writelines([_NULL] if match_blocks is None else [encode_long(1), *match_blocks, _ARRAY_END])
-    fastavro.schemaless_writer(output, parts.tail, fields)
+    head = _write_value(_parse_envelope_parts(schema).head, envelope)
+    own_problems = encode_problems(envelope.detector_problems)
+    middle, tail = _encode_constant_fields(schema, _get_constant_fields(envelope))
+    matches = [_NULL] if match_blocks is None else [encode_long(1), *match_blocks, _ARRAY_END]
     count = encode_long(envelope.alert_count) if records else b""
-    return b"".join((output.getvalue(), count, records, _ARRAY_END))
+    parts = encode_long(_BATCH_BRANCH), head, own_problems, problem_block, _ARRAY_END, middle, *matches, tail
+    return b"".join((*parts, count, records, _ARRAY_END))
+
+
+@functools.lru_cache(maxsize=64)
+def _encode_constant_fields(schema: StreamSchema, values: tuple[object, ...]) -> tuple[bytes, bytes]:
+    parts, fields = _parse_envelope_parts(schema), dict(zip(_CONSTANT_FIELDS, values, strict=True))
+    return _write_value(parts.middle, fields), _write_value(parts.tail, fields)
 
 
 class BlockDecoder:
@@ -275,7 +284,7 @@ class BlockDecoder:
         try:
             if not 0 <= (size := zstandard.frame_content_size(body)) <= MAX_BLOCK_BYTES:
                 raise ProtocolError(f"invalid decompressed block size: size={size} limit={MAX_BLOCK_BYTES}")
-            return self._decode_record(zstandard.decompress(body))
+            return self._decode_record(decompress_frame(body))
         except (zstandard.ZstdError, msgspec.ValidationError, EOFError, IndexError, ValueError) as error:
             raise CorruptDataError(f"undecodable stream block: size={len(body)}: {error}") from error
 
@@ -314,7 +323,7 @@ class BlockDecoder:
                 read_fields(parts.problems)["detector_problems"], list[DetectorProblem]
             )
             self._last_problems = data[offset : source.tell()], problems
-        fields |= read_fields(parts.middle) | read_fields(parts.matches) | read_fields(parts.tail)
+        fields |= read_fields(parts.remainder)
         envelope = msgspec.convert(fields | {"detector_problems": []}, BatchEnvelope)
         envelope.detector_problems.extend(problems)
         return envelope

@@ -1,5 +1,6 @@
 """The checksummed disk form of any model value: version byte, BLAKE3 digest, compressed MessagePack."""
 
+import threading
 from typing import TypeVar
 
 import msgspec
@@ -13,6 +14,21 @@ _CHECKSUM_BYTES = 16
 _HEADER_BYTES = len(_VERSION_PREFIX) + _CHECKSUM_BYTES
 
 T = TypeVar("T")
+
+
+class _ZstandardContexts(threading.local):
+    """Creating a context takes longer than a small frame does, and a context is not thread-safe."""
+
+    def __init__(self) -> None:
+        self.decompressor = zstandard.ZstdDecompressor()
+
+
+_contexts = _ZstandardContexts()
+
+
+def decompress_frame(frame: bytes) -> bytes:
+    """Raises ZstdError if the Zstandard `frame` is invalid."""
+    return _contexts.decompressor.decompress(frame)
 
 
 def _create_header(body: bytes) -> bytes:
@@ -30,6 +46,6 @@ def decode_record(data: bytes, record_type: type[T]) -> T:
     if header != _create_header(body):
         raise CorruptDataError(f"record checksum mismatch: type={record_type.__name__} size={len(data)}")
     try:
-        return msgspec.msgpack.decode(zstandard.decompress(body), type=record_type)
+        return msgspec.msgpack.decode(decompress_frame(body), type=record_type)
     except (zstandard.ZstdError, msgspec.DecodeError) as error:
         raise CorruptDataError(f"undecodable record: type={record_type.__name__}: {error}") from error
