@@ -1,6 +1,7 @@
 """The monotonic age of recent objects at one ledger, and when each reached each stage."""
 
 import logging
+import math
 from collections.abc import Callable
 
 from cachetools import FIFOCache
@@ -20,6 +21,8 @@ _MAX_PENDING_OBJECTS = 64
 class Timeline:
     def __init__(self, camera_clock: CameraClock, get_wall_time: Callable[[], float]) -> None:
         self.camera_clock = camera_clock
+        self.latest_arrival_time = -math.inf
+        """When a relay last reported a file of an object whose manifest had not arrived."""
         self._get_wall_time = get_wall_time
         self._readouts: ReadoutTracker[ObjectKey] = ReadoutTracker()
         self._stage_times: FIFOCache[ObjectKey, dict[Stage, float]] = FIFOCache(MAX_TRACKED_OBJECTS)
@@ -65,6 +68,8 @@ class Timeline:
 
     def record_file_arrival(self, key: ObjectKey, now: float) -> None:
         self.record_stage(key, "first_file", now)
+        if "manifest" not in self._stage_times[key]:
+            self.latest_arrival_time = now
         if "receipt" not in self._stage_times[key]:
             self._stage_times[key]["last_file"] = now
 

@@ -1,11 +1,15 @@
 """Answers a ledger's listings without delaying its commits.
 
 The ledger's thread summarizes at most _MAX_INLINE_OBJECTS objects in one step, which costs as much as a
-status request. The query process reads and encodes a longer listing from read-only connections.
+status request. The query process reads and encodes a longer listing from read-only connections. It takes
+one listing at a time, and none while a fresh image is in progress: even at the lowest priority, it slows down
+the pipeline on a host that they share (journal/query-isolation.md).
 """
 
 import asyncio
+import contextlib
 import pickle
+import time
 from functools import partial
 from pathlib import Path
 
@@ -25,6 +29,14 @@ _MAX_INLINE_OBJECTS = 64
 """Covers the newest images that a health check reads."""
 _MANIFEST_READS_PER_STEP = 8
 _MAX_PENDING_LISTINGS = 128
+_MAX_PAUSE_S = 3.0
+"""Listings run for at least half as long after each pause, so that continuous images cannot starve them."""
+_UPLOAD_GAP_S = 0.5
+
+
+def _is_between_images(core: LedgerCore) -> bool:
+    is_uploading = time.monotonic() - core.context.timeline.latest_arrival_time < _UPLOAD_GAP_S
+    return not (is_uploading or core.images.fresh_manifests)
 
 
 class LedgerLister:
@@ -35,6 +47,7 @@ class LedgerLister:
         """Admits the work of one listing to each step of the ledger."""
         self._process_lock = asyncio.Lock()
         self._pending_count = 0
+        self._next_pause_time = 0.0
 
     def close(self) -> None:
         self._process.close()
@@ -57,12 +70,21 @@ class LedgerLister:
                 summaries = await self._driver.call_core(list_if_short)
             if summaries is not None:
                 return create_json_response(summaries)
-            async with self._process_lock:
-                arguments = await self._prepare_listing(kind, since, until, limit)
-            async with send_query(self._process.get_address(), "encode_listing", *arguments, limit) as reply:
+            async with contextlib.AsyncExitStack() as stack:
+                async with self._process_lock:
+                    await self._wait_for_fresh_images()
+                    arguments = await self._prepare_listing(kind, since, until, limit)
+                    query = send_query(self._process.get_address(), "encode_listing", *arguments, limit)
+                    reply = await stack.enter_async_context(query)
                 return await forward_reply(reply, request)
         finally:
             self._pending_count -= 1
+
+    async def _wait_for_fresh_images(self) -> None:
+        if (start_time := time.monotonic()) >= self._next_pause_time:
+            await self._driver.wait_until(_is_between_images, _MAX_PAUSE_S)
+            now = time.monotonic()
+            self._next_pause_time = now + (now - start_time) / 2
 
     async def _prepare_listing(
         self, kind: ObjectKind, since: float | None, until: float | None, limit: int

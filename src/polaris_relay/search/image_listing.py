@@ -29,7 +29,7 @@ from polaris_relay.storage.readers import BatchReader, read_batch
 
 _LEDGER_TIMEOUT = aiohttp.ClientTimeout(connect=2.0, sock_read=30.0)
 """A ledger's query process can be slow on a busy host, and its handshakes are not."""
-_MAX_LEDGER_REQUESTS = 4
+_MAX_LEDGER_REQUESTS = 2
 _PAGE_SIZE = 1000
 _MAX_PAGE_COUNT = 100
 _MAX_CACHED_HEADERS = 20_000
