@@ -4,6 +4,9 @@ import contextlib
 import os
 from pathlib import Path
 
+GATEWAY_QUERY_MODULE = "polaris_relay.node.gateway_queries"
+"""It starts 15 s after its gateway and serves no stream, so its imports are no cost of a connection."""
+
 
 def read_machine_cpu_time() -> float:
     """Return the seconds in which any core was busy, also with interrupts."""
@@ -17,12 +20,14 @@ def read_process_cpu_time(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def read_cpu_time(pid: int) -> float:
+def read_cpu_time(pid: int, excluded_module: str | None = None) -> float:
     """Return the user and system seconds of process `pid` and of its running children."""
+    if excluded_module in Path(f"/proc/{pid}/cmdline").read_text().split("\0"):
+        return 0.0
     cpu_s = read_process_cpu_time(pid)
     for children_path in Path(f"/proc/{pid}/task").glob("*/children"):  # Any thread can be the parent.
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             for child_pid in children_path.read_text().split():
                 with contextlib.suppress(FileNotFoundError):
-                    cpu_s += read_cpu_time(int(child_pid))
+                    cpu_s += read_cpu_time(int(child_pid), excluded_module)
     return cpu_s

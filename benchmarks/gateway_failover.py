@@ -39,7 +39,7 @@ from pathlib import Path
 
 import msgspec
 import uvloop
-from cpu_time import read_cpu_time
+from cpu_time import GATEWAY_QUERY_MODULE, read_cpu_time
 from msgspec.structs import replace
 
 from polaris_relay.client.subscriber import AsyncSubscriber, GatewayAccess
@@ -144,7 +144,9 @@ async def measure_fault(fault: str, options: argparse.Namespace, stack: contextl
     await asyncio.sleep(options.settle_s)
 
     def read_usage() -> tuple[float, ...]:
-        gateway_cpu_s = sum(read_cpu_time(gateway.pid) for gateway in harness.gateways.values())
+        gateway_cpu_s = sum(
+            read_cpu_time(gateway.pid, GATEWAY_QUERY_MODULE) for gateway in harness.gateways.values()
+        )
         return gateway_cpu_s, sum(map(read_cpu_time, pids)), read_loopback_bytes() / 1e6
 
     def start_fault(fault: str, name: str) -> None:

@@ -26,7 +26,7 @@ from pathlib import Path
 
 import aiohttp
 import uvloop
-from cpu_time import read_cpu_time
+from cpu_time import GATEWAY_QUERY_MODULE, read_cpu_time
 
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
@@ -73,8 +73,8 @@ class StormRun:
         self.harness.commit_batch(committed, age_s)
 
     def read_gateway_cpu_time(self, site: str) -> float:
-        gateways = self.harness.gateways
-        return sum(read_cpu_time(node.pid) for name, node in gateways.items() if name.startswith(site))
+        pids = [node.pid for name, node in self.harness.gateways.items() if name.startswith(site)]
+        return sum(read_cpu_time(pid, GATEWAY_QUERY_MODULE) for pid in pids)
 
     def read_subscriber_cpu_time(self) -> float:
         return sum(read_cpu_time(process.pid) for load in self.loads for process in load.processes)
