@@ -6,7 +6,8 @@ latency lasts until every subscriber holds its batch. Every batch is compared wi
 with the camera's files.
 
     healthy   No fault. Compare --ledgers-per-site 1 with 3.
-    hosts     Pauses, restarts and empties a host of each site in turn, then kills one at each site for good.
+    hosts     Pauses, cuts off, restarts and empties a host of each site in turn, then kills one at each site
+              for good. A host that is cut off sends no packet, not even an acknowledgement or a reset.
               The limit is 1 s more than the median of three healthy images.
     sites     Kills each site, and times the first batch at its gateways from the start of its processes.
 """
@@ -21,6 +22,7 @@ import random
 import shutil
 import ssl
 import statistics
+import subprocess
 import sys
 import tempfile
 import time
@@ -40,6 +42,8 @@ from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.network.conditions import LinkChange, LinkState
+from polaris_relay.testbed.network.namespace import run_setup_command
+from polaris_relay.testbed.network.netns import IP_BATCH_COMMAND
 from polaris_relay.testbed.precompilation import compile_pipeline
 from polaris_relay.testbed.scenario.definition import CameraTable, Scenario
 from polaris_relay.testbed.scenario.frames import Frame, generate_frames, score_alerts
@@ -53,6 +57,7 @@ MIN_COMPLETENESS = 0.99
 MAX_FAULT_DELAY_S = 0.9
 PAUSE_BETWEEN_IMAGES_S = 3.0
 TIMEOUT_S = 120.0
+ACTIONS = ("pause", "cut-off", "restart", "empty", "destroy")
 OCEAN_LINKS = ("base-main-primary", "base-main-backup", "base-archive")
 
 
@@ -66,6 +71,8 @@ class Benchmark:
         self.deliveries: dict[str, dict[str, tuple[float, AlertBatch]]] = defaultdict(dict)
         """By image ID and subscriber, the time of receipt and the batch."""
         self.problems: list[str] = []
+        self.dead_gateways: list[str] = []
+        self.blackhole_rules: list[str] = []
 
     async def receive_batches(self, name: str, urls: list[str]) -> None:
         async with AsyncSubscriber(urls, *self.access[1:], start="earliest") as subscriber:
@@ -111,8 +118,10 @@ class Benchmark:
         return times[-1] - readout_time
 
     async def inject_fault(self, action: str, name: str) -> None:
-        if action == "pause":
+        if action in ("pause", "cut-off"):
             await self.cluster.pause_nodes(name)
+            if action == "cut-off":
+                await self.drop_packets(name)
             return
         await self.cluster.kill_nodes(name)
         if action in ("empty", "destroy"):
@@ -120,12 +129,36 @@ class Benchmark:
         if action != "destroy":
             await self.cluster.start_nodes(name)
 
+    async def run_ip_commands(self, site: str, lines: list[str]) -> None:
+        await run_setup_command(self.cluster.network.wrap_command(site, IP_BATCH_COMMAND), lines)
+
+    async def drop_packets(self, name: str) -> None:
+        """Drop all that the sockets of a node send. It is paused, so it opens no others."""
+        node = self.cluster.config.nodes[name]
+        command = self.cluster.network.wrap_command(node.site, ["ss", "-Htnp"])
+        output = await asyncio.to_thread(subprocess.check_output, command, text=True)
+        sockets = (
+            line.split() for line in output.splitlines() if f"pid={self.cluster.get_pid(name)}," in line
+        )
+        ports = [[address.rpartition(":")[2] for address in fields[3:5]] for fields in sockets]
+        assert ports, f"{name} has no connection"
+        selectors = [f"sport {node.port}", f"sport {node.http_port}"]
+        selectors += [f"sport {local} dport {remote}" for local, remote in ports]
+        rules = [f"pref 1 iif lo ipproto tcp {selector} blackhole" for selector in dict.fromkeys(selectors)]
+        await self.run_ip_commands(node.site, [f"rule add {rule}" for rule in rules])
+        self.blackhole_rules += rules
+
+    async def restore_packets(self, site: str) -> None:
+        await self.run_ip_commands(site, [f"rule del {rule}" for rule in self.blackhole_rules])
+        self.blackhole_rules.clear()
+
     async def find_active_host(self, site: str) -> tuple[str, ...]:
         config = self.cluster.config
         async with AsyncOperatorClient(config) as operator:
             ledger = (await operator.get_site_status(site)).active_ledger
         index = config.list_ledgers(site).index(ledger)
-        return tuple(name for role in NodeRole for name in config.list_nodes(site, role)[index : index + 1])
+        nodes = (name for role in NodeRole for name in config.list_nodes(site, role)[index : index + 1])
+        return tuple(name for name in nodes if name not in self.dead_gateways)
 
     async def change_ocean(self, state: LinkState) -> None:
         for link in OCEAN_LINKS:
@@ -137,19 +170,25 @@ class Benchmark:
                 while not sites.issubset(await asyncio.to_thread(self.inspector.list_identical_sites, key)):
                     await asyncio.sleep(1)
 
-    async def measure_host_faults(self, sites: list[str], *, is_outage: bool) -> list[float]:
+    async def measure_host_faults(
+        self, sites: list[str], actions: list[str], *, is_outage: bool
+    ) -> list[float]:
         latencies = []
-        for action in ("pause", "restart", "empty", "destroy"):
+        for site in sites:
+            # The rule for local addresses comes first by default, and would exempt a site's inner traffic.
+            await self.run_ip_commands(site, ["rule add pref 2 lookup local", "rule del pref 0"])
+        for action in actions:
             for site in sites:
                 nodes = await self.find_active_host(site)
                 if action == "empty" or (action == "destroy" and is_outage):
                     # The other site may have the only other copy, so the previous loss is repaired first.
                     await self.wait_for_copies(set(sites))
                 latencies.append(await self.measure_image(f"{action} {nodes[1]}", action, nodes))
+                await self.restore_packets(site)
                 for name in nodes if action != "destroy" else ():
                     await self.cluster.start_nodes(name)
                     await self.cluster.wait_until_ready(name)
-        return [*latencies, await self.measure_image("one host dead at each site")]
+        return [*latencies, await self.measure_image("after the last fault")]
 
     async def measure_site_restart(self, site: str, *, image_count: int = 3) -> float:
         await asyncio.sleep(PAUSE_BETWEEN_IMAGES_S)
@@ -203,6 +242,12 @@ async def measure_latencies(benchmark: Benchmark, arguments: argparse.Namespace)
     if arguments.outage:
         await benchmark.change_ocean("blackhole")
         await benchmark.measure_image("start of the outage")
+    if arguments.dead_gateway:
+        config = benchmark.cluster.config
+        benchmark.dead_gateways = [
+            config.list_nodes(site, NodeRole.GATEWAY)[-1] for site in config.processing_sites
+        ]
+        await asyncio.gather(*map(benchmark.cluster.kill_nodes, benchmark.dead_gateways))
     latencies = [
         await benchmark.measure_image("healthy") for _ in range(10 if arguments.mode == "healthy" else 3)
     ]
@@ -213,7 +258,7 @@ async def measure_latencies(benchmark: Benchmark, arguments: argparse.Namespace)
         "sites": MAX_RESTART_LATENCY_S,
     }
     if arguments.mode == "hosts":
-        latencies = await benchmark.measure_host_faults(sites, is_outage=arguments.outage)
+        latencies = await benchmark.measure_host_faults(sites, arguments.actions, is_outage=arguments.outage)
     elif arguments.mode == "sites":
         latencies = [await benchmark.measure_site_restart(site) for site in sites]
     await benchmark.change_ocean("up")
@@ -256,6 +301,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("mode", choices=("healthy", "hosts", "sites"))
     parser.add_argument("--outage", action="store_true", help="cut the ocean first")
+    parser.add_argument("--dead-gateway", action="store_true", help="kill a gateway of base and main first")
+    parser.add_argument("--actions", nargs="+", choices=ACTIONS, default=ACTIONS)
     parser.add_argument(
         "--sites", nargs="+", help="the sites whose hosts fail; default: every reachable voting site"
     )
