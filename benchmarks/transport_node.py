@@ -133,7 +133,7 @@ class BenchmarkNode:
 
 
 async def run_node(config_path: str, name: str) -> None:
-    logging.basicConfig(level=logging.WARNING, format=f"%(relativeCreated)d ms {name}: %(message)s")
+    logging.basicConfig(level=logging.ERROR)
     node = BenchmarkNode(load_config(config_path), name)
     await node.mesh.start()
     while line := await asyncio.to_thread(sys.stdin.readline):

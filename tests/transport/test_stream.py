@@ -18,6 +18,7 @@ from polaris_relay.security.credentials import create_client_context, create_ser
 from polaris_relay.transport import encrypted_stream, sockets
 from polaris_relay.transport.encrypted_stream import EncryptedStream, StreamCallbacks
 from polaris_relay.transport.frames import Frame, Padding, encode_frame
+from polaris_relay.transport.handshake_limits import HandshakeBudget
 from tests.polling import wait_until
 
 SECRET = create_stream_secret()
@@ -51,8 +52,10 @@ async def connect_tls(config):
     server_context = create_server_context(config, "base-ledger")
     server_context.num_tickets = 0
     return await asyncio.gather(
-        sockets.start_tls(dialed, create_client_context(config, "main-ledger"), "base-ledger"),
-        sockets.start_tls(accepted, server_context, None),
+        sockets.start_tls(
+            dialed, create_client_context(config, "main-ledger"), "base-ledger", HandshakeBudget()
+        ),
+        sockets.start_tls(accepted, server_context, None, HandshakeBudget()),
     )
 
 

@@ -38,6 +38,7 @@ from polaris_relay.transport.frames import (
     consume_bytes,
     encode_frame,
 )
+from polaris_relay.transport.handshake_limits import HandshakeBudget, HandshakeWindow
 from polaris_relay.transport.peering import ChannelSpec
 
 logger = logging.getLogger(__name__)
@@ -79,6 +80,8 @@ class Connector:
             context.set_alpn_protocols([ALPN_PROTOCOL])
         self._tasks = TaskSet(is_essential=True)
         self._handshakes = TaskSet()
+        self._budget = HandshakeBudget()
+        self._windows = {channel: HandshakeWindow() for channel in table.channels}
         self._next_warning_time = 0.0
 
     def start(self) -> None:
@@ -115,7 +118,7 @@ class Connector:
     async def _accept_stream(self, connection: socket.socket) -> None:
         try:
             async with asyncio.timeout(_ACCEPT_TIMEOUT_S):
-                secured = await sockets.start_tls(connection, self._server_context, None)
+                secured = await sockets.start_tls(connection, self._server_context, None, self._budget)
                 with sockets.close_on_error(secured):
                     peer = self._authenticate_peer(secured)
                     hello = await _read_header(secured)
@@ -192,9 +195,8 @@ class Connector:
                 was_up |= channel.monitor.is_up
                 for is_control, tasks in openings.items() if was_up or opens_pools_early else ():
                     open_count = len(channel.control_streams if is_control else channel.data_streams)
-                    for _ in range(
-                        channel.count_required_streams(is_control=is_control) - open_count - len(tasks)
-                    ):
+                    missing_count = channel.count_required_streams(is_control=is_control) - open_count
+                    for _ in range(min(missing_count, self._windows[channel].size) - len(tasks)):
                         tasks.start_task(self._open_stream(channel, session_id, None, is_control=is_control))
                 opens_pools_early = False
                 await asyncio.sleep(_POOL_CHECK_INTERVAL_S)
@@ -206,10 +208,11 @@ class Connector:
         self, channel: Channel, session_id: int, connection: socket.socket | None, *, is_control: bool
     ) -> None:
         spec, ended_count = channel.spec, channel.ended_session_count
+        start_time = time.monotonic()
         try:
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
                 connection = connection or await sockets.connect_socket(spec.address, spec.source_host)
-                secured = await sockets.start_tls(connection, self._client_context, spec.peer)
+                secured = await sockets.start_tls(connection, self._client_context, spec.peer, self._budget)
             with sockets.close_on_error(secured):
                 if (name := self._authenticate_peer(secured)) != spec.peer:
                     raise ProtocolError(f"wrong node at {spec.address}: expected={spec.peer} actual={name}")
@@ -222,6 +225,8 @@ class Connector:
                 self._on_stream(channel, secured, hello)
         except (OSError, ProtocolError) as error:
             self._log_refusal(spec.peer, error)
+        if channel.monitor.is_up:
+            self._windows[channel].record_handshake(time.monotonic() - start_time)
 
     def _log_refusal(self, endpoint: str, error: Exception) -> None:
         """Warn of errors that need an operator, at a bounded rate. Failing links cause the others."""

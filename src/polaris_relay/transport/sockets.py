@@ -9,6 +9,7 @@ import sys
 from collections.abc import Iterator
 
 from polaris_relay.model.errors import ConfigError
+from polaris_relay.transport.handshake_limits import HandshakeBudget
 
 _KEEPALIVE_IDLE_S = 5
 """Keeps idle data streams in the tables of stateful firewalls."""
@@ -122,7 +123,7 @@ async def connect_socket(address: tuple[str, int], source_host: str | None) -> s
 
 
 async def start_tls(
-    connection: socket.socket, context: ssl.SSLContext, server_name: str | None
+    connection: socket.socket, context: ssl.SSLContext, server_name: str | None, budget: HandshakeBudget
 ) -> ssl.SSLSocket:
     """Run the handshake, as the server if `server_name` is None. Closes `connection` on failure."""
     with close_on_error(connection):
@@ -133,7 +134,7 @@ async def start_tls(
     with close_on_error(secured):
         while True:
             try:
-                secured.do_handshake()
+                await budget.run_step(secured.do_handshake)
                 return secured
             except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
                 await _wait_until_ready(secured, is_write=isinstance(error, ssl.SSLWantWriteError))
