@@ -61,3 +61,16 @@ the transport alone. We did not find out why. Two other sets of runs, at loads o
 | Also race the detour through `archive` | It would put every batch on a second 10 Mb/s link, and `base` publishes only after the same stall that opens the detour. |
 | Pace a batch at a slow link's rate | Tried: 0.49 to 0.51 s against 0.47 to 0.65 on a measured link, but a median of 0.66 against 0.62 on an unmeasured one, and a stale rate would slow a recovered link. |
 | Reset the collapsed link's streams | It would discard the chunks in flight, and a false alarm would cost a second of a healthy link. |
+
+## Pacing a batch on a slow link
+
+A batch's 29 fragments left on as many streams at once, and 60 to 75% of their packets overflowed a queue of 50 ms. The scheduler now writes them at 1.1 times the
+link's measured rate. `alert --rate-mbps 10`, 400 kB, whose roofline is 0.42 s, or about 0.53 s with the retransmission that 1% loss makes almost certain:
+
+| Variant | Idle link: median, s | Packets that overflow | Beside bulk: median, s | Packets that overflow |
+| --- | --- | --- | --- | --- |
+| Unpaced (6 batches) | 0.63 | 170 | 0.77 | 210 |
+| Paced by the best of three saturated intervals (8) | 0.61 | 115 | 0.69 | 125 |
+| **Paced by their median** (12) | 0.58 | 0 | 0.70 | 75 |
+
+The best interval overstated the link 1.5 to 2.3 times, probably because a retransmission releases a burst to the receiver. The median gave 0.85 to 1.02 times.

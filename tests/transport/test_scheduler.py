@@ -3,7 +3,7 @@ import math
 import pytest
 
 from polaris_relay.protocol.custody_messages import Chunk, Urgency
-from polaris_relay.protocol.network import Priority
+from polaris_relay.protocol.network import LinkEstimate, Priority
 from polaris_relay.transport.congestion import TcpStatistics
 from polaris_relay.transport.frames import ChunkHeader, Frame, Padding
 from polaris_relay.transport.transfer import Transfer
@@ -234,3 +234,17 @@ def test_tail_padding_is_less_frequent_only_while_many_streams_carry_chunks(
     for now in (0.0, 0.025, 0.05, 0.075):
         channel.pad_tails(now)
     assert node.frames[channel] == [Frame(Padding())] * stream_count * expected_round_count
+
+
+@pytest.mark.parametrize(("capacity", "expected_s"), [(6e5, 0.28), (6e7, 0.0)])
+def test_batch_is_written_at_the_rate_of_a_slow_link(node, capacity, expected_s):
+    node.scheduler.end_session(node.get_channel(PEER, BACKUP))
+    channel = node.get_channel(PEER, PRIMARY)
+    channel.estimator.capacity = channel.estimator.peak_rate = capacity
+    node.router.clear_routes()
+    node.router.view.live_links[PRIMARY] = LinkEstimate(2 * capacity, RTT_S)
+    node.router.send_message(PEER, create_message(200_000), Priority.ALERT, 0.0)
+    while node.take_frames(channel) and channel.sent_bytes["ALERT"] < 200_000:
+        node.now = max(node.now, channel.next_fragment_time)
+    assert channel.sent_bytes["ALERT"] >= 200_000
+    assert node.now == pytest.approx(expected_s, abs=0.03)

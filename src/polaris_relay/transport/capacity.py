@@ -5,6 +5,7 @@ journal/transport-streams.md has the measurements behind the constants.
 """
 
 import math
+import statistics
 from collections import deque
 from typing import NamedTuple
 
@@ -143,7 +144,7 @@ class CapacityEstimator:
         self.recent_rate = 0.0
         """Rate over the last two round trips, in bytes per second."""
         self.capacity: float | None = None
-        """Mean rate of the best of the last saturated intervals, in bytes per second."""
+        """Median rate of the last saturated intervals, in bytes per second."""
         self.delivered_bytes = 0
         """Total over all sessions."""
         self._points: deque[_Point] = deque(maxlen=4096)
@@ -182,4 +183,5 @@ class CapacityEstimator:
         is_accelerating = rate > 1.5 * max(self._interval_rates, default=0.0)
         self._interval_rates.append(rate)
         if len(self._interval_rates) == _SATURATED_INTERVAL_COUNT and not is_accelerating:
-            self.capacity = self.peak_rate = max(*self._interval_rates, 1.0)
+            self.peak_rate = max(*self._interval_rates, 1.0)
+            self.capacity = max(statistics.median(self._interval_rates), self.peak_rate / 2)

@@ -104,6 +104,8 @@ class Channel:
         self._sent_report: LinkReport | None = None
         self.retirement = StreamRetirement(self.data_streams, self.transfers.values())
         self._next_padding_time = self._fresh_write_time = 0.0
+        self.next_fragment_time = 0.0
+        """On a slow link, no urgent fragment starts before this time."""
         share = (1.0 if self.spec.is_upstream else _REVERSE_PROBE_SHARE) / self.spec.partner_count
         self._probe_bytes = self._settings.link_probe_mb * 1e6 * share
 
@@ -179,6 +181,10 @@ class Channel:
             added_count = int(self.monitor.session_age_s * _SLOW_LINK_STREAMS_PER_S)
             return min(stream_count, self.limits.stream_count + 1 + added_count)
         return stream_count
+
+    def count_missing_streams(self, *, is_control: bool) -> int:
+        open_count = len(self.control_streams if is_control else self.data_streams)
+        return self.count_required_streams(is_control=is_control) - open_count
 
     def _count_sending_streams(self) -> int:
         is_rate_known = self.estimator.capacity is not None or self.rate_controller.has_overflowed

@@ -48,7 +48,8 @@ ALPN_PROTOCOL = "polaris-gcm/1"
 
 _DIAL_INTERVAL_S = 0.2
 """Attempts overlap, because the kernel would repeat a lost SYN only after a second or more."""
-_POOL_CHECK_INTERVAL_S = 0.05
+_ACCEPT_RETRY_S = 0.05
+"""Lets descriptors become free after the listener has run out of them."""
 _HANDSHAKE_TIMEOUT_S = 5.0
 _ACCEPT_TIMEOUT_S = 20.0
 """The dialer's handshake ends first. If the acceptor then timed out, its close would fail the channel."""
@@ -82,6 +83,7 @@ class Connector:
         self._handshakes = TaskSet()
         self._budget = HandshakeBudget()
         self._windows = {channel: HandshakeWindow() for channel in table.channels}
+        self._pool_events = {channel: asyncio.Event() for channel in table.channels if channel.spec.is_dialer}
         self._next_warning_time = 0.0
 
     def start(self) -> None:
@@ -97,6 +99,14 @@ class Connector:
             await self._handshakes.close()
             self._listener.close()
 
+    def check_pools(self, channel: Channel) -> None:
+        """Wake the dialer of `channel` if the session has ended or lacks streams."""
+        if channel.spec.is_dialer and (
+            channel.session_id is None
+            or any(channel.count_missing_streams(is_control=is_control) > 0 for is_control in (True, False))
+        ):
+            self._pool_events[channel].set()
+
     def handle_replacement_notice(self, peer: str, notice: ReplacementNotice) -> None:
         """Record that this node has been replaced. Gateways face the public, so only gateways trust one."""
         if self._node.role is NodeRole.GATEWAY or self._config.nodes[peer].role is not NodeRole.GATEWAY:
@@ -108,7 +118,7 @@ class Connector:
                 connection = await sockets.accept_socket(self._listener)
             except OSError as error:
                 self._log_refusal("listener", error)
-                await asyncio.sleep(_POOL_CHECK_INTERVAL_S)
+                await asyncio.sleep(_ACCEPT_RETRY_S)
                 continue
             if len(self._handshakes) < _MAX_HANDSHAKE_COUNT:
                 self._handshakes.start_task(self._accept_stream(connection))
@@ -194,12 +204,12 @@ class Connector:
             while channel.ended_session_count == ended_count and (openings[True] or channel.session_id):
                 was_up |= channel.monitor.is_up
                 for is_control, tasks in openings.items() if was_up or opens_pools_early else ():
-                    open_count = len(channel.control_streams if is_control else channel.data_streams)
-                    missing_count = channel.count_required_streams(is_control=is_control) - open_count
+                    missing_count = channel.count_missing_streams(is_control=is_control)
                     for _ in range(min(missing_count, self._windows[channel].size) - len(tasks)):
                         tasks.start_task(self._open_stream(channel, session_id, None, is_control=is_control))
                 opens_pools_early = False
-                await asyncio.sleep(_POOL_CHECK_INTERVAL_S)
+                self._pool_events[channel].clear()
+                await self._pool_events[channel].wait()
         finally:
             await asyncio.gather(*(tasks.close() for tasks in openings.values()))
         return was_up

@@ -50,6 +50,8 @@ logger = logging.getLogger(__name__)
 _TICK_INTERVAL_S = 0.05
 _ESTIMATE_INTERVAL_S = 0.5
 _MAX_ACKNOWLEDGEMENT_DELAY_S = 0.01
+_MIN_TIMER_S = 0.001
+"""uvloop rounds a shorter delay to zero."""
 
 
 class Mesh:
@@ -85,6 +87,8 @@ class Mesh:
         )
         self._is_running = False
         self._peers_to_schedule: dict[str, None] = {}
+        self._paced_peers: set[str] = set()
+        """Peers for which a timer will run the scheduler."""
         self._channels_to_acknowledge: set[Channel] = set()
         self._urgent_links: list[str] = []
         self._stalled_channels: set[Channel] = set()
@@ -226,6 +230,7 @@ class Mesh:
         if previous is None:
             logger.info("channel up: peer=%s link=%s", channel.spec.peer, channel.spec.link)
             self._write_feedback([channel])
+            self._connector.check_pools(channel)
             self._refresh_view()
         elif previous.urgent_links != feedback.urgent_links:
             self._request_scheduling(self._table.by_peer)
@@ -272,7 +277,10 @@ class Mesh:
     def _run_scheduler(self) -> None:
         peers, self._peers_to_schedule = self._peers_to_schedule, {}
         for peer in peers:
-            self._scheduler.schedule_peer(peer, time.monotonic())
+            resume_time = self._scheduler.schedule_peer(peer, now := time.monotonic())
+            if resume_time is not None and peer not in self._paced_peers:
+                self._paced_peers.add(peer)
+                self._loop.call_later(max(resume_time - now, _MIN_TIMER_S), self._resume_peer, peer)
         urgent_links = self._scheduler.policy.list_urgent_links(time.monotonic())
         if urgent_links != self._urgent_links:
             self._urgent_links = urgent_links
@@ -280,6 +288,10 @@ class Mesh:
                 [channel for channel in self._table.local if self._is_relay(channel.spec.peer)]
             )
             self._request_scheduling(self._table.by_peer)
+
+    def _resume_peer(self, peer: str) -> None:
+        self._paced_peers.remove(peer)
+        self.notify_chunks(peer)
 
     def _start_read(self, channel: Channel, transfer_id: int, chunks: list[Chunk]) -> None:
         self._tasks.start_task(self._read_chunks(channel, transfer_id, chunks))
@@ -323,6 +335,7 @@ class Mesh:
         for channel in self._table.channels:
             if channel.session_id is not None:
                 self._check_channel(channel, now)
+            self._connector.check_pools(channel)
         if self._is_bulk_paused != (is_paused := self._scheduler.policy.is_relay_paused(now)):
             self._is_bulk_paused = is_paused
             self._request_scheduling(self._table.by_peer)

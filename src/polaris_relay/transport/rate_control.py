@@ -3,7 +3,7 @@
 `RateController` sizes the window, the chunks and the stream pool, and leaves the rest to TCP.
 `BbrRateController` also paces chunks and restarts BBR on long links. The setting `rate_control` selects it.
 
-Invariant: an urgent message is never paced.
+Invariant: no pacing limit applies to the stream of an urgent message.
 """
 
 import enum

@@ -27,6 +27,10 @@ _SHORT_DUPLICATION_DELAY_S = 0.25
 """On a short channel, a stream that has its share of the rate delivers a chunk in half of this time."""
 _MAX_OVERDUE_STREAM_COUNT = 2
 """If more streams are late, the link or the peer is overloaded, and duplicates would add to its load."""
+_FRAGMENT_PACING_GAIN = 1.1
+"""The measured rate excludes headers and retransmissions, and the link's queue absorbs the rest."""
+_MAX_FRAGMENT_BURST_S = 0.02
+"""A late timer is made up for by this much of the link's time."""
 _PRIORITIES = tuple(Priority)
 
 
@@ -45,8 +49,11 @@ class Scheduler:
         self._handler = handler
         self._start_read = start_read
 
-    def schedule_peer(self, peer: str, now: float) -> None:
-        """Start every transfer to `peer` that the channels have capacity for."""
+    def schedule_peer(self, peer: str, now: float) -> float | None:
+        """Start every transfer to `peer` that the channels have capacity for.
+
+        Returns the time at which a paced fragment may start, if that is later.
+        """
         channels = self._table.list_live_channels(peer)
         for channel in channels:
             channel.throttle_chunks(is_throttled=self.policy.is_link_throttled(channel, now))
@@ -60,6 +67,8 @@ class Scheduler:
                         break
                     channel.lowest_written_priority = priority
                     channel.write_transfers(now)
+                if priority is Priority.ALERT and not self._start_paced_fragments(channel, now):
+                    break
                 while channel.has_capacity(priority):
                     transfer = self._take_fragment(channel, priority, now)
                     if transfer is None and (channel is channels[0] or priority is Priority.BULK):
@@ -69,6 +78,27 @@ class Scheduler:
                     self._start_transfer(channel, transfer, now)
             channel.observe_load(now)
             channel.pad_tails(now)
+        return min((time for channel in channels if (time := channel.next_fragment_time) > now), default=None)
+
+    def _start_paced_fragments(self, channel: Channel, now: float) -> bool:
+        """Start the ALERT fragments that are due on a slow link. Returns False if others must wait.
+
+        TCP would send each stream's fragment at once, and most of a batch would overflow the link's queue.
+        """
+        if not (channel.is_measured_slow and channel.rtt_s > LONG_RTT_S and channel.spec.link):
+            return True
+        estimate = self._router.view.live_links.get(channel.spec.link)
+        link_rate = estimate.rate_bytes_per_s if estimate else None
+        if link_rate is None:
+            return True
+        rate = _FRAGMENT_PACING_GAIN * link_rate / channel.spec.partner_count
+        while channel.next_fragment_time <= now and channel.has_capacity(Priority.ALERT):
+            if (transfer := self._take_fragment(channel, Priority.ALERT, now)) is None:
+                return True
+            start_time = max(channel.next_fragment_time, now - _MAX_FRAGMENT_BURST_S)
+            channel.next_fragment_time = start_time + transfer.size / rate
+            self._start_transfer(channel, transfer, now)
+        return False
 
     def handle_chunk_read(
         self, channel: Channel, transfer_id: int, contents: Sequence[ChunkData | None], now: float
