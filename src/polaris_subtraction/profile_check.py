@@ -16,9 +16,11 @@ from polaris_subtraction.saturation import Column
 
 _CHECKED_PEAK_COUNT = 8
 _MAX_FLUX_BIAS = 0.075
-_MEAN_BIAS_SIGMA = 2.7
-_SINGLE_BIAS_SIGMA = 4.5
-"""One peak suffices at this significance, because the others may be residuals of the galaxies."""
+_MEAN_BIAS_LIMIT = (2.7, 0.115)
+"""A bias counts above this many errors from the sky noise, added in quadrature to this allowance for the
+photon noise of the peaks and of the stars."""
+_SINGLE_BIAS_LIMIT = (4.5, 0.35)
+"""One peak suffices above this limit, because the others may be residuals of the galaxies."""
 _MIN_CONFIRMING_SNR = 30
 _MIN_NEIGHBOR_RATIO = 0.1
 """Each pixel around the peak of a resolved source has this share of the peak, unlike with a cosmic ray."""
@@ -75,10 +77,10 @@ def describe_profile_bias(difference: Difference, match: Match, peaks: Column) -
     if ratios.size:
         # The standard deviation of a ratio, times its peak's signal-to-noise ratio.
         ratio_error = difference.point_sigma**2 / (2 * math.sqrt(difference.filter_variance.prod()))
-        estimates = [(np.average(ratios, weights=snrs**2), math.hypot(*snrs), _MEAN_BIAS_SIGMA)]
-        estimates += [(ratio, snr, _SINGLE_BIAS_SIGMA) for ratio, snr in zip(ratios, snrs, strict=True)]
-        for ratio, snr, sigma in estimates:
-            if ratio > 1 + max(_MAX_FLUX_BIAS, sigma * ratio_error / snr):
+        estimates = [(np.average(ratios, weights=snrs**2), math.hypot(*snrs), _MEAN_BIAS_LIMIT)]
+        estimates += [(ratio, snr, _SINGLE_BIAS_LIMIT) for ratio, snr in zip(ratios, snrs, strict=True)]
+        for ratio, snr, (sigma, allowance) in estimates:
+            if ratio > 1 + math.hypot(allowance, sigma * ratio_error / snr):
                 return (
                     f"psfFlux and magnitude may be too bright, by a factor of about {ratio:.2f}: alerts "
                     "are narrower than the sources that gave the point-source profile, which may be galaxies"

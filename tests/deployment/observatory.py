@@ -11,8 +11,8 @@ from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from tests.deployment.loopback import TIMEOUT_S, run_deployment
 
 CADENCE_S = 1.0
-EXPOSURE_COUNT = 59
-"""The camera repeats these exposures, because exposure 59 has a legitimate pipeline warning."""
+EXPOSURE_COUNT = 22
+"""The camera repeats these exposures, because exposure 22 has a legitimate pipeline warning."""
 
 
 class Observatory:
