@@ -16,7 +16,7 @@ from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.custodian import CUSTODIAN_MESSAGES, Custodian
 from polaris_relay.ledger.delivery_monitor import DeliveryMonitor
 from polaris_relay.ledger.holdings import SiteHoldings
-from polaris_relay.ledger.images import ImageState, ImageTracker, OpenImage
+from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.ingest.contents import ContentsIndex
 from polaris_relay.ledger.ingest.core import INGEST_MESSAGES, IngestCore
 from polaris_relay.ledger.ingest.pinning import Pinner
@@ -56,6 +56,7 @@ from polaris_relay.protocol.custody_messages import (
 )
 from polaris_relay.protocol.ingest_messages import UploadReport
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
+from polaris_relay.publication.open_image import ImageState, OpenImage
 from polaris_relay.publication.publisher import Publisher
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import BatchStore
@@ -257,7 +258,7 @@ class LedgerCore:
         if self.publisher.camera_clock.is_known and not was_clock_known:
             # The ages of the images opened so far may come from this host's wall clock.
             for image in self.images.open_images.values():
-                self._publish_image(image, now)
+                self._publish_image(image, image.resolved, now)
 
     def _fail_lost_detectors(self, loss: FilesLost, shares: ShareQueryResult, now: float) -> None:
         if not self.holdings.has_no_recent_absence(now):
@@ -345,18 +346,14 @@ class LedgerCore:
             self.context.outbox.send(relay, ImageResolved(key))
 
     def _resolve_image(self, image: OpenImage, now: float) -> None:
-        if self._is_processing_site:
-            previous = image.resolved
-            self.pins.resolve_image(image, now)
-            if image.resolved != previous:
-                self._publish_image(image, now)
+        resolved = self.pins.resolve_image(image, now) if self._is_processing_site else None
+        if resolved not in (None, image.resolved):
+            self._publish_image(image, resolved, now)
 
-    def _publish_image(self, image: OpenImage, now: float) -> None:
-        """Give a resolved image to the publisher, or update its manifest and its age there."""
-        if image.resolved is not None:
-            self.publisher.add_image(
-                image.resolved, now - self.context.timeline.estimate_manifest_age(image.manifest, now), now
-            )
+    def _publish_image(self, image: OpenImage, resolved: BatchManifest | None, now: float) -> None:
+        if resolved is not None:
+            age_s = self.context.timeline.estimate_manifest_age(image.manifest, now)
+            self.publisher.publish_image(image, resolved, now - age_s, now)
 
     def _open_queued_images(self, now: float) -> None:
         # Only an image whose files are here or on their way is worth a ProcessRequest.

@@ -7,10 +7,8 @@ The final states follow from the stores, and QUEUED is the absence of any other,
 have a record in memory. A restart therefore costs the same for any size of backlog.
 """
 
-import enum
 import itertools
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
 
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.manifest_index import ManifestIndex
@@ -18,41 +16,13 @@ from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import BatchManifest, Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
+from polaris_relay.publication.open_image import ImageState, OpenImage
 from polaris_relay.storage.batch_store import BatchStore
 
 MAX_OPEN_IMAGES = 64
 """No QUEUED image is opened while this many images are open."""
 OPEN_IMAGE_TIMEOUT_S = 60.0
 """After this long, an open image no longer counts against MAX_OPEN_IMAGES."""
-
-
-class ImageState(enum.StrEnum):
-    FRESH = "fresh"
-    """The image has no batch here and can still meet its deadline. It is open."""
-    LATE = "late"
-    """The image has no batch here and is past its deadline. It is open."""
-    QUEUED = "queued"
-    """The image has no batch here and is past its deadline. It waits for its files, or in the queue."""
-    COMMITTED = "committed"
-    """This ledger has stored the batch of this manifest."""
-    SUPERSEDED = "superseded"
-    """The image was submitted twice, and its batch belongs to the other manifest."""
-
-
-@dataclass
-class OpenImage:
-    """An image without a batch, from its admission until its batch is stored."""
-
-    manifest: BatchManifest
-    """As it was sealed."""
-    state: ImageState
-    open_time: float
-    resolved: BatchManifest | None = None
-    """At a processing site, the manifest with the checked reference. Only this one is published."""
-    waiting_reason: str | None = None
-    """Why the reference cannot be checked now."""
-    inputs: SequenceSet = EMPTY_SEQUENCES
-    """The manifests of the other objects whose files the batch needs."""
 
 
 class ImageTracker:

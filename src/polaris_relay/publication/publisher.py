@@ -7,9 +7,7 @@ Invariants:
 - The driver commits the register store before it sends the outbox. It may commit the batch store later.
 """
 
-import dataclasses
 import logging
-import math
 import random
 from collections import Counter
 from collections.abc import Callable, Collection
@@ -30,7 +28,8 @@ from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
 from polaris_relay.protocol.publication_messages import ResultProgress
 from polaris_relay.protocol.scheduling import is_within_deadline
 from polaris_relay.publication.assembly import EarlyResults, ImageResults, assemble_batch
-from polaris_relay.publication.failover import FailoverPolicy, FailoverReason
+from polaris_relay.publication.failover import FailoverPolicy
+from polaris_relay.publication.open_image import OpenImage
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.publication.voter import Voter
@@ -51,24 +50,6 @@ _ARRIVAL_REQUEST_INTERVAL_S = 1.0
 class PublicationEvent(NamedTuple):
     image_id: str
     stage: Stage
-
-
-@dataclasses.dataclass
-class _PendingImage:
-    manifest: BatchManifest
-    image_bytes: int
-    readout_monotonic: float
-    results: ImageResults
-    manifest_time: float
-    is_waiting: bool
-    """Whether this is the standby site, and it is still waiting for the primary."""
-    failover_reason: FailoverReason | None = None
-    request_time: float = -math.inf
-    arrival_request_time: float = -math.inf
-    """The earliest time to which the arrival of a file may bring `request_time` forward."""
-    is_expedited: bool = False
-    is_offered: bool = False
-    stages: set[Stage] = dataclasses.field(default_factory=set)
 
 
 class Publisher:
@@ -98,7 +79,8 @@ class Publisher:
         self.camera_clock = self._replicator.camera_clock
         self._policy = FailoverPolicy(config, self.replicas, outbox)
         self._early_results = EarlyResults()
-        self._images: dict[str, _PendingImage] = {}
+        self._images: dict[str, OpenImage] = {}
+        """By image ID, the open image whose results are collected. Of rivals, it is the first."""
         self.is_catalog_writable = True
         """Set by the driver, so that a sibling becomes active while the catalog cannot be committed."""
         self._events: list[PublicationEvent] = []
@@ -175,30 +157,26 @@ class Publisher:
         self._policy.handle_view(view, now)
         self.handle_tick(now)
 
-    def add_image(self, manifest: BatchManifest, readout_monotonic: float, now: float) -> None:
-        """Work on `manifest` until its image has a committed batch.
-
-        The first sequence number of an image is kept. Its manifest may change, to pin another reference.
-        """
-        image_id = manifest.object_id
+    def publish_image(
+        self, image: OpenImage, resolved: BatchManifest, readout_monotonic: float, now: float
+    ) -> None:
+        """Work on `image` until it has a committed batch. A later call may pin another reference or age."""
+        previous, image.resolved, image_id = image.resolved, resolved, resolved.object_id
         if self._voter is None or self._role is SiteRole.SOURCE:
             return
         if image_id not in self._images:
             if self._batches.find_header(image_id):
                 return
-            results = self._early_results.take_results(image_id) or ImageResults(now)
-            results.expect_tasks(manifest.list_tasks())
-            is_standby = self._role is SiteRole.STANDBY
-            image = _PendingImage(manifest, manifest.total_bytes, readout_monotonic, results, now, is_standby)
-            self._images[image_id] = image
-        image = self._images[image_id]
-        image.readout_monotonic = readout_monotonic
-        if manifest.sequence == image.manifest.sequence and manifest != image.manifest:
-            image.manifest, image.request_time, image.is_offered = manifest, now, False
-            image.results.expect_tasks(manifest.list_tasks())
-            self._voter.offer_result(manifest, None, now)
-        self._voter.open_image(manifest, readout_monotonic, now)
-        self._advance_image(image, now)
+            image.results = self._early_results.take_results(image_id) or ImageResults(now)
+            image.results.expect_tasks(resolved.list_tasks())
+            image.resolution_time, self._images[image_id] = now, image
+        elif self._images[image_id] is image and resolved != previous:
+            image.request_time, image.is_offered = now, False
+            image.results.expect_tasks(resolved.list_tasks())
+            self._voter.offer_result(resolved, None, now)
+        self._images[image_id].readout_monotonic = readout_monotonic
+        self._voter.open_image(resolved, readout_monotonic, now)
+        self._advance_image(self._images[image_id], now)
 
     def issue_token(self, now: float) -> bytes:
         """Return the opaque token that an ingest client journals before it first submits an image."""
@@ -228,7 +206,7 @@ class Publisher:
     def handle_files_stored(self, keys: Collection[ObjectKey]) -> None:
         """Request the results that may need files of `keys`, because a pulled file starts no task itself."""
         for image in self._images.values():
-            manifest = image.manifest
+            manifest = image.batch_manifest
             object_ids = manifest.object_id, manifest.parent_image_id, manifest.reference_id
             if any(key.object_id in object_ids for key in keys):
                 image.request_time = min(image.request_time, image.arrival_request_time)
@@ -257,38 +235,41 @@ class Publisher:
             if image_id in self._images and not results.missing_tasks:
                 self._advance_image(self._images[image_id], now)
 
-    def _advance_image(self, image: _PendingImage, now: float) -> None:
+    def _is_waiting_for_primary(self, image: OpenImage) -> bool:
+        return self._role is SiteRole.STANDBY and image.failover_reason is None
+
+    def _advance_image(self, image: OpenImage, now: float) -> None:
         is_hot = self._config.settings.standby_mode == "hot"
-        if image.is_waiting and not (is_hot and image.results.missing_tasks):
+        if self._is_waiting_for_primary(image) and not (is_hot and image.results.missing_tasks):
             self._apply_failover_policy(image, now)
-        may_offer = not image.is_waiting
+        may_offer = not self._is_waiting_for_primary(image)
         if image.results.missing_tasks:
             if self.replicas.is_active and (may_offer or is_hot):
                 self._request_results(image, now)
             return
         self._record_stage(image, "processed")
         if self._voter and not may_offer:
-            self._voter.send_preview(image.manifest, now)
+            self._voter.send_preview(image.batch_manifest, now)
         if self._voter and may_offer and not image.is_offered:
             image.is_offered = True
             self._record_stage(image, "proposed")
-            self._voter.offer_result(image.manifest, lambda: self._create_value(image), now)
+            self._voter.offer_result(image.batch_manifest, lambda: self._create_value(image), now)
 
-    def _apply_failover_policy(self, image: _PendingImage, now: float) -> None:
+    def _apply_failover_policy(self, image: OpenImage, now: float) -> None:
         reason = self._policy.find_reason(
             image.manifest.object_id,
             task_count=len(image.results.by_task) + len(image.results.missing_tasks),
-            image_bytes=image.image_bytes,
-            manifest_time=image.manifest_time,
+            image_bytes=image.total_bytes,
+            manifest_time=image.resolution_time,
             now=now,
         )
         if reason:
-            image.is_waiting, image.failover_reason = False, reason
+            image.failover_reason = reason
             if self.replicas.is_active:
                 self.counters[f"failovers_{reason}"] += 1
                 logger.info("failing over: reason=%s", reason, extra={"image_id": image.manifest.object_id})
 
-    def _request_results(self, image: _PendingImage, now: float) -> None:
+    def _request_results(self, image: OpenImage, now: float) -> None:
         if now < image.request_time:
             return
         age_s = now - image.readout_monotonic
@@ -303,10 +284,10 @@ class Publisher:
         for relay in self._live_relays:
             self._outbox.send(relay, request)
 
-    def _count_queued_tasks(self, image: _PendingImage, now: float) -> int:
+    def _count_queued_tasks(self, image: OpenImage, now: float) -> int:
         """Count the missing results of `image` and of the images that the relays process before it."""
 
-        def get_order(pending: _PendingImage) -> tuple[bool, float]:
+        def get_order(pending: OpenImage) -> tuple[bool, float]:
             readout = pending.readout_monotonic
             return not is_within_deadline(now - readout, self._config.settings), readout
 
@@ -318,12 +299,12 @@ class Publisher:
         image = self._images.get(image_id)
         return self._create_value(image) if image and not image.results.missing_tasks else None
 
-    def _create_value(self, image: _PendingImage) -> CommittedBatch:
-        data = encode_record(assemble_batch(image.manifest, image.results.by_task))
+    def _create_value(self, image: OpenImage) -> CommittedBatch:
+        data = encode_record(assemble_batch(image.batch_manifest, image.results.by_task))
         reason = self._policy.update_reason(image.failover_reason) if image.failover_reason else None
-        return CommittedBatch(image.manifest, data, self._site, self._get_wall_time(), reason)
+        return CommittedBatch(image.batch_manifest, data, self._site, self._get_wall_time(), reason)
 
-    def _record_stage(self, image: _PendingImage, stage: Stage) -> None:
+    def _record_stage(self, image: OpenImage, stage: Stage) -> None:
         if stage not in image.stages:
             image.stages.add(stage)
             self._events.append(PublicationEvent(image.manifest.object_id, stage))

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
-from polaris_relay.ledger.images import ImageTracker, OpenImage
+from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.ingest.pairing import has_lone_image, pair_entries
 from polaris_relay.ledger.ingest.pipelines import PipelineSelector
 from polaris_relay.ledger.inventories import InventoryExchange
@@ -26,6 +26,7 @@ from polaris_relay.model.manifest import (
     SupplementaryManifest,
 )
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.publication.open_image import OpenImage
 
 UNKNOWN_REFERENCE_TIMEOUT_S = 600.0
 """An image waits this long for a reference that no voting site knows, which may still be uploading."""
@@ -79,12 +80,14 @@ class PinResolver:
         self._checked_references: tuple[SequenceSet, SequenceSet] | None = None
         self._retry_time = 0.0
 
-    def resolve_image(self, image: OpenImage, now: float) -> None:
-        """Set `image.resolved` to the manifest to propose, or else `image.waiting_reason`."""
+    def resolve_image(self, image: OpenImage, now: float) -> BatchManifest | None:
+        """Return the manifest to propose, or else set `image.waiting_reason`."""
         image.waiting_reason = self._find_waiting_reason(image, now)
-        if image.waiting_reason is None:
-            image.resolved = self._select_inputs(image.manifest)
-            image.inputs = self._find_inputs(image.resolved)
+        if image.waiting_reason is not None:
+            return None
+        resolved = self._select_inputs(image.manifest)
+        image.inputs = self._find_inputs(resolved)
+        return resolved
 
     def list_outdated_images(self, now: float) -> list[OpenImage]:
         """Return the open images that are due to be resolved again."""

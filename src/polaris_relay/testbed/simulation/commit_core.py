@@ -14,6 +14,7 @@ from polaris_relay.model.partner import decode_partner
 from polaris_relay.model.sequence import SequenceNumber, create_epoch
 from polaris_relay.protocol.custody_messages import ManifestDelivery, ProcessResults
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
+from polaris_relay.publication.open_image import ImageState, OpenImage
 from polaris_relay.publication.publisher import Publisher
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import BatchStore
@@ -56,6 +57,7 @@ class CommitCore:
         rows = catalog.list_objects(ObjectKind.IMAGE, None, None, None)
         manifests = (catalog.get_manifest(row.sequence) for row in rows)
         self._unresolved = [manifest for manifest in manifests if isinstance(manifest, BatchManifest)]
+        self._images: dict[SequenceNumber, OpenImage] = {}
         self._unsent: list[BatchManifest] = []
 
     def seal_image(
@@ -81,7 +83,9 @@ class CommitCore:
             self.publisher.handle_message(envelope, now)
             return
         assert isinstance(delivery.manifest, BatchManifest)
-        self.publisher.add_image(delivery.manifest, envelope.sent_time - (delivery.age_s or 0), now)
+        manifest = delivery.manifest
+        image = self._images.setdefault(manifest.sequence, OpenImage(manifest, ImageState.FRESH, now))
+        self.publisher.publish_image(image, manifest, envelope.sent_time - (delivery.age_s or 0), now)
         if delivery.manifest not in self._unresolved:
             self._unresolved.append(delivery.manifest)
             self._send_results(delivery.manifest)

@@ -98,7 +98,7 @@ def _use_local_sequence(original: Original, publisher: Publisher, *arguments: ob
 
     def add_renumbered_batch(batch: CommittedBatch, *times: Any) -> None:
         image = publisher._images.get(batch.manifest.object_id)
-        add_batch(replace(batch, manifest=image.manifest) if image else batch, *times)
+        add_batch(replace(batch, manifest=image.batch_manifest) if image else batch, *times)
 
     vars(publisher._replicator)["add_batch"] = add_renumbered_batch
 

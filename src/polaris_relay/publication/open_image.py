@@ -1,0 +1,63 @@
+"""A ledger's one record of an image that has no batch yet.
+
+ImageTracker opens and closes it, PinResolver checks its reference, and Publisher collects its results.
+"""
+
+import enum
+import math
+from dataclasses import dataclass, field
+
+from polaris_relay.model.api import Stage
+from polaris_relay.model.manifest import BatchManifest
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+from polaris_relay.publication.assembly import ImageResults
+from polaris_relay.publication.failover import FailoverReason
+
+
+class ImageState(enum.StrEnum):
+    FRESH = "fresh"
+    """The image has no batch here and can still meet its deadline. It is open."""
+    LATE = "late"
+    """The image has no batch here and is past its deadline. It is open."""
+    QUEUED = "queued"
+    """The image has no batch here and is past its deadline. It waits for its files, or in the queue."""
+    COMMITTED = "committed"
+    """This ledger has stored the batch of this manifest."""
+    SUPERSEDED = "superseded"
+    """The image was submitted twice, and its batch belongs to the other manifest."""
+
+
+@dataclass(eq=False)
+class OpenImage:
+    manifest: BatchManifest
+    """As it was sealed."""
+    state: ImageState
+    open_time: float
+
+    waiting_reason: str | None = None
+    """Why the reference cannot be checked now."""
+    inputs: SequenceSet = EMPTY_SEQUENCES
+    """The manifests of the other objects whose files the batch needs."""
+
+    resolved: BatchManifest | None = None
+    """At a processing site, the manifest with the checked reference. Only this one is published."""
+    resolution_time: float = 0.0
+    """When the reference was first checked."""
+    readout_monotonic: float = 0.0
+    results: ImageResults = field(init=False)
+    request_time: float = -math.inf
+    arrival_request_time: float = -math.inf
+    """The earliest time to which the arrival of a file may bring `request_time` forward."""
+    is_expedited: bool = False
+    failover_reason: FailoverReason | None = None
+    """At the standby site, why it no longer waits for the primary."""
+    is_offered: bool = False
+    stages: set[Stage] = field(default_factory=set)
+
+    def __post_init__(self) -> None:
+        self.total_bytes = self.manifest.total_bytes
+        self.results = ImageResults(self.open_time)
+
+    @property
+    def batch_manifest(self) -> BatchManifest:
+        return self.resolved or self.manifest
