@@ -74,3 +74,6 @@ link's measured rate. `alert --rate-mbps 10`, 400 kB, whose roofline is 0.42 s, 
 | **Paced by their median** (12) | 0.58 | 0 | 0.70 | 75 |
 
 The best interval overstated the link 1.5 to 2.3 times, probably because a retransmission releases a burst to the receiver. The median gave 0.85 to 1.02 times.
+
+Fresh chunks on a slow link used to be paced at 1.3 times its highest rate. With the limit of bulk chunks instead, 0 to 39 packets overflowed around a small message, against 8 to 335, and
+2 of 13 messages took over 0.35 s, against 4 (load 60). A throttle of 0.5 Mb/s instead of 2 made batches slower: a median of 0.82 s against 0.69.

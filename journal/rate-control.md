@@ -84,3 +84,8 @@ The last two rules were made for other conditions, so we ran those too. Both sta
 | | 750 MB after a probe, four relays, s | 2.72, 3.05, 3.23 | 2.75, 3.32, 2.98 |
 
 A 60 MB image crosses the idle link in 0.73 to 1.04 s, with a median of 0.84. Its roofline is 0.73 s, or 0.88 s if one packet is lost twice, as about four are.
+
+## A limit that rose on a full link
+
+In a trace of `catch-up`, the rule for stale limits raised a channel's limit from 75 to 300 MB/s while the link was full, and a deep overflow followed every 4 s. It now stops at 1.4 times
+the recent rate while there is a queue. The transport alone carried the same bytes before and after (2,095 and 2,099 MB in 19 s), and its slowest 2 s went from 845 to 914 Mb/s. One run each.

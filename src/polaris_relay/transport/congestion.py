@@ -145,7 +145,9 @@ class LoadTracker:
             self._handle_overflow(load, is_recovering=is_recovering)
         else:
             growth = self._compute_growth() if was_backlogged and is_paced else 0.0
-            if had_blocked and self._blocked_count > _STALE_LIMIT_SAMPLE_COUNT:
+            has_headroom = self._pacing_limit >= _MAX_PACING_GAIN * max(self._recent_rates)
+            is_stale = had_blocked and self._blocked_count > _STALE_LIMIT_SAMPLE_COUNT
+            if is_stale and not (has_headroom and load is LinkLoad.FULL):
                 # Short bursts, or a window that fills only some streams, never deliver at the limit.
                 growth = max(growth, _STALE_LIMIT_GROWTH)
             if growth:

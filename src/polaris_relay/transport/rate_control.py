@@ -12,7 +12,13 @@ import weakref
 from collections.abc import Collection
 
 from polaris_relay.protocol.network import Priority
-from polaris_relay.transport.capacity import LONG_RTT_S, CapacityEstimator, TransferLimits, compute_limits
+from polaris_relay.transport.capacity import (
+    LONG_RTT_S,
+    SLOW_LINK_BYTES_PER_S,
+    CapacityEstimator,
+    TransferLimits,
+    compute_limits,
+)
 from polaris_relay.transport.congestion import LoadTracker
 from polaris_relay.transport.link_monitor import LinkMonitor
 from polaris_relay.transport.transfer import Stream
@@ -20,8 +26,9 @@ from polaris_relay.transport.transfer import Stream
 _RESTART_SAMPLE_COUNT = 3
 """A restart during loss recovery costs a few round trips, which a short burst would not regain."""
 _MIN_STREAM_BYTES_PER_S = 32 * 1024
+"""At this rate a stream still delivers a block in 2 s."""
 _THROTTLED_LINK_BYTES_PER_S = 250_000
-"""A fifth of a 10 Mb/s link, and one 1,500-byte packet in 0.4 s for each of 64 streams."""
+"""A fifth of a 10 Mb/s link. A lower rate delays the streams' return (journal/racing-messages.md)."""
 _MAX_MODEL_AGE_S = 8.0
 """After 10 s, BBR's PROBE_RTT would stop all streams together for 0.2 s and two round trips.
 
@@ -111,7 +118,9 @@ class BbrRateController(RateController):
     def get_pacing_limit(self, priority: Priority) -> float:
         if priority <= Priority.ALERT:
             return math.inf
-        return self._load.get_pacing_limit(is_fresh=priority is Priority.FRESH)
+        # On a slow link the higher limit gains no rate, and votes and batches would overflow with the chunks.
+        is_slow = (self._estimator.capacity or math.inf) * self._partner_count < SLOW_LINK_BYTES_PER_S
+        return self._load.get_pacing_limit(is_fresh=priority is Priority.FRESH and not is_slow)
 
     def prepare_write(self, stream: Stream, priority: Priority, stream_count: int, now: float) -> None:
         if (self._monitor.rtt_s or 0.0) <= LONG_RTT_S:

@@ -43,7 +43,8 @@ class StreamWatchdog:
         self._close_times.pop(transfer.stream, None)
         if not transfer.is_hedge or transfer.write_time < self._start_time:
             return
-        timeout_s = max(_CLOSE_DELIVERY_COUNT * (now - transfer.write_time), MIN_TIMEOUT_S)
+        reference_s = max(now - transfer.write_time, self._mean_delivery_s)
+        timeout_s = max(_CLOSE_DELIVERY_COUNT * reference_s, MIN_TIMEOUT_S)
         self._next_hedge_time = transfer.write_time + timeout_s
         for stream, oldest in _find_oldest_transfers(others).items():
             is_comparable = oldest.size <= 2 * transfer.size
