@@ -410,6 +410,7 @@ class AsyncIngestClient(AsyncClient):
             self._scheduler,
             upload_class,
             key,
+            exposure.readout_time,
             files,
             on_progress,
             self._guard.watch_upload,

@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 import enum
+import heapq
+import itertools
 import logging
 import os
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 from pathlib import Path
 from weakref import WeakValueDictionary
 
@@ -39,11 +40,35 @@ STREAM_RELEASE_DELAY_S = 5.0
 """A client that waits this long after its upload closes its upload streams."""
 
 
-@dataclass
 class _RelayQueue:
-    semaphore: asyncio.Semaphore
-    error: RetryableError | None = None
-    """Sends every waiting file to its next relay, so that each image does not wait for a timeout in turn."""
+    """Admits MAX_UPLOADS_PER_RELAY uploads at a time, by readout, which is also the order of processing."""
+
+    def __init__(self) -> None:
+        self.error: RetryableError | None = None
+        """Sends every waiting file to its next relay, so that no image waits for a timeout in turn."""
+        self._free_count = MAX_UPLOADS_PER_RELAY
+        self._waiters: list[tuple[float, int, asyncio.Future[None]]] = []
+        self._arrival_numbers = itertools.count()
+
+    @contextlib.asynccontextmanager
+    async def acquire_slot(self, readout_time: float) -> AsyncIterator[None]:
+        slot = asyncio.get_running_loop().create_future()
+        heapq.heappush(self._waiters, (readout_time, next(self._arrival_numbers), slot))
+        self._assign_slots()
+        try:
+            await slot
+            yield
+        finally:
+            if not slot.cancel() and not slot.cancelled():
+                self._free_count += 1
+                self._assign_slots()
+
+    def _assign_slots(self) -> None:
+        while self._free_count and self._waiters:
+            *_, slot = heapq.heappop(self._waiters)
+            if not slot.cancelled():
+                self._free_count -= 1
+                slot.set_result(None)
 
 
 class UploadClass(enum.Enum):
@@ -70,7 +95,7 @@ class UploadScheduler:
         key = upload_class, relay_name
         queue = self._queues.get(key)
         if queue is None or queue.error:
-            queue = self._queues[key] = _RelayQueue(asyncio.Semaphore(MAX_UPLOADS_PER_RELAY))
+            queue = self._queues[key] = _RelayQueue()
         return queue
 
     @contextlib.contextmanager
@@ -125,6 +150,7 @@ class FileUploader:
         scheduler: UploadScheduler,
         upload_class: UploadClass,
         object_key: ObjectKey,
+        readout_time: float,
         paths: Iterable[Path],
         on_progress: ProgressCallback | None,
         on_uploaded: Callable[[ObjectKey, "FileUploader"], None],
@@ -137,6 +163,7 @@ class FileUploader:
         self._connections = connections
         self._on_progress = on_progress
         self._object_key = object_key
+        self._readout_time = readout_time
         self._files = {name: LocalFile(path) for name, path in self.paths_by_name.items()}
         self._hash_executor = ThreadPoolExecutor(_MAX_HASH_THREADS, thread_name_prefix="polaris-hash")
         """For the files that the summit already has, and that no upload therefore reads."""
@@ -288,7 +315,7 @@ class FileUploader:
     async def _try_relay(self, batch: list[Upload], relay_name: str, shares: _ShareProgress) -> set[str]:
         """Return the names of the files that the relay stored."""
         queue = self._scheduler.get_queue(self._upload_class, relay_name)
-        async with queue.semaphore:
+        async with queue.acquire_slot(self._readout_time):
             await self._scheduler.wait_for_turn(self._upload_class)
             if queue.error:
                 self._relay_errors[relay_name] = queue.error
