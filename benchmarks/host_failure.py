@@ -15,10 +15,12 @@ with the camera's files.
 import argparse
 import asyncio
 import contextlib
+import json
 import logging
 import math
 import os
 import random
+import re
 import shutil
 import ssl
 import statistics
@@ -27,6 +29,7 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
+from datetime import datetime
 from pathlib import Path
 
 import aiohttp
@@ -58,6 +61,7 @@ MAX_FAULT_DELAY_S = 0.9
 PAUSE_BETWEEN_IMAGES_S = 3.0
 TIMEOUT_S = 120.0
 ACTIONS = ("pause", "cut-off", "restart", "empty", "destroy")
+STAGE_PATTERN = re.compile(r"image-(\d+) reached stage (declared|first_file|manifest|processed|committed)")
 OCEAN_LINKS = ("base-main-primary", "base-main-backup", "base-archive")
 
 
@@ -206,7 +210,20 @@ class Benchmark:
         await asyncio.gather(*(ingest for _, _, ingest in submissions))
         backlog_s = max(latency_s, max(map(max, times)) - start_time)
         print(f"restart {site:7} first_batch_s={latency_s:.2f} all_delivered_s={backlog_s:.2f}", flush=True)
+        print(" ", *self.list_log_events(start_time, start_time + latency_s, {site, "base"}), flush=True)
         return latency_s
+
+    def list_log_events(self, start_time: float, end_time: float, sites: set[str]) -> list[str]:
+        """Return when each stage of an image was first logged at `sites`, as SITE:IMAGE:STAGE=SECONDS."""
+        times: dict[str, float] = {}
+        for name, node in self.cluster.config.nodes.items():
+            lines = self.cluster.get_log_path(name).read_text().splitlines() if node.site in sites else []
+            for record in (json.loads(line) for line in lines if line.startswith("{")):
+                record_time = datetime.fromisoformat(record["time"]).timestamp()
+                if start_time < record_time < end_time and (match := STAGE_PATTERN.search(record["message"])):
+                    event = f"{node.site}:{match[1]}:{match[2]}"
+                    times[event] = min(record_time - start_time, times.get(event, math.inf))
+        return [f"{event}={times[event]:.2f}" for event in sorted(times, key=times.__getitem__)]
 
     async def poll_gateway(self, url: str, image_ids: set[str]) -> float:
         """Return when the gateway first serves one of the batches. A subscriber's backoff does not count."""

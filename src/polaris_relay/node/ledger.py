@@ -20,6 +20,7 @@ from polaris_relay.node.http_server import create_application, refuse_revoked_re
 from polaris_relay.node.ledger_api import LedgerApi
 from polaris_relay.node.ledger_driver import LedgerDriver, LedgerStores, open_ledger_stores
 from polaris_relay.node.ledger_listing import LedgerLister
+from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.node.reference_api import ReferenceApi
 from polaris_relay.node.watcher_api import WatcherApi
@@ -151,6 +152,7 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
         app.add_routes(ledger.watchers.list_routes())
     else:
         _refuse_requests_until_admission(app, ledger)
+    record_process_metrics(config, node_name)
     add_monitoring_routes(
         app,
         is_ready=lambda: ledger.is_ready,

@@ -22,7 +22,6 @@ from polaris_relay.config.file import get_node
 from polaris_relay.model.errors import ConfigError, ConflictError
 from polaris_relay.node.garbage_collection import start_periodic_collection
 from polaris_relay.node.logs import configure_logging, exit_after_crash, handle_loop_exception
-from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.watchdog import monitor_event_loop, monitor_progress, start_watchdog
 from polaris_relay.runtime.host import raise_open_file_limit
 from polaris_relay.security.credentials import create_server_context
@@ -43,7 +42,6 @@ def run_node(config: ClusterConfig, node_name: str, log_level: str = "info") -> 
     node = get_node(config, node_name)
     create_server_context(config, node_name)  # Raises ConfigError before anything is written to disk.
     GenerationTable(config).validate_own_generation(node_name)
-    record_process_metrics(config, node_name)
     configure_logging(node_name, log_level)
     faulthandler.enable()
     raise_open_file_limit()

@@ -6,6 +6,7 @@ import contextlib
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.api import DiskHistory
 from polaris_relay.node.http_server import create_application, refuse_revoked_readers, serve_application
+from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.node.relay_api import RelayApi
 from polaris_relay.node.relay_driver import RelayDriver
@@ -35,6 +36,7 @@ async def serve_relay(
         api = RelayApi(driver, store)
         stack.push_async_callback(api.close)
         app.add_routes(api.list_routes())
+        record_process_metrics(config, node_name)
         add_monitoring_routes(
             app,
             is_ready=driver.is_ready,
