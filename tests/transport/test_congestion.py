@@ -74,3 +74,11 @@ def test_limit_has_a_floor_that_the_partners_share() -> None:
     for now in range(5):
         tracker.add_sample([OVERFLOW._replace(delivered_bytes=10_000)], now)
     assert tracker.get_pacing_limit(is_fresh=False) == 250_000
+
+
+def test_limit_stays_near_the_rate_of_a_link_that_a_backlog_fills() -> None:
+    tracker = LoadTracker()
+    for now, sample in enumerate((OVERFLOW, OVERFLOW, *[TcpStatistics(1000, 10, 0.03, 1_000_000)] * 24)):
+        tracker.mark_blocked()
+        tracker.add_sample([sample], now)
+    assert tracker.get_pacing_limit(is_fresh=False) < 2e6

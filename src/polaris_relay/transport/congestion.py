@@ -147,7 +147,7 @@ class LoadTracker:
             growth = self._compute_growth() if was_backlogged and is_paced else 0.0
             has_headroom = self._pacing_limit >= _MAX_PACING_GAIN * max(self._recent_rates)
             is_stale = had_blocked and self._blocked_count > _STALE_LIMIT_SAMPLE_COUNT
-            if is_stale and not (has_headroom and load is LinkLoad.FULL):
+            if is_stale and not (has_headroom and was_backlogged and load is LinkLoad.FULL):
                 # Short bursts, or a window that fills only some streams, never deliver at the limit.
                 growth = max(growth, _STALE_LIMIT_GROWTH)
             if growth:
