@@ -209,3 +209,17 @@ image after it fell between two copies, and took 8.5 s.
 The images took 20 to 38 s to `base`, which outlasts the pause, and 8 to 23 s to the summit alone, against 2 to 5 s before. Between the two commits the workers also lost their lower priority.
 Release 0.4.0 then took 20 to 22 s to `base` and 9 s to the summit on the same machines. So the machines explain the first image, and the later ones are still slower than in 0.4.0.
 The next step is an alternating series on screened machines, with second copies off as a third variant.
+
+## Eviction and the object store at real size
+
+A rehearsal at 79cd077 was the first run whose disks filled: 22 GB a host, or 14 images a site, with a bucket on one MinIO machine each for `main`
+and `archive`, and `local_retention_days = 0`. It had a power cut at `base` and at `archive`, a 70 s ocean outage, and destroyed hosts at `main` and `base`.
+Twelve images reached `base` in 7.3 to 13.4 s, against 4 to 6 s for plain TCP. Then **the summit was full, evicted nothing, and refused the fifteenth image.**
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| No eviction | Read from the code and the logs: a round could ask for eight images, and discarded its progress after 60 s. The other sites had to read them from buckets that delivered 320 MB/s to all readers together. Each new round added to reads that were still running. | A round takes 4 GB or one image, and may last twice as long as the one before. A simulator test with replies that take 100 s fails without it. |
+| Whole uploads failed with `PreconditionFailed` | Presumably a request timed out, and its repetition found the key taken. The next attempt read every stored file of the image back. | The upload checks the existing object, as it does when it finds one at its start. |
+| The buckets fell behind, at 60 to 80 s an image | One machine's network carried each image up to four times: upload, read-back, and the evictions of two sites. | None in the product. A site with a bucket should keep images on its disks for longer than `base` does, so that evictions read those. |
+
+Counting a recent read as evidence for a later eviction would save reads. It was rejected, because a disk can be lost in between.

@@ -58,6 +58,22 @@ def test_altered_object_is_never_read_to_its_end_and_is_replaced(minio, bucket, 
         assert minio.read_object("survey", key) == path.read_bytes()
 
 
+@pytest.mark.parametrize("first_seed", [0, 1])
+def test_upload_succeeds_after_a_concurrent_upload_of_its_name(bucket, tmp_path, monkeypatch, first_seed):
+    first, second = (create_file(tmp_path, 100, seed=seed) for seed in (first_seed, 0))
+    put_object = bucket._put_object
+
+    def put_after_other_upload(*arguments, **parameters):
+        monkeypatch.undo()
+        bucket.upload_file(*first)
+        put_object(*arguments, **parameters)
+
+    monkeypatch.setattr(bucket, "_put_object", put_after_other_upload)
+    bucket.upload_file(*second)
+    for file, path in (first, second):
+        assert b"".join(bucket.read_file(file)) == path.read_bytes()
+
+
 def test_other_bytes_under_one_name_are_both_kept(bucket, tmp_path):
     first, second = (create_file(tmp_path, 100, seed=seed) for seed in range(2))
     bucket.upload_file(*first)

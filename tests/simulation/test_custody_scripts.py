@@ -6,7 +6,12 @@ from polaris_relay.config.cluster import Settings
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.errors import StorageFullError
 from polaris_relay.model.manifest import LateFilesManifest
-from polaris_relay.protocol.custody_messages import ManifestDelivery, ProcessResults, VerificationRequest
+from polaris_relay.protocol.custody_messages import (
+    ManifestDelivery,
+    ProcessResults,
+    VerificationReply,
+    VerificationRequest,
+)
 from polaris_relay.protocol.publication_messages import AcceptRequest
 from polaris_relay.testbed.simulation import camera
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
@@ -26,6 +31,12 @@ def fill_summit_during_ocean_outage():
     return cluster
 
 
+def deliver_reply(network, message_filter, destination, envelope):
+    network.filters.remove(message_filter)
+    network.deliver_message(destination, envelope)
+    network.filters.append(message_filter)
+
+
 def test_full_summit_evicts_only_after_two_other_sites_hold_the_image_and_refills_later():
     cluster = fill_summit_during_ocean_outage()
     assert cluster.checker.eviction_count == 0
@@ -33,6 +44,19 @@ def test_full_summit_evicts_only_after_two_other_sites_hold_the_image_and_refill
     cluster.wait_until(lambda: cluster.checker.eviction_count == 2, "the eviction of both files")
     cluster.relays["summit-relay-0"].set_disk_full(False)
     cluster.wait_for_convergence()
+
+
+def test_full_summit_evicts_although_the_other_sites_read_for_longer_than_a_round():
+    cluster = fill_summit_during_ocean_outage()
+    network, replies = cluster.network, cluster.network.add_filter(VerificationReply)
+    cluster.cut_links()
+    for _ in range(600):
+        cluster.scheduler.advance_clock(1.0)
+        while replies.withheld:
+            cluster.scheduler.call_later(100.0, deliver_reply, network, replies, *replies.withheld.pop())
+        if cluster.checker.eviction_count:
+            break
+    assert cluster.checker.eviction_count == 2
 
 
 @pytest.mark.parametrize("delay_s", [0.0, 0.3, 0.6])

@@ -36,7 +36,11 @@ logger = logging.getLogger(__name__)
 EVICTING_ROLES = (SiteRole.SOURCE, SiteRole.STANDBY)
 REQUIRED_COPY_COUNT = 2
 MAX_IMAGES_PER_ROUND = 8
+MAX_BYTES_PER_ROUND = 4 * 10**9
+"""A round frees nothing until it ends, so it takes no further image once it has this many bytes."""
 ROUND_TIMEOUT_S = 60.0
+MAX_ROUND_TIMEOUT_S = 480.0
+"""A round may take twice as long as the one before it did, within these two limits."""
 ROUND_INTERVAL_S = 1.0
 """Lets the relays report the space that the last round freed."""
 
@@ -45,6 +49,7 @@ ROUND_INTERVAL_S = 1.0
 class _Round:
     request_id: int
     sequences: SequenceSet
+    start_time: float
     deadline: float
     pending_ledgers: dict[str, str]
     """The ledger that was asked at each site that has not replied."""
@@ -76,17 +81,18 @@ class Evictor:
         self._replicas = context.replicas
         self._round: _Round | None = None
         self._next_round_time = 0.0
+        self._last_duration_s = 0.0
 
     def handle_tick(self, now: float, *, has_second_copies: bool) -> None:
         """No round starts while the site `has_second_copies` that it can release instead."""
         if has_second_copies and not self._round:
             self._next_round_time = now + ROUND_INTERVAL_S
         if self._round and not self._round.pending_ledgers.items() <= self._list_verifiers().items():
-            self._finish_round(now)
+            self._finish_round(self._round, now)
         if now < self._next_round_time:
             return
         if self._round:
-            self._finish_round(now)
+            self._finish_round(self._round, now)
         is_evicting = self._context.role in EVICTING_ROLES and self._replicas.is_active
         if is_evicting and not self._holdings.has_free_space(EVICTION_SPACE_MULTIPLE):
             self._start_round(now)
@@ -102,7 +108,7 @@ class Evictor:
         for manifest in filter(None, map(self._manifests.get_manifest, evictable)):
             self._share_queries.start_query(manifest, partial(self._release_image, current.deadline))
         if not current.pending_ledgers or not current.sequences:
-            self._finish_round(now)
+            self._finish_round(current, now)
 
     def _list_verifiers(self) -> dict[str, str]:
         """Return the ledger to ask at each reachable site whose copy counts."""
@@ -122,14 +128,15 @@ class Evictor:
         if not (sequences := self._select_oldest(self._find_evictable())):
             return
         request = VerificationRequest(self._context.rng.getrandbits(63), sequences)
-        self._next_round_time = now + ROUND_TIMEOUT_S
-        self._round = _Round(request.request_id, sequences, self._next_round_time, self._list_verifiers())
+        deadline = now + min(max(ROUND_TIMEOUT_S, 2 * self._last_duration_s), MAX_ROUND_TIMEOUT_S)
+        self._next_round_time = deadline
+        self._round = _Round(request.request_id, sequences, now, deadline, self._list_verifiers())
         for ledger in self._round.pending_ledgers.values():
             self._context.outbox.send(ledger, request)
 
     def _select_oldest(self, evictable: SequenceSet) -> SequenceSet:
         """Return as many of the oldest images as the fullest relay needs to release."""
-        needed_bytes = -self._holdings.compute_spare_bytes(EVICTION_SPACE_MULTIPLE)
+        needed_bytes = min(-self._holdings.compute_spare_bytes(EVICTION_SPACE_MULTIPLE), MAX_BYTES_PER_ROUND)
         selected: list[SequenceNumber] = []
         for sequence in itertools.islice(evictable, MAX_IMAGES_PER_ROUND):
             if needed_bytes > 0 and (manifest := self._manifests.get_manifest(sequence)):
@@ -137,7 +144,8 @@ class Evictor:
                 needed_bytes -= manifest.total_bytes
         return SequenceSet.from_numbers(selected)
 
-    def _finish_round(self, now: float) -> None:
+    def _finish_round(self, finished: _Round, now: float) -> None:
+        self._last_duration_s = min(now, finished.deadline) - finished.start_time
         self._round = None
         self._next_round_time = now + ROUND_INTERVAL_S
 

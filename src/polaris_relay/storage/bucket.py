@@ -47,6 +47,10 @@ Group = tuple[int, int]
 Record = Manifest | CommittedBatch
 
 
+class _KeyExistsError(RetryableError):
+    """A conditional write found its key taken."""
+
+
 def _compute_md5(data: bytes) -> str:
     """Return the checksum that every S3 implementation verifies before it stores `data`."""
     return base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
@@ -101,6 +105,12 @@ class Bucket:
 
     def upload_file(self, file: FileKey, path: Path) -> None:
         """Store `path` unless the bucket has `file` intact. Raises CorruptDataError if `path` has changed."""
+        try:
+            self._upload_unless_intact(file, path)
+        except _KeyExistsError:  # Another relay, or an attempt that seemed to time out, has just written it.
+            self._upload_unless_intact(file, path)
+
+    def _upload_unless_intact(self, file: FileKey, path: Path) -> None:
         key, alternate_key = self._format_file_keys(file)
         condition = {"IfNoneMatch": "*"}
         if existing := self._find_object("head_object", key):
@@ -249,8 +259,11 @@ class Bucket:
         try:
             yield
         except ClientError as error:
-            if error.response["Error"].get("Code") in ("NoSuchKey", "404"):
+            code = error.response["Error"].get("Code")
+            if code in ("NoSuchKey", "404"):
                 raise NotFoundError(f"{self._config.url}: {error}") from error
+            if code == "PreconditionFailed":
+                raise _KeyExistsError(f"{self._config.url}: {error}") from error
             raise RetryableError(f"{self._config.url}: {error}") from error
         except (BotoCoreError, HTTPError, ResponseParserError) as error:
             raise RetryableError(f"{self._config.url}: {error}") from error
