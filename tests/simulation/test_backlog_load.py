@@ -4,8 +4,13 @@ from collections import Counter
 
 import pytest
 
+from polaris_relay.custody.relay.core import RelayCore
+from polaris_relay.custody.relay.task_scheduler import TaskScheduler
+from polaris_relay.custody.relay.urgency import UrgencyTracker
 from polaris_relay.ledger.acquisition import PIPELINED_OBJECTS
 from polaris_relay.ledger.share_queries import MAX_RUNNING_QUERIES, MAX_RUNNING_QUERIES_WITHOUT_ALERTS
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.model.manifest import DetectorTask, Exposure
 from polaris_relay.protocol.custody_messages import (
     FileRequest,
     ProcessResults,
@@ -13,6 +18,8 @@ from polaris_relay.protocol.custody_messages import (
     ShareReply,
     Urgency,
 )
+from polaris_relay.protocol.network import Outbox
+from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.network import MessageFilter
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
@@ -36,11 +43,11 @@ def create_backlog():
     return cluster
 
 
-def list_queried_ids(messages):
+def list_queried_ids(messages, ledger="base-ledger"):
     return {
         message.manifest.object_id
         for source, _, message in messages
-        if source == "base-ledger" and isinstance(message, ShareQuery) and not message.verify
+        if source == ledger and isinstance(message, ShareQuery) and not message.verify
     }
 
 
@@ -87,6 +94,22 @@ def test_neighbor_that_lacks_the_backlog_is_asked_only_for_its_first_objects():
     cluster.wait_for_convergence()
 
 
+@pytest.mark.parametrize("is_overloaded", [False, True])
+def test_overloaded_archive_slows_its_queries_until_the_backlog_has_batches(monkeypatch, is_overloaded):
+    cluster = create_backlog()
+    if is_overloaded:
+        handle_tick = RelayCore.handle_tick
+        monkeypatch.setattr(RelayCore, "handle_tick", lambda core, now: handle_tick(core, now, 0.1))
+    results = cluster.network.add_filter(ProcessResults)
+    messages = record_messages(cluster)
+    cut_links(cluster, [])
+    cluster.scheduler.advance_clock(10.0)
+    assert len(list_queried_ids(messages)) == BACKLOG_COUNT
+    assert (len(list_queried_ids(messages, "archive-ledger")) < BACKLOG_COUNT / 2) == is_overloaded
+    cluster.network.release_filter(results)
+    cluster.wait_for_convergence()
+
+
 def test_ledger_batches_its_events_for_a_backlog_and_not_while_a_fresh_image_is_open():
     cluster = create_backlog()
     core = cluster.ledgers["base-ledger"].machine
@@ -97,3 +120,16 @@ def test_ledger_batches_its_events_for_a_backlog_and_not_while_a_fresh_image_is_
     cluster.submit_object()
     cluster.wait_until(lambda: core.images.fresh_manifests, "the fresh image")
     assert not core.is_draining_backlog
+
+
+def test_processing_sites_start_with_different_halves_of_the_late_images():
+    config, orders = plan_cluster(ClusterOptions()).config, []
+    for name in ("base-relay-0", "main-relay-0"):
+        runs = []
+        scheduler = TaskScheduler(config, name, UrgencyTracker(config.settings), Outbox(), runs)
+        for index in range(20):
+            file = FileKey(ObjectKey(ObjectKind.IMAGE, f"image-{index}"), "D0.fits", 1, bytes(32))
+            scheduler.start_task(DetectorTask(file, file, "D0", "pipeline", Exposure(0)), index, 1000.0)
+        orders.append([run.task.image_key for run in sorted(runs, key=lambda run: run.order)])
+    assert set(orders[0][:8]).isdisjoint(orders[1][:8])
+    assert set(orders[0]) == set(orders[1])

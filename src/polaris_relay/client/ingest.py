@@ -60,7 +60,10 @@ _POLL_TIMEOUT_GROWTH = 0.5
 _MAX_GROWN_POLL_TIMEOUT_S = 5.0
 """It also grows to this share of the time already waited, because an outage makes every client wait."""
 _POLL_HEDGE_SHARE = 0.75
-"""A second replica is asked after this share of a poll. A healthy summit holds an image well before."""
+"""A second replica is asked after this share of the first poll. A healthy summit holds an image well before.
+
+Later polls wait until the reply is overdue, because each cancelled request costs a TLS handshake.
+"""
 _SLOW_WAIT_S = 30.0
 """After waiting this long for a milestone, the client logs the summit's reason once."""
 _MAX_CLOCK_ERROR_S = 0.25
@@ -452,11 +455,12 @@ class AsyncIngestClient(AsyncClient):
         waited_s = time.monotonic() - self._wait_start_times.setdefault(object_key, time.monotonic())
         interval_s = min(max(_POLL_TIMEOUT_GROWTH * waited_s, _POLL_TIMEOUT_S), _MAX_GROWN_POLL_TIMEOUT_S)
         wait_s = min(scale_retry_interval(interval_s, self._unfinished_file_count), _MAX_POLL_TIMEOUT_S)
+        is_first_poll = waited_s < _POLL_HEDGE_SHARE * _POLL_TIMEOUT_S
         try:
             status = await self._ledgers.call_ledger(
                 self._summit,
                 lambda ledger: self._connections.get_object_status(ledger, object_key, milestone, wait_s),
-                hedge_delay_s=_POLL_HEDGE_SHARE * interval_s,
+                hedge_delay_s=_POLL_HEDGE_SHARE * interval_s if is_first_poll else wait_s + _POLL_TIMEOUT_S,
             )
         except NotFoundError as error:
             # The ledger has restarted and lost the declaration.

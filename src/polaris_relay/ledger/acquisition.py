@@ -51,6 +51,8 @@ PUSH_GRACE_S = 1.0
 DISRUPTION_WINDOW_S = 3.0
 """No grace applies for this long after a relay or link has changed, because pushed files may be gone."""
 FRESH_RETRY_S = 1.0
+_MIN_FILES_PER_CYCLE = 48
+"""The messages of a cycle cost as much as this many files, so small objects repeat no faster."""
 MIN_RETRY_S = 2.0
 MAX_RETRY_S = 16.0
 MAX_FAILURE_COUNT = 4
@@ -292,6 +294,11 @@ class Acquirer:
             if urgency is Urgency.FRESH:
                 yield urgency, sequences
                 continue
+            if urgency is Urgency.UNPROCESSED:
+                # Every late image waits for these, although they have the most copies.
+                references = (sequences & self._manifests.references) - self._incomplete
+                sequences -= references
+                yield urgency, references
             unreported, *reported = inventories.group_by_copy_count(sequences)
             yield urgency, unreported - self._incomplete
             yield urgency, (unreported & self._incomplete) - self._exhausted
@@ -351,7 +358,8 @@ class Acquirer:
         is_fresh = acquisition.urgency is Urgency.FRESH
         backoff_s = min(MIN_RETRY_S * 2 ** min(acquisition.failure_count - 1, 10), MAX_RETRY_S)
         interval_s = FRESH_RETRY_S if is_fresh or not acquisition.holders else backoff_s
-        acquisition.query_time = now + scale_retry_interval(interval_s, acquisition.queued_file_count)
+        file_count = max(acquisition.queued_file_count, _MIN_FILES_PER_CYCLE * acquisition.window_index)
+        acquisition.query_time = now + scale_retry_interval(interval_s, file_count)
         if not acquisition.holders and acquisition.failure_count >= MAX_FAILURE_COUNT:
             if acquisition.source is not None:
                 self._losses.record_failed_search(acquisition.manifest, list(acquisition.missing), now)
@@ -366,11 +374,12 @@ class Acquirer:
 
     def _is_queued_upstream(self, acquisition: Acquisition) -> bool:
         """Whether the neighbor has yet to obtain the object and many before it. Its receipt ends the wait."""
-        return (
-            acquisition.urgency is not Urgency.FRESH
-            and acquisition.window_index >= PIPELINED_OBJECTS
-            and len(self._sources.find_supply_path(acquisition.manifest.sequence)) > 1
-        )
+        if acquisition.urgency is Urgency.FRESH or acquisition.window_index < PIPELINED_OBJECTS:
+            return False
+        sequence = acquisition.manifest.sequence
+        if not acquisition.holders:  # The inventory of a distant site can arrive before the route to it.
+            return any(sequence in peer.receipts for peer in self._inventories.list_reachable_inventories())
+        return len(self._sources.find_supply_path(sequence)) > 1
 
     def _request_missing(self, acquisition: Acquisition, now: float) -> None:
         context, holdings, sequence = self._context, self._holdings, acquisition.manifest.sequence

@@ -30,12 +30,15 @@ from polaris_relay.protocol.custody_messages import (
     InventoryUpdate,
     RelayReport,
     ShareReply,
+    Urgency,
     VerificationReply,
     VerificationRequest,
 )
 from polaris_relay.protocol.network import Envelope
 from polaris_relay.protocol.object_store_messages import BucketFault, BucketReply
 
+_MIN_BACKLOG_IMAGES = 8
+"""With this many overdue images, a site whose relays are overloaded throttles all other work."""
 CUSTODIAN_MESSAGES = (
     RelayReport,
     ShareReply,
@@ -70,6 +73,7 @@ class Custodian:
         self._losses = losses
         self._second_copies = second_copies
         self._share_queries = share_queries
+        self._is_throttled = False
         common = (context, manifests, images, holdings, share_queries)
         self.acquirer = Acquirer(*common, inventories, losses, bucket)
         self._bucket_requests = BucketRequestTracker(context, holdings, bucket)
@@ -132,7 +136,7 @@ class Custodian:
             self._rebalancer.handle_tick(
                 self._inventories.get_inventory(self._context.site).under_replicated, now
             )
-            self._scrubber.handle_tick(now)
+            self._scrubber.handle_tick(now, is_throttled=self._is_throttled)
         else:
             self._scrubber.scrub_batches(now)
         self.verifier.handle_tick(now)
@@ -141,7 +145,15 @@ class Custodian:
         self._holdings.finish_step()
         overdue = self._images.without_known_batch - SequenceSet.from_numbers(self._images.fresh_manifests)
         is_archive = self._context.role is SiteRole.ARCHIVE
-        self._share_queries.advance_queries(now, has_overdue_alerts=bool(overdue) and not is_archive)
+        reports = self._holdings.reports.values()
+        self._is_throttled = len(overdue) >= _MIN_BACKLOG_IMAGES and any(r.is_overloaded for r in reports)
+        # No alert waits for the archive's copy of a late image.
+        first_throttled = Urgency.UNPROCESSED if is_archive else Urgency.BACKLOG
+        self._share_queries.advance_queries(
+            now,
+            has_overdue_alerts=bool(overdue) and not is_archive,
+            throttled=[urgency for urgency in Urgency if self._is_throttled and urgency >= first_throttled],
+        )
         self._bucket_requests.advance_jobs(now)
         self._context.timeline.record_pending_stage("receipt", self._holdings.receipts.__contains__, now)
 

@@ -7,8 +7,9 @@ Invariant: the work that a ledger queues at its relays does not grow with the ba
 transfers wait for a slot of their urgency. Callers limit the number of the other queries themselves.
 """
 
+import math
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
 from polaris_relay.ledger.context import LedgerContext
@@ -21,6 +22,8 @@ MAX_RUNNING_QUERIES = {Urgency.UNPROCESSED: 4, Urgency.REFERENCE: 2, Urgency.BAC
 """After the loss of its catalog a relay reads every file, and the last two must leave threads for alerts."""
 MAX_RUNNING_QUERIES_WITHOUT_ALERTS = 8
 """For each urgency, while no overdue batch needs the relays."""
+THROTTLED_QUERY_INTERVAL_S = 2.0
+"""Between the queries of a throttled urgency. A real-size object needs longer for its transfer anyway."""
 
 
 @dataclass(frozen=True)
@@ -61,6 +64,7 @@ class ShareQueryTracker:
         self._holdings = holdings
         self._queries: dict[int, _Query] = {}
         self._queued: dict[Urgency, deque[_Query]] = {urgency: deque() for urgency in MAX_RUNNING_QUERIES}
+        self._admission_times = dict.fromkeys(MAX_RUNNING_QUERIES, -math.inf)
 
     def start_query(
         self,
@@ -82,7 +86,9 @@ class ShareQueryTracker:
         if (query := self._queries.get(reply.query_id)) and not self._has_reply(query, relay):
             query.replies[relay] = reply
 
-    def advance_queries(self, now: float, *, has_overdue_alerts: bool) -> None:
+    def advance_queries(
+        self, now: float, *, has_overdue_alerts: bool, throttled: Collection[Urgency]
+    ) -> None:
         """Finish the queries that have all their replies, and send those that are due."""
         reports = self._holdings.reports
         for query_id, query in list(self._queries.items()):
@@ -93,7 +99,10 @@ class ShareQueryTracker:
         running_counts = Counter(query.urgency for query in self._queries.values())
         for urgency, queued in self._queued.items():
             limit = MAX_RUNNING_QUERIES[urgency] if has_overdue_alerts else MAX_RUNNING_QUERIES_WITHOUT_ALERTS
+            if urgency in throttled:
+                limit = int(now >= self._admission_times[urgency] + THROTTLED_QUERY_INTERVAL_S)
             for _ in range(min(len(queued), limit - running_counts[urgency])):
+                self._admission_times[urgency] = now
                 self._admit_query(queued.popleft())
         for query_id, query in self._queries.items():
             for relay, report in reports.items():

@@ -27,6 +27,7 @@ BATCH_SCRUB_INTERVAL_S = 1.0
 BATCHES_PER_SCRUB = 4
 SCRUB_PASS_INTERVAL_S = 10.0
 MIN_SCRUB_INTERVAL_S = 0.1
+THROTTLED_INTERVAL_FACTOR = 16
 MAX_SCRUBBED_FILES_PER_S = 100
 """A small or absent file costs CPU time that its verified bytes do not reflect."""
 
@@ -202,10 +203,13 @@ class Scrubber:
         self._verifier = verifier
         relay_count = len(context.placement.list_relays(context.site))
         self._rate_bytes_per_s = context.config.settings.scrub_mb_per_s * 1e6 * relay_count
+        self._interval_s = 0.0
+        """The pause that the last object requires."""
         self._next_scrub_time = self._next_batch_time = context.start_time + SCRUB_PASS_INTERVAL_S
 
-    def handle_tick(self, now: float) -> None:
-        if now < self._next_scrub_time or not self._holdings.has_no_pending_relays:
+    def handle_tick(self, now: float, *, is_throttled: bool) -> None:
+        delay_s = (THROTTLED_INTERVAL_FACTOR - 1) * self._interval_s if is_throttled else 0.0
+        if now < self._next_scrub_time + delay_s or not self._holdings.has_no_pending_relays:
             return
         sequence = next(iter(self._sets.unscrubbed), None)
         if sequence is None:
@@ -230,8 +234,9 @@ class Scrubber:
     def _schedule_next(self, sequence: SequenceNumber, verification: Verification, now: float) -> None:
         if self._holdings.has_no_pending_relays:
             self._sets.unscrubbed = self._sets.unscrubbed.with_membership(sequence, False)
-        self._next_scrub_time = now + max(
+        self._interval_s = max(
             verification.report.verified_bytes / self._rate_bytes_per_s,
             verification.file_count / MAX_SCRUBBED_FILES_PER_S,
             MIN_SCRUB_INTERVAL_S,
         )
+        self._next_scrub_time = now + self._interval_s

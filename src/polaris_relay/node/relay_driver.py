@@ -39,6 +39,7 @@ from polaris_relay.protocol.custody_messages import (
 )
 from polaris_relay.protocol.network import Envelope, Message, NetworkView, Outbox, Priority
 from polaris_relay.protocol.revocations import RevocationSet
+from polaris_relay.runtime.scheduler_statistics import read_cpu_wait_s
 from polaris_relay.runtime.tasks import exit_on_error
 from polaris_relay.storage.file_store import FileStore
 from polaris_relay.transport.mesh import Mesh
@@ -187,10 +188,10 @@ class RelayDriver:
         self._has_output.set()
 
     async def _send_ticks(self) -> None:
-        due_time = time.monotonic()
+        due_time, cpu_wait_s = time.monotonic(), read_cpu_wait_s()
         while True:
-            now = time.monotonic()
-            self._core.handle_tick(now, lag_s=now - due_time)
+            now, previous_wait_s, cpu_wait_s = time.monotonic(), cpu_wait_s, read_cpu_wait_s()
+            self._core.handle_tick(now, lag_s=max(now - due_time, cpu_wait_s - previous_wait_s))
             due_time = time.monotonic() + TICK_INTERVAL_S
             self._has_output.set()
             await asyncio.sleep(TICK_INTERVAL_S)

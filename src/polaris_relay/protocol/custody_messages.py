@@ -145,6 +145,8 @@ class RelayReport(Message, frozen=True, kw_only=True):
     nonces: tuple[int, ...] = ()
     """The nonce of each ledger's last ReportRequest."""
     faults: tuple[StorageFault, ...] = ()
+    is_overloaded: bool = False
+    """The relay's event loop is short of CPU time."""
 
 
 class ReportRequest(Message, frozen=True):

@@ -51,7 +51,7 @@ _OVERLOAD_LAG_S = 0.015
 _ALERT_WAIT_S = 8.0
 """Longer than the interval at which a ledger requests the results that it lacks."""
 _DEFERRAL_CYCLE_S = 4.0
-_DEFERRAL_S = 3.0
+_DEFERRAL_S = 3.7
 """While alerts wait for an overloaded relay, it defers archiving for this part of each cycle."""
 
 
@@ -166,10 +166,11 @@ class RelayCore:
             self._reporter.handle_ledger_connected(ledger, now)
 
     def handle_tick(self, now: float, lag_s: float = 0.0) -> None:
-        """`lag_s` is the time for which the tick waited for the event loop."""
+        """`lag_s` is the time for which the tick waited for the event loop, or the loop for a processor."""
         self._mean_lag_s += (min(lag_s, 10 * _OVERLOAD_LAG_S) - self._mean_lag_s) / 10
+        self._reporter.is_overloaded = self._mean_lag_s > _OVERLOAD_LAG_S
         self._sender.defer_archiving(
-            self._mean_lag_s > _OVERLOAD_LAG_S
+            self._reporter.is_overloaded
             and now < self._process_request_time + _ALERT_WAIT_S
             and now % _DEFERRAL_CYCLE_S < _DEFERRAL_S
         )

@@ -94,6 +94,7 @@ class ShareReporter:
         self._pipeline_ids = pipeline_ids
         self._outbox = outbox
         self._instructions = instructions
+        self.is_overloaded = False
         self._version = 0
         self._nonces: dict[str, int] = {}
         self._broadcast_claims = NO_CLAIMS
@@ -207,4 +208,5 @@ class ShareReporter:
             layout=self._layout,
             nonces=tuple(self._nonces.values()),
             faults=self._store.faults,
+            is_overloaded=self.is_overloaded,
         )

@@ -2,12 +2,13 @@
 
 import heapq
 import itertools
+import zlib
 from collections.abc import Iterable
 from functools import partial
 
 from cachetools import FIFOCache
 
-from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody, RunTask
 from polaris_relay.custody.relay.urgency import UrgencyTracker
 from polaris_relay.model.batch import DetectorResult
@@ -29,6 +30,8 @@ _MIN_RESULT_BYTES = 32 * 1024
 """The least that a result counts, which limits the cache to 2,048 results."""
 MAX_PREPARED_RUNS = 32
 """Runs issued in addition to one per worker, so that no worker waits for the store to find its files."""
+_OTHER_SITE_DELAY_S = 600.0
+"""A late image of the other processing site's half lets images pass that were read out this much later."""
 
 
 def _measure_result(result: DetectorResult) -> int:
@@ -36,7 +39,7 @@ def _measure_result(result: DetectorResult) -> int:
 
 
 class TaskScheduler:
-    """Issues runs earliest deadline first.
+    """Issues runs earliest deadline first. Each processing site starts with another half of the late images.
 
     A run that fails is not retried here: the ledger repeats its ProcessRequest until it has a result.
     """
@@ -52,6 +55,8 @@ class TaskScheduler:
         site = config.nodes[node_name].site
         self._node_name = node_name
         self._ledgers = config.list_ledgers(site)
+        self._is_primary = config.sites[site].role is SiteRole.PRIMARY
+        self._shares_backlog = config.settings.standby_mode == "hot"
         self._siblings = [name for name in config.list_nodes(site, NodeRole.RELAY) if name != node_name]
         self._urgencies = urgencies
         self._outbox = outbox
@@ -74,7 +79,8 @@ class TaskScheduler:
         order = self._rank_image(task.image_key, readout_monotonic, now)
         if task not in self._unfinished and task not in self._results:
             self._unfinished.add(task)
-            run = RunTask(task, order, partial(self._handle_outcome, task, order.readout_monotonic))
+            callback = partial(self._handle_outcome, task, order.readout_monotonic)
+            run = RunTask(task, self._apply_backlog_share(task.image_key, order), callback)
             heapq.heappush(self._queue, (run.order, next(self._arrival_indexes), run))
             self._issue_runs()
 
@@ -106,6 +112,13 @@ class TaskScheduler:
 
     def _rank_image(self, key: ObjectKey, readout_monotonic: float, now: float) -> SchedulingKey:
         return self._urgencies.rank_object(key, SchedulingKey(Urgency.FRESH, readout_monotonic), now)
+
+    def _apply_backlog_share(self, key: ObjectKey, order: SchedulingKey) -> SchedulingKey:
+        """The first result of either site is committed, so equal orders would process each image twice."""
+        is_for_primary = zlib.crc32(key.object_id.encode()) % 2 == 0
+        if order.is_fresh or not self._shares_backlog or is_for_primary == self._is_primary:
+            return order
+        return order._replace(readout_monotonic=order.readout_monotonic + _OTHER_SITE_DELAY_S)
 
     def _issue_runs(self) -> None:
         while self._queue and self._free_run_count:
