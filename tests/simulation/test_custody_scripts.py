@@ -135,10 +135,17 @@ def test_image_gets_a_batch_when_only_the_manifest_of_its_stragglers_survives():
 
 
 @pytest.mark.parametrize(
-    ("is_base_ledger_down", "replacement_timeout_s"), [(False, 600), (False, 10), (True, 600)]
+    ("is_base_ledger_down", "replacement_timeout_s", "absence_s", "is_whole"),
+    [
+        (False, 600, 30, True),
+        (False, 10, 30, True),
+        (True, 600, 90, True),
+        (False, 600, 90, False),
+        (False, 10, 90, False),
+    ],
 )
-def test_saved_image_is_not_given_up_while_its_surviving_copy_is_on_a_dead_relay(
-    is_base_ledger_down, replacement_timeout_s
+def test_saved_image_gets_every_alert_once_if_its_surviving_copy_is_on_a_dead_relay(
+    is_base_ledger_down, replacement_timeout_s, absence_s, is_whole
 ):
     settings = Settings(relay_replacement_timeout_s=replacement_timeout_s)
     cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, relays_per_site=2, settings=settings))
@@ -148,7 +155,10 @@ def test_saved_image_is_not_given_up_while_its_surviving_copy_is_on_a_dead_relay
         relay.crash_process()
     submission = cluster.submit_object()
     cluster.wait_until(lambda: submission.is_finished, "the saved state")
-    cluster.relays["base-relay-0"].crash_process()
+    dead_relay = cluster.relays["base-relay-0"]
+    dead_relay.crash_process()
+    if not is_whole:
+        cluster.checker.failing_files.update(filter(dead_relay.disk.holds_file, submission.files.values()))
     if is_base_ledger_down:
         cluster.ledgers[BASE].crash_process()
         cluster.restart_ledger(SUMMIT)
@@ -158,12 +168,18 @@ def test_saved_image_is_not_given_up_while_its_surviving_copy_is_on_a_dead_relay
     for relay in remote_relays:
         relay.start_process()
     cluster.network.filters.remove(results)
-    cluster.scheduler.advance_clock(1.5 * settings.deadline_s)
+    cluster.scheduler.advance_clock(absence_s)
+    assert bool(cluster.checker.published) != is_whole
+    if absence_s < replacement_timeout_s:
+        assert not cluster.ledgers[SUMMIT].machine.losses.find_lost()
     for process in cluster.list_site_processes("base"):
         process.start_process()
+    cluster.wait_until(lambda: len(cluster.checker.alert_images) == len(submission.files), "every alert")
     cluster.wait_for_convergence()
-    (batch,) = cluster.ledgers[BASE].disk.batches.values()
-    assert {result.status for result in batch.decode_batch().results} == {DetectorStatus.OK}
+    batches = cluster.ledgers[BASE].disk.batches.values()
+    statuses = [result.status for batch in batches for result in batch.decode_batch().results]
+    assert statuses.count(DetectorStatus.OK) == len(submission.files)
+    assert len(batches) == (1 if is_whole else 2)
 
 
 @pytest.mark.parametrize("is_ledger_restarted", [False, True])
