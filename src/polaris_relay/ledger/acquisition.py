@@ -326,6 +326,8 @@ class Acquirer:
             holders = self._sources.list_holders(sequence)
             if holders != acquisition.holders:
                 self._reset_backoff(acquisition, now)
+            if urgency < Urgency.BACKLOG <= acquisition.urgency:
+                acquisition.query_time = now  # Its last query may still be queued behind the whole backlog.
             acquisition.urgency, acquisition.holders = urgency, holders
             self.acquisitions[sequence] = acquisition
             file_count += len(acquisition.manifest.entries)
