@@ -18,17 +18,27 @@ from numpy import int64, uint32, uint64
 from numpy.typing import NDArray
 
 from polaris_relay.pipeline.jit import compile_loop
+from polaris_relay.pipeline.simd import (
+    convert_vector,
+    count_leading_zeros,
+    load_vector,
+    prefetch_element,
+    store_vector,
+    transpose_square,
+)
 
 PADDING_BYTES = 8
 """Bytes that must follow the last tile in the heap, so that every 64-bit load is in bounds."""
 _WINDOW_BITS = 56
 """Bits of a 64-bit load that are valid at any bit position."""
 _CODES_PER_WINDOW = 3
-_LANE_COUNT = 128
-_MIN_LANE_COUNT = 6
+_LANE_COUNT = 32
+_SQUARE_SIDE = 16
+_MIN_LANE_COUNT = 3
 """Fewer tiles are decoded faster one by one."""
-_POSITION, _LOW_BITS, _WINDOW, _MAX_USED_BITS = range(0, 4 * _LANE_COUNT, _LANE_COUNT)
-"""Offsets in the state of the lanes. Constants show the compiler that these parts do not overlap."""
+_POSITION, _LOW_BITS, _WINDOW, _OVERFLOW = range(0, 4 * _LANE_COUNT, _LANE_COUNT)
+"""Offsets in the state of the lanes."""
+_PREFETCH_BYTES = 192
 
 _count_leading_zeros = cast(Callable[[uint64], uint64], leading_zeros)
 
@@ -81,26 +91,43 @@ def _decode_block(heap: NDArray[np.uint8], position: int64, pixel_bits: int, cod
 def _decode_coded_blocks(
     heap: NDArray[np.uint8], state: NDArray[int64], count: int, codes: NDArray[uint32]
 ) -> None:
-    """Decode `count` codes in each lane. A lane's result is valid if its codes fitted their windows."""
+    """Decode `count` codes in each lane. They are invalid if that sets the lane's _OVERFLOW below 0."""
+    low_bits = load_vector(state, _LOW_BITS, _LANE_COUNT) & 31
+    zero = overflow = low_bits & 0
     for start in range(0, count, _CODES_PER_WINDOW):
         for lane in range(_LANE_COUNT):
-            state[_WINDOW + lane] = _load_window(heap, state[_POSITION + lane] & -8)
-        for lane in range(_LANE_COUNT):
-            window, low_bits, used_bits = (
-                uint64(state[_WINDOW + lane] << (state[_POSITION + lane] & 7)),
-                state[_LOW_BITS + lane] & 31,
-                0,
-            )
-            for step in range(_CODES_PER_WINDOW):
-                zeros = int64(_count_leading_zeros(window))
-                length = zeros + low_bits + 1
-                # The 1 that ends the unary part counts as one of its zeros.
-                code = ((zeros - 1) << low_bits) + int64(window >> uint64(-length & 63))
-                codes[uint64((start + step) * _LANE_COUNT + lane)] = code
-                window <<= uint64(length & 63)
-                used_bits += length if start + step < count else 0
-            state[_POSITION + lane] += used_bits
-            state[_MAX_USED_BITS + lane] = max(state[_MAX_USED_BITS + lane], used_bits)
+            state[_WINDOW + lane] = _load_window(heap, state[_POSITION + lane])
+        window, used_bits = load_vector(state, _WINDOW, _LANE_COUNT), zero
+        for index in range(start, min(start + _CODES_PER_WINDOW, count)):
+            zeros = count_leading_zeros(window)
+            length = zeros + (low_bits + 1)
+            # The 1 that ends the unary part counts as one of its zeros.
+            code = ((zeros - 1) << low_bits) + (window >> ((zero - length) & 63))
+            store_vector(codes, index * _LANE_COUNT, convert_vector(code, uint32))
+            window <<= length & 63
+            used_bits += length
+        store_vector(state, _POSITION, load_vector(state, _POSITION, _LANE_COUNT) + used_bits)
+        overflow |= zero + _WINDOW_BITS - used_bits
+    store_vector(state, _OVERFLOW, overflow)
+
+
+@compile_loop
+def _copy_transposed(block: NDArray[np.float32], count: int, tiles: NDArray[np.float32], start: int) -> None:
+    """Copy the first `count` rows of `block` to the columns of `tiles` from `start`. Overwrites `block`."""
+    lane_count, tile_size = tiles.shape
+    for first_lane in range(0, lane_count, _SQUARE_SIDE):
+        for column in range(0, count, _SQUARE_SIDE):
+            corner = column * _LANE_COUNT + first_lane
+            transpose_square(block, corner, _LANE_COUNT, _SQUARE_SIDE)
+            for row in range(min(_SQUARE_SIDE, lane_count - first_lane)):
+                source, target = corner + row * _LANE_COUNT, (first_lane + row) * tile_size + start + column
+                if column + _SQUARE_SIDE <= count:
+                    # The processor's own prefetcher does not follow this many streams.
+                    prefetch_element(tiles, target + _PREFETCH_BYTES // 4)
+                    store_vector(tiles, target, load_vector(block, source, _SQUARE_SIDE))
+                else:
+                    for index in range(count - column):
+                        tiles[first_lane + row, start + column + index] = block[source + index]
 
 
 @compile_loop
@@ -115,36 +142,33 @@ def _decode_lanes(
     """Fill row i of `tiles` from the tile at bit `positions[i]`, and advance `positions`."""
     (lane_count, tile_size), (header_bits, raw_marker) = tiles.shape, _get_block_format(pixel_bits)
     mask, sign_bit = (1 << pixel_bits) - 1, 0 if pixel_bits == 8 else 1 << (pixel_bits - 1)
-    state, values = np.zeros(4 * _LANE_COUNT, int64), np.zeros(_LANE_COUNT, uint32)
-    codes = np.zeros((block_size + _CODES_PER_WINDOW) * _LANE_COUNT, uint32)
-    block = np.empty(codes.size, np.float32)
+    state, codes = np.zeros(4 * _LANE_COUNT, int64), np.zeros(block_size * _LANE_COUNT, uint32)
+    block, first_values = np.zeros(codes.size, np.float32), np.zeros(_LANE_COUNT, uint32)
     for lane in range(lane_count):
-        values[lane] = _get_high_bits(_load_window(heap, positions[lane]), pixel_bits) + sign_bit
+        first_values[lane] = _get_high_bits(_load_window(heap, positions[lane]), pixel_bits) + sign_bit
         positions[lane] += pixel_bits
+    values = load_vector(first_values, 0, _LANE_COUNT)
     for start in range(0, tile_size, block_size):
         count = min(block_size, tile_size - start)
         for lane in range(lane_count):
+            prefetch_element(heap, (positions[lane] >> 3) + _PREFETCH_BYTES)
             state[_LOW_BITS + lane] = _get_high_bits(_load_window(heap, positions[lane]), header_bits) - 1
-            state[_POSITION + lane], state[_MAX_USED_BITS + lane] = positions[lane] + header_bits, 0
+            state[_POSITION + lane], state[_OVERFLOW + lane] = positions[lane] + header_bits, -1
         if lane_count >= _MIN_LANE_COUNT:
             _decode_coded_blocks(heap, state, count, codes)
         for lane in range(lane_count):
-            if 0 <= state[_LOW_BITS + lane] < raw_marker and 0 < state[_MAX_USED_BITS + lane] <= _WINDOW_BITS:
+            if 0 <= state[_LOW_BITS + lane] < raw_marker and state[_OVERFLOW + lane] >= 0:
                 positions[lane] = state[_POSITION + lane]
             else:
                 positions[lane] = _decode_block(
                     heap, positions[lane], pixel_bits, codes[lane::_LANE_COUNT][:count]
                 )
-        for index in range(count):
-            for lane in range(_LANE_COUNT):
-                code = int64(codes[uint64(index * _LANE_COUNT + lane)])
-                values[lane] += (code >> 1) ^ -(code & 1)
-                block[uint64(index * _LANE_COUNT + lane)] = np.float64(uint32(values[lane] & mask)) + (
-                    zero - sign_bit
-                )
-        for lane in range(lane_count):
-            for index in range(count):
-                tiles[lane, uint64(start + index)] = block[uint64(index * _LANE_COUNT + lane)]
+        for index in range(0, count * _LANE_COUNT, _LANE_COUNT):
+            code = load_vector(codes, index, _LANE_COUNT)
+            values += (code >> 1) ^ ((code & 0) - (code & 1))
+            exact = convert_vector(values & mask, np.float64) + (zero - sign_bit)
+            store_vector(block, index, convert_vector(exact, np.float32))
+        _copy_transposed(block, count, tiles, start)
 
 
 def decode_tiles(
