@@ -15,11 +15,12 @@ from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.pipeline.jit import compile_loop
 from polaris_relay.pipeline.plugin import Image, Pixels
 from polaris_subtraction.background import match_background
-from polaris_subtraction.gaussian_filter import GaussianFilter, Region
+from polaris_subtraction.gaussian_filter import MIN_KERNEL_RADIUS, GaussianFilter, Region
 from polaris_subtraction.matching import Match, Vector
 from polaris_subtraction.saturation import BrightPixels
 from polaris_subtraction.transparency import apply_flux_variation
 
+_SAMPLE_ROW_STEP = 61
 _MIN_FILTER_VARIANCE = 1.0
 _MAX_FILTER_RATIO = 2.5
 """A filter of this multiple of a point source's variance loses 10% of its signal-to-noise ratio."""
@@ -119,17 +120,27 @@ def subtract_images(science: Image, reference: Image, match: Match) -> Differenc
     bright_reference = BrightPixels(reference, match.reference_sky)
     origin = np.maximum(shift, 0)
     if match.flux_variation:
+        bright_reference.record_pixels()
         level = match.reference_sky.level
         apply_flux_variation(
             reference.pixels[reference_region], level, match.flux_variation, complex(*origin)
         )
-    is_undefined = None
-    if bright_science.has_undefined or bright_reference.has_undefined:
-        is_undefined = _fill_undefined(
-            science.pixels[science_region], reference.pixels[reference_region], match
-        )
-    template = template_filter.apply(reference.pixels, reference_region)
-    score = science_filter.apply(science.pixels, science_region, subtrahend=template)
+
+    def filter_images() -> tuple[Pixels, Pixels]:
+        template = template_filter.apply(reference.pixels, reference_region)
+        return template, science_filter.apply(science.pixels, science_region, subtrahend=template)
+
+    # A sample shows most images with undefined pixels, and the filters spread any other into a sampled one.
+    overlaps, is_undefined = (science.pixels[science_region], reference.pixels[reference_region]), None
+    is_finite = all(np.isfinite(pixels[::_SAMPLE_ROW_STEP]).all() for pixels in overlaps)
+    if is_finite:
+        template, score = filter_images()
+        is_finite = bool(np.isfinite(score[:: MIN_KERNEL_RADIUS + 1, :: MIN_KERNEL_RADIUS + 1]).all())
+    if not is_finite:
+        bright_science.record_pixels()
+        bright_reference.record_pixels()
+        is_undefined = _fill_undefined(*overlaps, match)
+        template, score = filter_images()
     science_noise = _get_filtered_noise(match.science_sky.noise, filter_variance)
     return Difference(
         science.pixels,

@@ -12,15 +12,17 @@ _STAR_COUNT = 16
 
 
 def compile_loops() -> None:
-    # Irregular positions and a flipped reference with an undefined pixel take every path of the pipeline.
+    # An equal reference, and a flipped one with an undefined pixel, take every path of the pipeline.
     indexes = np.arange(_STAR_COUNT)[:, None]
     rows, columns = (
         np.exp((np.arange(_SIDE_PIXELS) - 10 - centers % 107) ** 2 / -4)
         for centers in (7 * indexes, 19 * indexes**2)
     )
     stars = 1 + 100 * rows.T @ columns
-    frames = np.array([stars, stars[::-1]], np.float32)
-    frames[1, 0, 0] = np.nan
-    science, reference = (Image(pixels, np.inf, Header({}), Path(), 0) for pixels in frames)
-    with np.errstate(all="ignore"):
-        detect_changes(science, reference, {})
+    for reference_pixels in stars[::-1], stars:
+        frames = np.array([stars, reference_pixels], np.float32)
+        if reference_pixels is not stars:
+            frames[1, 0, 0] = np.nan
+        science, reference = (Image(pixels, np.inf, Header({}), Path(), 0) for pixels in frames)
+        with np.errstate(all="ignore"):
+            detect_changes(science, reference, {})

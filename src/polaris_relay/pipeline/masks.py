@@ -65,11 +65,13 @@ def _list_runs(pixels: Pixels) -> NDArray[np.int64]:
     for row in range(height):
         is_sampled = row % _RUN_PIXELS == 0 or row == height - 1
         for column in range(0, width - _RUN_PIXELS + 1 if is_sampled else 0, _RUN_PIXELS):
-            if count < starts.size and _is_run(flat_pixels, row * width + column, 1):
+            is_repeated = pixels[row, column] == pixels[row, column + 1]
+            if is_repeated and count < starts.size and _is_run(flat_pixels, row * width + column, 1):
                 starts[count], count = row * width + column, count + 1
     for row in range(0, height - _RUN_PIXELS + 1, max(_RUN_PIXELS, height // 8)):
         for column in range(width):
-            if count < starts.size and _is_run(flat_pixels, row * width + column, width):
+            is_repeated = pixels[row, column] == pixels[row + 1, column]
+            if is_repeated and count < starts.size and _is_run(flat_pixels, row * width + column, width):
                 starts[count], count = row * width + column, count + 1
     return starts[:count]
 

@@ -5,6 +5,8 @@ on every processor. The operators work lane by lane, on two vectors of one type 
 A shift by the lane's width or more is undefined. No function checks bounds. See journal/pipeline-vectors.md.
 """
 
+# mypy: allow-untyped-calls
+
 import operator
 from collections.abc import Callable
 from typing import Any
@@ -18,13 +20,13 @@ def _intrinsic(function: Callable[..., Any]) -> Any:
     return extending.intrinsic(prefer_literal=True)(function)
 
 
-class VectorType(types.Type):  # type: ignore[misc]
+class VectorType(types.Type):
     def __init__(self, dtype: Any, lane_count: int) -> None:
         self.dtype, self.lane_count = dtype, lane_count
         super().__init__(f"vector_{lane_count}_{dtype}")
 
 
-class _VectorModel(extending.models.PrimitiveModel):  # type: ignore[misc]
+class _VectorModel(extending.models.PrimitiveModel):
     def __init__(self, manager: Any, vector: VectorType) -> None:
         lane_type = manager.lookup(vector.dtype).get_value_type()
         super().__init__(manager, vector, ir.VectorType(lane_type, vector.lane_count))
