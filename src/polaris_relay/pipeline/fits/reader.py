@@ -230,5 +230,7 @@ class FitsFile:
             heap, descriptors, tile_rows * width, pixel_bits, block_size, zero, pixels
         )
         if bad_tile >= 0:
-            raise InvalidInputError(f"cannot decode HDU {hdu.index}: Rice tile {bad_tile} is truncated")
+            raise InvalidInputError(
+                f"cannot decode HDU {hdu.index}: Rice tile {bad_tile} is truncated or corrupt"
+            )
         return pixels

@@ -72,6 +72,8 @@ def _decode_block(heap: NDArray[np.uint8], position: int64, pixel_bits: int, cod
     """Fill `codes` from the block at bit `position`, whatever its kind. Return the position after it."""
     header_bits, raw_marker = _get_block_format(pixel_bits)
     low_bits = _get_high_bits(_load_window(heap, position), header_bits) - 1
+    if low_bits > raw_marker:  # Invalid header: a position past every tile makes the caller refuse this one.
+        return int64(8 * heap.size)
     position += header_bits
     is_coded = 0 <= low_bits < raw_marker
     bit_count = low_bits if is_coded else 0 if low_bits < 0 else pixel_bits
@@ -182,8 +184,8 @@ def decode_tiles(
 ) -> int:
     """Decode consecutive tiles of `tile_size` pixels into the flat array `pixels`, adding `zero` (BZERO).
 
-    `descriptors` has one (size, offset) row per tile. Returns the index of the first tile that needs more
-    bytes than its size, or -1.
+    `descriptors` has one (size, offset) row per tile. Returns the index of the first tile whose codes do
+    not end in its last byte, or -1.
     """
     positions, whole_count = 8 * descriptors[:, 1], pixels.size // tile_size
     # A shorter last tile is a group of its own.
@@ -192,5 +194,5 @@ def decode_tiles(
     ):
         tiles = pixels[start * tile_size : stop * tile_size].reshape(stop - start, -1)
         _decode_lanes(heap, positions[start:stop], pixel_bits, block_size, zero, tiles)
-    is_truncated = positions > 8 * descriptors.sum(axis=1)
-    return int(is_truncated.argmax()) if is_truncated.any() else -1
+    is_corrupt = (positions + 7) // 8 != descriptors.sum(axis=1)
+    return int(is_corrupt.argmax()) if is_corrupt.any() else -1
