@@ -61,3 +61,5 @@ numba and llvmlite add 210 MB to an installation. The first start compiles for a
 imports. The source stays Python and the wheel has no extension module. The decoder runs without bounds checks, so its
 one load function checks the bound itself. A property test compares it with astropy for five integer types. Quantized
 floats and tiles that are not whole rows still go to astropy, at astropy's speed.
+
+The 128 lanes were later replaced by [explicit vectors](pipeline-vectors.md).
