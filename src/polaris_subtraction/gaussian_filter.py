@@ -111,7 +111,7 @@ class GaussianFilter:
     ) -> Pixels:
         """Return the filtered `pixels[region]`, mirrored beyond its border, minus any `subtrahend`."""
         result = np.empty(pixels[region].shape, np.float32)
-        if 0 < (width := result.shape[-1]) < _LANE_COUNT:
+        if 0 < (width := np.size(result, 1)) < _LANE_COUNT:
             padded = np.pad(pixels[region], ((0, 0), (0, _LANE_COUNT + self._kernel_x.size)), "symmetric")
             return self.apply(padded)[:, :width] - (subtrahend if len(subtrahend) else np.float32(0))
         if result.size:
