@@ -19,6 +19,7 @@ from polaris_relay.model.partner import Partner
 from polaris_relay.security.credentials import get_ca_path, get_credential_path
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from tests.deployment.loopback import TIMEOUT_S, assert_no_crash, run_deployment, write_loopback_config
+from tests.deployment.observatory import EXPOSURE_COUNT
 from tests.polling import wait_until
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(900)]
@@ -106,7 +107,7 @@ class OldCamera:
                 index = len(self.paths_by_image)
                 image_id = f"image-{index:03}"
                 self.paths_by_image[image_id] = self._sky.write_exposure(
-                    self._directory / image_id, index
+                    self._directory / image_id, index % EXPOSURE_COUNT
                 ).paths
                 save_task = tasks.create_task(self._save_image(image_id))
                 if index in self.outage_indexes:
