@@ -153,7 +153,7 @@ def test_saved_image_gets_every_alert_once_if_its_surviving_copy_is_on_a_dead_re
     remote_relays = [relay for relay in cluster.relays.values() if relay.site in ("main", "archive")]
     for relay in remote_relays:
         relay.crash_process()
-    submission = cluster.submit_object()
+    readout_time, submission = cluster.scheduler.now, cluster.submit_object()
     cluster.wait_until(lambda: submission.is_finished, "the saved state")
     dead_relay = cluster.relays["base-relay-0"]
     dead_relay.crash_process()
@@ -168,7 +168,11 @@ def test_saved_image_gets_every_alert_once_if_its_surviving_copy_is_on_a_dead_re
     for relay in remote_relays:
         relay.start_process()
     cluster.network.filters.remove(results)
-    cluster.scheduler.advance_clock(absence_s)
+    return_time = cluster.scheduler.now + absence_s
+    if not is_whole:
+        remaining_s = readout_time + settings.deadline_s - cluster.scheduler.now
+        cluster.wait_until(lambda: cluster.checker.published, "a batch before the deadline", remaining_s)
+    cluster.scheduler.advance_clock(return_time - cluster.scheduler.now)
     assert bool(cluster.checker.published) != is_whole
     if absence_s < replacement_timeout_s:
         assert not cluster.ledgers[SUMMIT].machine.losses.find_lost()
@@ -180,6 +184,7 @@ def test_saved_image_gets_every_alert_once_if_its_surviving_copy_is_on_a_dead_re
     statuses = [result.status for batch in batches for result in batch.decode_batch().results]
     assert statuses.count(DetectorStatus.OK) == len(submission.files)
     assert len(batches) == (1 if is_whole else 2)
+    assert not any(ledger.machine.losses.find_lost() for ledger in cluster.ledgers.values())
 
 
 @pytest.mark.parametrize("is_ledger_restarted", [False, True])

@@ -28,7 +28,7 @@ SETTLING_TIME_S = 5.0
 @pytest.fixture(autouse=True)
 def disable_background_queries(monkeypatch):
     monkeypatch.setattr(SecondCopyPlanner, "handle_tick", lambda self, stalled, now: None)
-    monkeypatch.setattr(Scrubber, "handle_tick", lambda self, now: None)
+    monkeypatch.setattr(Scrubber, "handle_tick", lambda self, now, is_throttled: None)
 
 
 class SiteScript:
