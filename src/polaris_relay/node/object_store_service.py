@@ -200,11 +200,12 @@ class ObjectStoreService:
                 errors.append(str(error))
 
         await asyncio.gather(*(process_files() for _ in range(CONCURRENT_FILES)))
-        for kind, sequence in request.records if not errors else ():
+        for kind, sequence, is_listed in request.records if not errors else ():
             try:
                 await self._call_bucket(self._bucket.read_record, kind, sequence)
-            except (NotFoundError, CorruptDataError):
-                reply.damaged_records.append(kind)
+            except (NotFoundError, CorruptDataError) as error:
+                if is_listed or isinstance(error, CorruptDataError):
+                    reply.damaged_records.append(kind)
             except RetryableError as error:
                 errors.append(str(error))
         reply = replace(reply, error=f"{self._node_name}: {errors[0]}" if errors else None)

@@ -26,7 +26,8 @@ class BucketRequest(Message, frozen=True):
     request_id: int
     is_upload: bool
     files: list[FileKey]
-    records: list[tuple[RecordKind, SequenceNumber]] = field(default_factory=list)
+    records: list[tuple[RecordKind, SequenceNumber, bool]] = field(default_factory=list)
+    """The flag says whether the ledger has listed the record. Only then is its absence damage."""
 
 
 class BucketReply(Message, frozen=True):

@@ -56,10 +56,10 @@ class BucketRequestTracker:
         self._jobs.append(_Job(manifest, requests, callback))
 
     def start_check(self, manifest: Manifest, entries: Sequence[FileEntry], callback: BucketCallback) -> None:
-        """Read back `entries`, the manifest and, if the bucket lists one, the batch."""
+        """Read back `entries`, the manifest and the batch, which may be newer than this ledger's listing."""
         context, sequence = self._context, manifest.sequence
         kinds = (RecordKind.MANIFEST, RecordKind.BATCH)
-        records = [(kind, sequence) for kind in kinds if sequence in self._contents.get_records(kind)]
+        records = [(kind, sequence, sequence in self._contents.get_records(kind)) for kind in kinds]
         relays = list(self._holdings.reports) or context.placement.list_relays(context.site)
         requests = {
             relay: BucketRequest(
