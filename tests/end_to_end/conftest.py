@@ -6,9 +6,12 @@ from tests.end_to_end.cli_cluster import CliCluster
 from tests.polling import block_until
 
 
-@pytest.fixture(scope="package")
+@pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[CliCluster]:
-    """A cluster that holds the reference "sky" and the image "first", which is exposure 0."""
+    """A cluster that holds the reference "sky" and the image "first", which is exposure 0.
+
+    Each module has its own, so that no result depends on which modules share a pytest worker.
+    """
     cli = CliCluster(tmp_path_factory.mktemp("cli"))
     # The scrubber is throttled, so that `verify` is the first to find the corruption that a test injects.
     (topology_path := cli.directory.with_name("topology.toml")).write_text(
