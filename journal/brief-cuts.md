@@ -74,3 +74,6 @@ data) and 1.3 more for slow start, and a cut discards 0.3 s of incomplete chunks
 | 8 or 12 streams for chunks instead of 4 | 7.75, 7.59 | Not kept. No gain at 5 or 20 Mb/s, and more streams leave more incomplete chunks. |
 
 One run reported 24.7 Mb/s on a 20 Mb/s link. The benchmark counted `main`'s second copies, which are new, and now subtracts them. The corrected figure is 15.2.
+
+At 0d7d944, after the pacing of slow links had changed, the four workloads gave 1.41 (1.54), 3.80 (3.97), 7.95 (8.40) and 7.41 (7.63) Mb/s overall (sustained),
+in the order of their table. One run of 60 s each, load 28 to 52. None reaches 80% overall, and only the third does when sustained.

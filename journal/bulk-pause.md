@@ -56,3 +56,9 @@ Three mechanisms in two packages held bulk back: this pause, the link reservatio
 `transport/bulk_policy.py`. The reservation gave way to a [throttle](racing-messages.md). The pause no longer asks the pipeline whether it is busy: it lasts 0.25 s
 after each fresh chunk, which covers a stand-in file's run, and real-size images reach the 3 s limit either way. The summit needs no pause of its own, since it has one link.
 The receiver's limits stay separate, because they protect another node's memory.
+
+## New images during a drain, on one machine
+
+One run at 0d7d944, with all four sites on ten cores: 36 images of 60 MB, 1.5 s apart, and the ocean cut during the first 22. Alerts took 0.75 to 1.2 s
+during the cut, and 4.1 to 4.9 s for the seven images after it. Those had their last file at `base` after 0.8 to 1.3 s, but were processed there only after
+3.0 to 4.5 s. So the delay follows the transfer. `main` starts to subtract on the same cores at that moment, which this run cannot separate from the drain.

@@ -128,3 +128,8 @@ A third of the client's CPU is reading each file twice from the page cache, for 
 
 The whole 6 GB were saved after 19.7 and 29.7 s at load averages of 65 and 86, with `base` at 2.7 and 2.9 core-s/GB and `main` at 2.0 and 2.7.
 Each relay got less than one core then. The time on an idle machine was not measured for this entry.
+
+## Waiting for writability without a thread
+
+A stream whose socket is full waits in a thread. A prototype waited in a second selector instead, and sent chunks below 512 KiB from the event loop without
+joining them to their header. It passed an empty buffer to `send` under `transport.py burst --bulk`, and gave no figure. It was dropped, so its gain is unknown.

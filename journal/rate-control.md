@@ -89,3 +89,17 @@ A 60 MB image crosses the idle link in 0.73 to 1.04 s, with a median of 0.84. It
 
 In a trace of `catch-up`, the rule for stale limits raised a channel's limit from 75 to 300 MB/s while the link was full, and a deep overflow followed every 4 s. It now stops at 1.4 times
 the recent rate while there is a queue. The transport alone carried the same bytes before and after (2,095 and 2,099 MB in 19 s), and its slowest 2 s went from 845 to 914 Mb/s. One run each.
+
+## Goodput after the pacing changes
+
+All at 0d7d944, with 150 ms, 1% loss and packet-level links.
+
+| Workload | Machine | Mb/s of each run |
+| --- | --- | --- |
+| `catch-up`, 1 Gb/s, which had given 837 once at fa2358b | Ten cores of a shared machine, load 23 to 33; a disk in the first run, then a RAM disk | 965, 952, 978 |
+| 6 GB at 10 Gb/s, MTU 9000, four relays: overall (sustained) | 32 cores that ran nothing else, RAM disk | 4,832 (6,527), 5,982 (8,363), 6,386 (9,339) |
+| The same | Ten cores of a shared machine, load 55 to 72, RAM disk | 3,069 (3,355), 3,931 (5,336) |
+
+**The median at 10 Gb/s misses the target of 8,500.** In the three runs, the virtual processors waited 28, 47 and 0.5 s for their host, and the first
+run was the first to touch the RAM disk's pages. The undisturbed run is close to the 9,450 of 96adb7a. The alternating runs of 96adb7a reached their timeout
+of 80 s without a figure, in a virtual environment that they shared with the newer commit, so there is no direct comparison.

@@ -30,6 +30,9 @@ retransmission timeout is capped below that round trip. A session now outlives a
 
 A first version repeated unanswered hedges every 16 s. In a model of a 10 kB/s link with chunks of 1 MiB, they took the whole link. The interval now doubles without a limit.
 
+Streams were also closed on healthy, busy links. Since a00b7d0, the timeout is at least four times the channel's mean delivery time, however fast the hedge was. At 0d7d944,
+no stream was closed in 12 GB at 10 Gb/s on an overloaded host, in two runs of images beside bulk at 1 Gb/s, or in four minutes at 2 to 10 Mb/s with cuts.
+
 ## An overloaded link
 
 Images came every 1.17 s and needed 1.6 s of the link. Each was fresh until `base` published it, and by then the next one was fresh. So each image got 70% of its bytes, and the backlog got
