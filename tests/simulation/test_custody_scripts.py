@@ -59,6 +59,25 @@ def test_full_summit_evicts_although_the_other_sites_read_for_longer_than_a_roun
     assert cluster.checker.eviction_count == 2
 
 
+def test_slow_eviction_round_keeps_its_timeout_after_an_outage_interrupts_it():
+    cluster = fill_summit_during_ocean_outage()
+    network, replies = cluster.network, cluster.network.add_filter(VerificationReply)
+    cluster.cut_links()
+    cluster.scheduler.advance_clock(75.0)  # The first round expires, so the second may take 120 s.
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.scheduler.advance_clock(10.0)
+    replies.withheld.clear()
+    cluster.cut_links()
+    cluster.scheduler.advance_clock(100.0)
+    assert cluster.checker.eviction_count == 0
+    first_request_id = replies.withheld[0][1].message.request_id
+    for destination, envelope in list(replies.withheld):
+        if envelope.message.request_id == first_request_id:
+            deliver_reply(network, replies, destination, envelope)
+    cluster.scheduler.advance_clock(5.0)
+    assert cluster.checker.eviction_count == 2
+
+
 @pytest.mark.parametrize("delay_s", [0.0, 0.3, 0.6])
 def test_full_summit_starts_an_eviction_at_the_first_tick_with_an_evictable_image(delay_s):
     cluster = fill_summit_during_ocean_outage()

@@ -145,7 +145,10 @@ class Evictor:
         return SequenceSet.from_numbers(selected)
 
     def _finish_round(self, finished: _Round, now: float) -> None:
-        self._last_duration_s = min(now, finished.deadline) - finished.start_time
+        duration_s = min(now, finished.deadline) - finished.start_time
+        if finished.pending_ledgers and finished.sequences:  # An interrupted round gives only a lower bound.
+            duration_s = max(duration_s, self._last_duration_s)
+        self._last_duration_s = duration_s
         self._round = None
         self._next_round_time = now + ROUND_INTERVAL_S
 
