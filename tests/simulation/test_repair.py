@@ -6,12 +6,13 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.custody.relay.core import RelayCore
 from polaris_relay.deployment.topology import OCEAN_LINKS, STANDARD_SITES
 from polaris_relay.ledger import acquisition, second_copies
 from polaris_relay.ledger.status import get_site_status, has_reached
 from polaris_relay.model.api import Milestone
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.protocol.custody_messages import FileRequest, Urgency
+from polaris_relay.protocol.custody_messages import FileRequest, ProcessResults, Urgency
 from polaris_relay.testbed.simulation import cluster as simulation
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions
@@ -132,6 +133,25 @@ def test_second_copy_is_made_within_a_minute_although_the_first_site_stalls(crea
     cluster.network.add_filter(FileRequest, source="archive-ledger")
     files = save_images(cluster)
     cluster.wait_until(lambda: all(find_second_copies(cluster, files)), "a second copy", 50.0)
+
+
+@pytest.mark.parametrize("down_links", [(), OCEAN_LINKS], ids=["healthy", "ocean outage"])
+def test_overloaded_sites_make_the_second_copies_of_a_backlog_within_a_minute(
+    create_cluster, monkeypatch, down_links
+):
+    cluster, handle_tick = create_cluster(), RelayCore.handle_tick
+    cut_links(cluster, ["summit-base"])
+    submissions = [cluster.camera.create_submission(file_sizes=SMALL_FILES) for _ in range(40)]
+    for submission in submissions:
+        cluster.camera.submit_until_finished(submission)
+    cluster.scheduler.advance_clock(cluster.config.settings.deadline_s + 1)
+    monkeypatch.setattr(RelayCore, "handle_tick", lambda core, now: handle_tick(core, now, 0.1))
+    cluster.network.add_filter(ProcessResults)
+    cut_links(cluster, down_links)
+    cluster.wait_until(lambda: any(item.is_finished for item in submissions), "a saved image")
+    files = [file for submission in submissions for file in submission.files.values()]
+    cluster.scheduler.advance_clock(60.0)
+    assert all(find_second_copies(cluster, files))
 
 
 def test_second_copy_skips_sites_with_one_host_and_relays_of_the_same_host(create_cluster):

@@ -90,7 +90,9 @@ class Rebalancer:
             if is_due and (manifest := self._manifests.get_manifest(sequence)):
                 job.query_time = None
                 callback = partial(self._handle_shares, job, False)
-                self._share_queries.start_query(manifest, callback, urgency=job.urgency)
+                # A new object's second copy is due within a minute, so its queries wait for no slot.
+                slot_urgency = None if job.urgency is Urgency.BACKLOG else job.urgency
+                self._share_queries.start_query(manifest, callback, urgency=slot_urgency)
 
     def _list_work(self, under_replicated: SequenceSet) -> Iterator[tuple[SequenceNumber, bool, Urgency]]:
         """Yield each object to work on, whether it is to have a second copy, and its urgency."""
