@@ -81,7 +81,7 @@ def _may_be_defocused(reference: Image, registration: Registration, match: Match
 
 def _shows_defocus(binned: Match, unbinned: Match) -> bool:
     """Binning biases the width of an ordinary star, so it must reveal stars that were not measured before."""
-    is_wider = binned.source_variance.mean() > _MIN_DEFOCUS_RATIO * unbinned.source_variance.mean()
+    is_wider = bool(binned.source_variance.mean() > _MIN_DEFOCUS_RATIO * unbinned.source_variance.mean())
     return binned.star_count > unbinned.star_count and (is_wider or unbinned.star_count < _MIN_STAR_COUNT)
 
 
