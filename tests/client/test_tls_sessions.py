@@ -12,11 +12,18 @@ from polaris_relay.security.credentials import create_server_context, get_ca_pat
 SECP256R1, SECP384R1, X25519, X25519_MLKEM768 = 23, 24, 29, 4588
 
 
+def create_context_with_group(name):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        context.set_ecdh_curve(name)
+    except ssl.SSLError:
+        pytest.skip(f"this version of Python cannot select the group {name}")
+    return context
+
+
 @pytest.mark.parametrize(("name", "group"), [("X25519", X25519), ("secp384r1", SECP384R1)])
 def test_groups_are_read_from_the_client_hello(name, group):
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.set_ecdh_curve(name)
-    assert list_offered_groups(context) == (group,)
+    assert list_offered_groups(create_context_with_group(name)) == (group,)
 
 
 @pytest.mark.parametrize(
@@ -45,6 +52,7 @@ async def test_gateway_that_refuses_x25519_is_reached_with_the_default_groups(
     async def handle_request(request):
         return web.Response(text="reply")
 
+    create_context_with_group("X25519")
     monkeypatch.setattr("tests.client.conftest.create_server_context", create_restricted_context)
     monkeypatch.setattr(tls_sessions, "should_offer_x25519", lambda groups: True)
     await serve_node("main-gateway-0", [web.get("/", handle_request)])

@@ -240,7 +240,9 @@ class Connector:
 
     def _log_refusal(self, endpoint: str, error: Exception) -> None:
         """Warn of errors that need an operator, at a bounded rate. Failing links cause the others."""
-        is_transient = isinstance(error, ConnectionError | TimeoutError | ssl.SSLEOFError)
+        is_transient = isinstance(
+            error, ConnectionError | TimeoutError | ssl.SSLEOFError | ssl.SSLZeroReturnError
+        )
         if not is_transient and time.monotonic() >= self._next_warning_time:
             self._next_warning_time = time.monotonic() + _WARNING_INTERVAL_S
             logger.warning("cannot open a stream: endpoint=%s: %s", endpoint, error)
