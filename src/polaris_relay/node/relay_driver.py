@@ -1,12 +1,16 @@
 """Connects a RelayCore to its file store, its pipeline workers and the mesh."""
 
 import asyncio
+import contextlib
 import logging
 import random
 import time
 from collections import Counter, defaultdict
 from collections.abc import Hashable
+from functools import partial
 from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.relay.core import RelayCore
@@ -157,8 +161,19 @@ class RelayDriver:
             self._pool.prepare_worker(chunk.file.size)
         if chunk.forwarding is not None:
             self._store.set_forwarding(exit_on_error(self._core.is_forwarded)(chunk))
-        custody = await self._store.write_chunk(chunk, data, is_copy=peer in self._site_relays)
-        self._handle_chunk_stored(peer, chunk, custody, sent_time)
+        with self._store.serve_from_memory(chunk, data) as is_served:
+            if is_served:
+                self._forward_file(peer, chunk, sent_time)
+            custody = await self._store.write_chunk(chunk, data, is_copy=peer in self._site_relays)
+        self._handle_chunk_stored(
+            peer, replace(chunk, forwarding=None) if is_served else chunk, custody, sent_time
+        )
+
+    @exit_on_error
+    def _forward_file(self, peer: str, chunk: Chunk, sent_time: float) -> None:
+        custody = FileCustody(chunk.file, chunk.blocks, is_durable=False)
+        self._core.forward_chunk(peer, chunk, custody, sent_time, time.monotonic())
+        self._has_output.set()
 
     @exit_on_error
     def _handle_chunk_stored(self, peer: str, chunk: Chunk, custody: FileCustody, sent_time: float) -> None:
@@ -274,17 +289,23 @@ class RelayDriver:
             unfinished.difference_update(files)
 
     async def _run_task(self, instruction: RunTask) -> DetectorResult | FileKey | None:
-        task = instruction.task
+        """A worker verifies its inputs, so the files are looked up only if their usual paths fail."""
+        task, order = instruction.task, instruction.order
+        if self._pool is None:
+            return task.science
+        copy = self._store.take_memory_copy(task.science)
+        run_task = partial(
+            self._pool.run_task, task, order=order, science_copy_path=copy.path if copy else None
+        )
         try:
-            if self._pool is None or (science_path := await self._store.get_path(task.science)) is None:
+            with contextlib.suppress(CorruptInputError):
+                return await run_task(*map(self._store.get_usual_path, (task.science, task.reference)))
+            if (science_path := await self._store.get_path(task.science)) is None:
                 return task.science
             if (reference_path := await self._store.get_path(task.reference)) is None:
                 return task.reference
             try:
-                copy = self._store.take_memory_copy(task.science)
-                return await self._pool.run_task(
-                    task, science_path, reference_path, instruction.order, copy.path if copy else None
-                )
+                return await run_task(science_path, reference_path)
             except CorruptInputError as error:
                 await self._store.verify_file(error.file)
                 return error.file

@@ -7,11 +7,14 @@ import asyncio
 import contextlib
 import fcntl
 import time
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
+
+from blake3 import blake3
 
 from polaris_relay.model.errors import CorruptDataError, PolarisError, RetryableError
-from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
@@ -22,7 +25,7 @@ from polaris_relay.protocol.scheduling import ReadoutTracker
 from polaris_relay.runtime.durable import create_directory, open_descriptor
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.files import shares
-from polaris_relay.storage.files.chunk_cache import count_blocks, join_parts
+from polaris_relay.storage.files.chunk_cache import count_blocks, join_parts, slice_blocks
 from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.direct_io import MIN_DIRECT_BYTES
 from polaris_relay.storage.files.maintenance import Maintenance
@@ -39,6 +42,11 @@ _SMALL_FILE_THREADS = 3
 """More threads would spend their time passing the interpreter lock at each system call."""
 _PATH_LOOKUP_ORDER = -1.0
 """Below the default `order`, so that a pipeline run does not wait for queued chunk reads."""
+
+
+class _UnwrittenFile(NamedTuple):
+    data: ChunkData
+    has_write_ended: asyncio.Event
 
 
 class FileStore:
@@ -62,6 +70,7 @@ class FileStore:
         self._pools = pools
         self._whole_files = WholeFileWriter(self._store)
         self._cache = self._store.forwarding_cache
+        self._unwritten_files: dict[FileKey, _UnwrittenFile] = {}
         self._readouts: ReadoutTracker[ObjectKey] = ReadoutTracker()
         self._tasks = TaskSet(is_essential=True)
 
@@ -146,6 +155,32 @@ class FileStore:
             order=order,
         )
 
+    @contextlib.contextmanager
+    def serve_from_memory(self, chunk: Chunk, data: ChunkData) -> Iterator[bool]:
+        """Make a fresh file that arrived as one chunk readable while it is written. Yields whether it is.
+
+        The write takes many system calls, each of which waits for the interpreter lock behind the event
+        loop. Neither the next hop nor the pipeline needs to wait for that (journal/headline-latency.md).
+        """
+        file = chunk.file
+        is_served = (
+            chunk.urgency is Urgency.FRESH
+            and chunk.forwarding is not None
+            and BLOCK_BYTES < chunk.size == file.size
+            and file not in self._unwritten_files
+            and blake3(data.payload).digest() == file.digest
+        )
+        if not is_served:
+            yield False
+            return
+        if self._store.is_read_by_workers(chunk):
+            self._store.memory_copies.offer_content(file, data.payload)
+        self._unwritten_files[file] = _UnwrittenFile(data, asyncio.Event())
+        try:
+            yield True
+        finally:
+            self._unwritten_files.pop(file).has_write_ended.set()
+
     def set_forwarding(self, is_forwarding: bool) -> None:
         """While `is_forwarding`, the first read of a chunk that was pushed here is served from memory."""
         self._store.is_forwarding = is_forwarding
@@ -198,6 +233,8 @@ class FileStore:
 
         The receiver checks the block digests. Call `verify_file` when it reports a mismatch.
         """
+        if unwritten := self._unwritten_files.get(chunk.file):
+            return slice_blocks(unwritten.data, chunk.start_block, chunk.stop_block)
         pool = PoolName.URGENT_READ if chunk.urgency is Urgency.FRESH else PoolName.BULK_READ
         parts = self._cache.take_parts(chunk.file, chunk.start_block, chunk.stop_block)
         if sum(map(count_blocks, parts)) < chunk.stop_block - chunk.start_block:
@@ -221,9 +258,15 @@ class FileStore:
 
         Look-ups that wait for a thread share one call.
         """
+        if unwritten := self._unwritten_files.get(file):
+            await unwritten.has_write_ended.wait()
         return await self._pools.submit_item(
             PoolName.URGENT_READ, self._store.get_paths, file, max_running_count=2, order=_PATH_LOOKUP_ORDER
         )
+
+    def get_usual_path(self, file: FileKey) -> Path:
+        """Return where `file` is unless it is absent, in transit or one of two with its name. No I/O."""
+        return self._store.layout.get_file_path(file)
 
     def take_memory_copy(self, file: FileKey) -> MemoryCopy | None:
         """Return the verified copy of a science file that has just arrived, at most once.

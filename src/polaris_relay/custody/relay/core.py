@@ -1,7 +1,7 @@
 """The sans-I/O core of a relay.
 
-The driver verifies and syncs a chunk before it calls `handle_chunk_stored`, so a custody signal, a
-forwarded chunk and a pipeline run all follow the sync. After any `handle_` call or instruction callback,
+The driver verifies and syncs a chunk before it calls `handle_chunk_stored`, so a custody signal follows
+the sync. Forwarding and a pipeline run may precede it. After any `handle_` call or instruction callback,
 the driver calls `take_instructions`, sends the outbox and offers `list_pending_peers` to the transport.
 """
 
@@ -121,6 +121,12 @@ class RelayCore:
         if custody.is_complete and custody.is_durable:
             self._querying_peers.pop(chunk.file, None)
             self._unreported_files[chunk.file] = None
+        self.forward_chunk(peer, chunk, custody, sent_time, now)
+
+    def forward_chunk(
+        self, peer: str, chunk: Chunk, custody: FileCustody, sent_time: float, now: float
+    ) -> None:
+        """Forward and process the verified blocks in `custody`, which the store can serve."""
         if custody.refusal is not None or chunk.forwarding is None:
             return
         claimed = SchedulingKey(chunk.urgency, sent_time - chunk.age_s)

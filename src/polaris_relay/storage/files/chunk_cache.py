@@ -22,6 +22,11 @@ def count_blocks(data: ChunkData) -> int:
     return len(data.block_digests) // BLOCK_DIGEST_BYTES
 
 
+def slice_blocks(data: ChunkData, start_block: int, stop_block: int) -> ChunkData:
+    payload = memoryview(data.payload)[start_block * BLOCK_BYTES : stop_block * BLOCK_BYTES]
+    return ChunkData(data.block_digests[get_digest_slice(start_block, stop_block)], payload)
+
+
 def join_parts(parts: Sequence[ChunkData]) -> ChunkData:
     payload = unfilled = allocate_buffer(sum(len(part.payload) for part in parts))
     for part in parts:
@@ -40,9 +45,7 @@ class _Entry:
     expiry_time: float
 
     def get_blocks(self, start_block: int, stop_block: int) -> ChunkData:
-        start, stop = start_block - self.start_block, stop_block - self.start_block
-        payload = memoryview(self.data.payload)[start * BLOCK_BYTES : stop * BLOCK_BYTES]
-        return ChunkData(self.data.block_digests[get_digest_slice(start, stop)], payload)
+        return slice_blocks(self.data, start_block - self.start_block, stop_block - self.start_block)
 
 
 class ChunkCache:

@@ -19,11 +19,14 @@ from pathlib import Path
 from cachetools import TTLCache
 
 from polaris_relay.model.identifiers import FileKey
+from polaris_relay.protocol.block_digests import Buffer
 from polaris_relay.runtime.memory_budget import MemoryBudget, MemoryUse
 from polaris_relay.runtime.shared_memory import create_memory_file
 
 MIN_COPY_BYTES = 4 * 1024**2
 """A worker reads a smaller file from the page cache, and hashes it within a millisecond."""
+_MAX_FILE_COUNT = 256
+"""Each copy takes a descriptor."""
 _OFFER_TIMEOUT_S = 20.0
 """Below the camera's cadence, so that the copies of cancelled tasks are free for the next image."""
 
@@ -48,10 +51,22 @@ class MemoryCopies:
 
     def allocate_copy(self, size: int) -> MemoryCopy | None:
         """Return a file of `size` bytes with arbitrary content, or None if no memory is left for it."""
-        if size < MIN_COPY_BYTES or sys.platform != "linux":
+        return self._allocate_file(size) if size >= MIN_COPY_BYTES else None
+
+    def offer_content(self, file: FileKey, content: Buffer) -> None:
+        """Offer a copy of the verified `content`, if there is memory for it."""
+        if copy := self._allocate_file(file.size):
+            with contextlib.suppress(OSError):
+                if os.pwrite(copy.descriptor, content, 0) == file.size:
+                    self.offer_copy(file, copy)
+
+    def _allocate_file(self, size: int) -> MemoryCopy | None:
+        if sys.platform != "linux":
             return None
         with self._mutex, contextlib.suppress(OSError):
             self._offers.expire()
+            if not self._idle_descriptors and len(self._sizes) >= _MAX_FILE_COUNT:
+                return None
             descriptor = self._idle_descriptors.pop() if self._idle_descriptors else create_memory_file()
             added_bytes = size - self._sizes.setdefault(descriptor, 0)
             while not self._memory.try_reserve(MemoryUse.PIPELINE_COPY, added_bytes):
