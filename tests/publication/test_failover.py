@@ -14,13 +14,23 @@ TASK_COUNT = 100
 
 
 def find_failover(
-    get_main_count, *, duration_s=1.0, image_bytes=60e6, link=FAST_LINK, has_backups=False, **settings
+    get_main_count,
+    *,
+    duration_s=1.0,
+    image_bytes=60e6,
+    link=FAST_LINK,
+    has_backups=False,
+    is_primary_stalled=False,
+    **settings,
 ):
     """Base gets its results evenly over `duration_s`. Returns why and how long after them it fails over."""
     config = create_config(SimulationOptions(Scope.COMMIT, settings=Settings(**settings)))
     replicas = ReplicaMonitor(config, BASE, bytes(16), Outbox())
     policy = FailoverPolicy(config, replicas, Outbox())
     replicas.peers.update_view(NetworkView(live_links=dict.fromkeys(OCEAN_LINKS, link)))
+    if is_primary_stalled:
+        links = {OCEAN_LINKS[0]: LinkEstimate(125e6, 0.15, is_stalled=True), OCEAN_LINKS[1]: link}
+        policy.handle_view(NetworkView(live_links=links), duration_s)
     if has_backups:
         policy.record_backups("image", 0.0)
     for now in (step / 100 for step in range(6000)):
@@ -63,6 +73,13 @@ def test_finished_result_does_not_wait_for_files_that_a_failed_relay_has_not_for
 )
 def test_finished_result_does_not_wait_for_files_on_a_slow_or_stalled_route(link, expected):
     assert find_failover(lambda now: 1, duration_s=0.2, link=link) == (expected, 0.0)
+
+
+@pytest.mark.parametrize(
+    ("main_count", "expected"), [(99, (FailoverReason.SLOW_ROUTE, 0.0)), (100, (FailoverReason.TIMEOUT, 1.0))]
+)
+def test_finished_result_does_not_wait_for_a_file_on_a_stalled_link_beside_a_live_one(main_count, expected):
+    assert find_failover(lambda now: main_count, is_primary_stalled=True) == expected
 
 
 @pytest.mark.parametrize("settings", [{"failover_threshold_s": 12.0}, {"failover_threshold_s_per_gb": 200.0}])

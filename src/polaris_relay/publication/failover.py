@@ -52,14 +52,16 @@ class FailoverPolicy:
         self._primary_site, self._standby_site = config.processing_sites
         self._images: FIFOCache[str, _Progress] = FIFOCache(_MAX_TRACKED_IMAGES)
         self._unreported_counts: dict[str, int] = {}
-        self._live_links: set[str] = set()
+        self._view = NetworkView()
+        """With the stalled links, on which files stay until the link is down."""
+        self._view_time = -math.inf
         self._return_times: dict[str, float] = {}
         """When each link last came up after it had been up before."""
 
     def handle_view(self, view: NetworkView, now: float) -> None:
-        for link in view.live_links.keys() - self._live_links:
+        for link in view.live_links.keys() - self._view.live_links.keys():
             self._return_times[link] = now if link in self._return_times else -math.inf
-        self._live_links = set(view.live_links)
+        self._view, self._view_time = view, now
 
     def record_results(self, image_id: str, result_count: int, now: float) -> None:
         """Record that this site now has `result_count` results of the image."""
@@ -106,16 +108,16 @@ class FailoverPolicy:
         times = progress.result_times or [progress.report_time]
         deadline = max(times[-1], manifest_time) + threshold_s
         missing_bytes = image_bytes * max(0, task_count - progress.primary_count) // max(1, task_count)
-        route = self._config, self._replicas.peers.view, self._standby_site, self._primary_site
-        transfer_s = estimate_transfer_s(*route, missing_bytes)
+        transfer_s = estimate_transfer_s(
+            self._config, self._replicas.peers.view, self._standby_site, self._primary_site, missing_bytes
+        )
         if transfer_s is None or not self._replicas.has_majority(self._primary_site):
             return FailoverReason.UNREACHABLE
         route_timeout_s = 0.0 if progress.result_times else settings.deadline_s * _ON_DEMAND_DEADLINE_SHARE
         if transfer_s > max(deadline - progress.start_time, route_timeout_s):
             return FailoverReason.SLOW_ROUTE
         if progress.primary_count < len(progress.result_times):
-            return_times = (self._return_times.get(link, -math.inf) for link in list_path_links(*route) or ())
-            if max(return_times) + _RECONNECTION_S > deadline:
+            if self._is_route_interrupted(deadline):
                 return FailoverReason.SLOW_ROUTE
             deadline = (
                 progress.result_times[0 if progress.has_backups else progress.primary_count] + threshold_s
@@ -125,6 +127,20 @@ class FailoverPolicy:
     def update_reason(self, reason: FailoverReason) -> FailoverReason:
         """The links of a failing site go down one after another, which at first looks like a slow route."""
         return reason if self._replicas.has_majority(self._primary_site) else FailoverReason.UNREACHABLE
+
+    def _is_route_interrupted(self, deadline: float) -> bool:
+        """Return whether a link of the files' route is stalled or reconnecting, and so until `deadline`."""
+        down_time = self._view_time + self._config.settings.link_timeout_s
+        return any(
+            (
+                down_time
+                if self._view.live_links[link].is_stalled
+                else self._return_times[link] + _RECONNECTION_S
+            )
+            > deadline
+            for link in list_path_links(self._config, self._view, self._standby_site, self._primary_site)
+            or ()
+        )
 
     def _get_progress(self, image_id: str, now: float) -> _Progress:
         return self._images.setdefault(image_id, _Progress(now))
