@@ -3,7 +3,8 @@
 Class order alone is not enough: bulk that has started shares the link's queue and the relay's event loop with
 whatever comes later. So the policy has three levels:
 
-- While this relay receives a new image, it starts no bulk chunk to any peer.
+- While this relay receives a new image, it starts no bulk chunk to any peer, and no chunk at all on a slow
+  long link, which the image's batch is about to need.
 - While any relay of the site has urgent transfers on a link, nothing of class BULK is written to that link.
 - While a batch is unacknowledged on a link that is slow, the chunks that TCP already has are throttled.
 
@@ -13,6 +14,7 @@ Invariant: an image pauses bulk only within MAX_ARRIVAL_PAUSE_S of its readout.
 import math
 
 from polaris_relay.protocol.network import Priority
+from polaris_relay.transport.capacity import LONG_RTT_S
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelTable
 
@@ -33,6 +35,11 @@ class BulkPolicy:
 
     def is_relay_paused(self, now: float) -> bool:
         return now < self._pause_end_time
+
+    def is_chunk_paused(self, channel: Channel, priority: Priority, now: float) -> bool:
+        return self.is_relay_paused(now) and (
+            priority is Priority.BULK or (channel.is_measured_slow and channel.rtt_s > LONG_RTT_S)
+        )
 
     def is_link_paused(self, channel: Channel, now: float) -> bool:
         link = channel.spec.link

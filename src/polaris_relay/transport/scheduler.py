@@ -200,7 +200,7 @@ class Scheduler:
     def _take_transfer(self, channel: Channel, priority: Priority, now: float) -> Transfer | None:
         if self._handler is None or priority < Priority.FRESH:
             return None
-        if priority is Priority.BULK and self.policy.is_relay_paused(now):
+        if self.policy.is_chunk_paused(channel, priority, now):
             return None
         peer = channel.spec.peer
         pending_priority = self._handler.get_pending_priority(peer)
