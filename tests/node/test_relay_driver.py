@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import time
 from unittest.mock import AsyncMock, Mock
 
@@ -70,6 +71,7 @@ def create_driver(monkeypatch, core):
     monkeypatch.setattr(relay_driver, "Mesh", mesh_class := Mock())
     monkeypatch.setattr(relay_driver, "RelayCore", Mock(return_value=core))
     config, store = plan_cluster(ClusterOptions()).config, Mock(write_chunk=AsyncMock())
+    store.serve_from_memory.return_value = contextlib.nullcontext(False)
     monkeypatch.setattr(relay_driver, "RevocationSet", Mock())
     driver = relay_driver.RelayDriver(config, "base-relay-0", store, Mock(), Mock())
     return driver, mesh_class.call_args.kwargs["on_message"]

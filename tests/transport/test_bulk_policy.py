@@ -25,6 +25,20 @@ def test_bulk_chunks_wait_only_while_a_recent_image_arrives(peer, arrival_time, 
     assert bool(node.take_frames(node.table.by_peer[peer][0])) is not is_paused
 
 
+@pytest.mark.parametrize(
+    ("rate", "now", "is_paused"), [(5e5, 0.7, True), (5e5, 0.8, False), (6e7, 0.7, False)]
+)
+def test_fresh_chunks_leave_a_slow_link_empty_while_the_image_arrives(rate, now, is_paused):
+    node = VirtualNode("base-relay-0")
+    node.scheduler.end_session(node.get_channel(PEER, PRIMARY))
+    channel = node.get_channel(PEER, BACKUP)
+    channel.monitor.rtt_s, channel.estimator.capacity = 0.15, rate
+    node.scheduler.policy.handle_fresh_chunk(readout_time=0.0, now=0.5)
+    node.handler.add_chunks(PEER, [create_chunk(0)])
+    node.now = now
+    assert bool(node.take_frames(channel)) is not is_paused
+
+
 def start_image():
     """Return a relay whose only link has a fresh chunk on every stream that chunks may use."""
     node = VirtualNode("base-relay-0", data_stream_count=40)
