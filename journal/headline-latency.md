@@ -133,3 +133,31 @@ of the runs, `b` marks an image that `base` published, and every check passed.
 In the first and third pairs, which lost similar CPU time, image 9 (the first ocean cut) gained 0.5 and 0.7 s. Image 5 (the primary is cut 1.2 s after
 readout) lost 0.3 and 0.4 s. Images 11 and 13, the first after each ocean outage, lost 0.3 to 1.1 s. One run of `catch-up` at fa2358b gave 837 Mb/s
 with under 3 core-seconds lost; 0.4.0 did not run it in this series. The causes of these regressions have not been established.
+
+## Forwarding during the write, and an empty backup
+
+Three changes were measured together, so the gain of each is not known:
+
+- A small fresh file is forwarded and processed from memory while it is written, and a pipeline run needs no path look-up.
+- `base` does not wait for files that are on a stalled link.
+- A relay starts no chunk on a slow long link while an image arrives.
+
+The first eight images of `link-faults` ran at a cadence of 6 s on an idle 32-core virtual machine, once at 0d7d944 and once with the changes. The runs
+lost 61 and 17 core-seconds to the host, which favors the second. Every check passed. Seconds from readout:
+
+| Stage | Before | After | Roofline |
+| --- | --- | --- | --- |
+| Healthy: last file at `summit` | 0.51 to 0.81 | 0.60 to 0.71 | 0.25 |
+| Last result at `base` | 0.87 to 1.40 | 0.85 to 1.05 | 0.50 |
+| Last file at `main` | 1.30 to 1.83 | 1.25 to 1.70 | 0.73 to 0.88 |
+| First commit | 1.46 to 2.09 | 1.41 to 1.95 | +0.08 |
+| Last subscriber | 3.36 2.25 1.97 2.06 | 2.34 2.15 2.45 1.89 | +0.10 |
+| Primary cut at 0.5 s and 1.2 s | 2.21 2.16 | 1.88 2.11 | |
+| Backup only: last result at `base` | 1.04 1.09 | 0.82 0.80 | 0.50 |
+| Last subscriber | 2.16 2.22 | 1.75 1.85 | |
+
+Images that `base` publishes gained 0.05 to 0.4 s. Healthy images gained nothing, and **both goals are missed**: 2.0 s for the slowest image and 1.3 s for the
+healthy median. They are now the slowest images. The last file reaches `main` 0.44 to 0.77 s after `base`, and the last subscriber follows the first by 0.4 s.
+
+An earlier pair is void, because its runs lost 5,450 and 2,200 core-seconds to the host. The first timed out. The second, with the changes, passed every check of the
+whole scenario with a p99 of 6.3 s, and `base` published every image.
