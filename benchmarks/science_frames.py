@@ -27,7 +27,6 @@ from msgspec.structs import replace
 
 from polaris_relay.cli.signals import run_until_signal
 from polaris_relay.client.ingest import AsyncIngestClient
-from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.api import Milestone
@@ -67,25 +66,37 @@ def list_copies(cluster: LocalCluster, site: str, object_id: str) -> list[Path]:
     return [path for directory in directories for path in directory.glob(f"*/*/{object_id}/*")]
 
 
-async def wait_for_copies(cluster: LocalCluster, object_id: str, file_count: int) -> None:
+def read_last_store_time(cluster: LocalCluster, site: str, object_id: str, file_count: int) -> float | None:
+    """Return the Unix time since which `site` has had every file, or None if it lacks one."""
+    times: dict[str, float] = {}
+    for path in list_copies(cluster, site, object_id):
+        with contextlib.suppress(FileNotFoundError):  # A surplus copy has been released.
+            times[path.name] = min(path.stat().st_ctime, times.get(path.name, time.time()))
+    return max(times.values()) if len(times) == file_count else None
+
+
+async def wait_for_copies(cluster: LocalCluster, object_id: str, file_count: int) -> dict[str, float]:
+    """Return the Unix time of each site's last file. It is read early, because sites move files later."""
+    store_times: dict[str, float] = {}
     async with asyncio.timeout(TIMEOUT_S):
         for site in SITES:
-            while len({path.name for path in list_copies(cluster, site, object_id)}) < file_count:
-                await asyncio.sleep(0.25)
+            while not (store_time := read_last_store_time(cluster, site, object_id, file_count)):
+                await asyncio.sleep(0.5)
+            store_times[site] = store_time
+    return store_times
 
 
-async def wait_for_second_copies(cluster: LocalCluster) -> None:
-    """Wait until the last site has made every second copy, and no other site keeps one of an image."""
-    async with asyncio.timeout(TIMEOUT_S), AsyncOperatorClient(cluster.config) as operator:
-        while True:
-            *others, archive = [await operator.get_site_status(site) for site in SITES]
-            has_one_host = len(cluster.config.list_nodes(SITES[-1], NodeRole.RELAY)) == 1
-            if has_one_host or (
-                archive.second_copy_count >= archive.held_count
-                and not any(status.second_copy_count for status in others)
-            ):
-                return
-            await asyncio.sleep(0.25)
+async def wait_for_final_copies(cluster: LocalCluster, image_id: str, file_count: int) -> None:
+    """Wait until the archive has its second copy, and every other site has released its surplus copies."""
+    archive_count = min(len(cluster.config.list_nodes("archive", NodeRole.RELAY)), 2)
+    expected = [file_count * (archive_count if site == "archive" else 1) for site in SITES]
+    deadline, stable_count = time.monotonic() + TIMEOUT_S, 0
+    while stable_count < 12:  # A site verifies its copies for a few seconds before it moves one.
+        await asyncio.sleep(0.25)
+        actual = [len(list_copies(cluster, site, image_id)) for site in SITES]
+        stable_count = stable_count + 1 if actual == expected else 0
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"wrong numbers of copies: image_id={image_id} {expected=} {actual=}")
 
 
 def compute_digest(path: Path) -> bytes:
@@ -124,18 +135,14 @@ async def measure_frame(
     """Return the seconds from readout to each stage, and CPU seconds."""
     image_id, start_cpu_times = f"image-{index}", read_cpu_times(cluster)
     readout_time, readout_monotonic = time.time(), time.monotonic()
+    copy_task = asyncio.create_task(wait_for_copies(cluster, image_id, len(paths)))
     await client.ingest_image(paths, image_id, readout_time=readout_time, wait=Milestone.SAVED)
     figures = {"saved_s": time.monotonic() - readout_monotonic}
     if not await load.wait_for_batches(index + 1, TIMEOUT_S):
         raise TimeoutError(f"a subscriber lacks the batch: image_id={image_id}")
-    await wait_for_copies(cluster, image_id, len(paths))
+    for site, store_time in (await copy_task).items():
+        figures[f"{site}_s"] = store_time - readout_time
     cpu_times = read_cpu_times(cluster) - start_cpu_times
-    for site in SITES:
-        first_times: dict[str, float] = {}
-        for path in list_copies(cluster, site, image_id):
-            with contextlib.suppress(FileNotFoundError):  # A surplus copy has been released.
-                first_times[path.name] = min(path.stat().st_ctime, first_times.get(path.name, time.time()))
-        figures[f"{site}_s"] = max(first_times.values()) - readout_time
     receive_times = group_receive_times(await load.collect_logs())[image_id]
     figures["first_alert_s"] = min(receive_times) - readout_monotonic
     figures["last_alert_s"] = max(receive_times) - readout_monotonic
@@ -178,7 +185,7 @@ async def measure_frames(directory: Path, arguments: argparse.Namespace) -> None
             await asyncio.sleep(arguments.interval_s)
             rows.append(await measure_frame(cluster, client, load, paths, index))
             print_figures(f"image-{index}", rows[-1])
-            await wait_for_second_copies(cluster)
+            await wait_for_final_copies(cluster, f"image-{index}", len(paths))
             await asyncio.to_thread(check_copies, cluster, f"image-{index}", digests)
         if problems := await load.find_problems(await load.collect_logs()):
             raise AssertionError(f"wrong deliveries: {problems[:5]}")

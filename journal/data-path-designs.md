@@ -130,3 +130,16 @@ relay's profile is spread thinly: no function of the product holds the interpret
 its 1.5 ms was the frame, the task and the passing of the interpreter lock. Fewer index look-ups and `Path` objects brought the store to 136 and 21.
 With up to 64 files in a frame as well, two relays reach 114 Mb/s (180 sustained), and four 150 (280). The two changes were not timed separately on an idle
 machine. The target of 440 allows 1.8 s, and reconnecting and requesting the first file take 1.5 s.
+
+## Deferring the archive's copy of a fresh image
+
+The guess was that forwarding from `main` to the archive takes cores from the pipeline. A variant deferred it until the image had its batch, while the
+event loop lagged by over 5 ms. `science_frames.py --subscribers 100 --repeats 3 --interval-s 1` ran alternately with 2f900bc, with 60 MB frames on a
+RAM disk and 10 reserved cores of a loaded machine. Each figure is the median of three frames, in seconds. A third pair exceeded the time limit of the series.
+
+| Variant | Summit | Base | Main | Archive | Last subscriber |
+| --- | --- | --- | --- | --- | --- |
+| 2f900bc | 0.28, 0.27 | 0.69, 0.66 | 1.09, 1.09 | 1.60, 1.51 | 1.38, 1.39 |
+| With the deferral | 0.22, 0.29 | 0.63, 0.69 | 1.13, 1.17 | 2.22, 2.58 | 1.38, 1.42 |
+
+The alerts came no sooner, and the archive's copy came 0.6 to 1.1 s later. It was not kept. This series had no 6 GB frames.
