@@ -7,6 +7,7 @@ and every detector has two warnings. The fault hits each --target just before a 
   kill      its processes exit
   cut-off   only its main process stops, so its streams have heartbeats and no batches
   throttle  it runs for 5% of the time
+  resets    it finds 1,000 reset connections in its listen backlog
 
 A second failure, 4 s after the subscribers' gateway or standby has died:
 
@@ -31,7 +32,9 @@ import multiprocessing
 import os
 import random
 import signal
+import socket
 import statistics
+import struct
 import tempfile
 import time
 from multiprocessing.connection import Connection
@@ -44,6 +47,7 @@ from msgspec.structs import replace
 
 from polaris_relay.client.subscriber import AsyncSubscriber, GatewayAccess
 from polaris_relay.client.tls_sessions import TlsContexts
+from polaris_relay.config.cluster import NodeConfig
 from polaris_relay.model.batch import DetectorStatus, Problem
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.runtime.host import raise_open_file_limit
@@ -54,7 +58,8 @@ from polaris_relay.testbed.subscriber_load import SubscriberLoad, group_receive_
 from polaris_relay.testbed.subscriber_load.mix import create_standard_mix
 from polaris_relay.testbed.subscriber_load.worker import ReceivedBatch, SubscriberLog
 
-FAULTS = ("pause", "kill", "cut-off", "throttle")
+FAULTS = ("pause", "kill", "cut-off", "throttle", "resets")
+RESET_COUNT = 1000
 WARNINGS = (
     Problem(DetectorStatus.OK, "the header has no time card, so the midpoint derives from the readout time"),
     Problem(DetectorStatus.OK, "ra and dec are null: neither the science nor the reference image has a WCS"),
@@ -104,13 +109,19 @@ def run_load_process(*arguments: object) -> None:
     uvloop.run(run_subscribers(*arguments))
 
 
-async def inject_fault(fault: str, gateway: SupervisedProcess) -> None:
+async def inject_fault(fault: str, gateway: SupervisedProcess, node: NodeConfig) -> None:
     if fault == "cut-off":
         os.kill(gateway.pid, signal.SIGSTOP)
         return
     gateway.pause()
     if fault == "kill":
         await gateway.kill()
+    if fault == "resets":
+        for _ in range(RESET_COUNT):
+            with socket.create_connection((node.host, node.http_port), timeout=1) as connection:
+                connection.sendall(b"\x16\x03\x01")  # The start of a TLS record.
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        gateway.resume()
     while fault == "throttle":
         await asyncio.sleep(0.2)
         gateway.resume()
@@ -151,7 +162,8 @@ async def measure_fault(fault: str, options: argparse.Namespace, stack: contextl
 
     def start_fault(fault: str, name: str) -> None:
         stack.push_async_callback(harness.gateways[name].kill)
-        stack.callback(asyncio.create_task(inject_fault(fault, harness.gateways[name])).cancel)
+        injection = inject_fault(fault, harness.gateways[name], harness.config.nodes[name])
+        stack.callback(asyncio.create_task(injection).cancel)
 
     commit_times, start_usage = {}, read_usage()
     for index in range(options.images + 2):
