@@ -38,5 +38,9 @@ and so a query process yielded only to its own node. The benchmark's listers got
 With 60 MB frames the target of 0.1 s is missed. The subtraction then uses every core, and the cost of 16% is about the share of 32 cores
 that four query processes and the lister occupy. The likely cause is that the scheduler does not treat their cores as free, or that they
 share physical cores with workers. `SCHED_IDLE` addresses the first, but its two runs are within the noise of that machine, and it cuts the
-share of a busy host without autogroups from 1.5% to 0.3%. It is not in the product. Untried: pausing queries while an image is being
-processed, and sending a gateway only the summaries that its own index lacks.
+share of a busy host without autogroups from 1.5% to 0.3%. It is not in the product. Untried: sending a gateway only the summaries that its own
+index lacks.
+
+Commit fa7e96a pauses a ledger's long listings while a fresh image is in progress. At 0d7d944, `listings.py --profile standin --rounds 2
+--cadence-s 1` on 10 cores of a loaded machine gave medians of 2.12 s without listings and 2.42 s with them (one run, six images each). That cost
+of 0.30 s is inside the earlier range, so this run shows no gain from the pause, and the target is still missed.

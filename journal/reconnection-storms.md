@@ -115,6 +115,11 @@ latency is the silence timeout. These times start at the commit, so the time fro
 A connection's floor is the 0.5 ms handshake. The rest was not broken down, except that the main process takes 0.13 ms.
 The replay keeps the subscribers' processes as busy as the gateways.
 
+The second column was run once more at 0d7d944, with standby announcements and `--images 3 --return-images 0 --settle-s 10`. The
+interrupted batch took 3.15 s, later batches at most 1.16 s, and the replay 25.2 s. The outage cost 0.53 handshakes a subscriber, a
+connection 2.23 ms, and `/healthz` answered after 0.27 s. The CPU time of a connection probably includes more standby handshakes: each
+subscriber had made 1.87 handshakes before the fault, instead of 1.41.
+
 ## Ordinary fan-out
 
 Gateway CPU-seconds an image for `fanout.py standard --subscribers 625 --workers 1`, four versions side by side, three runs (loaded).

@@ -88,3 +88,31 @@ probably because both threads release the interpreter lock at every system call 
 A gateway followed only its own site's ledgers while they claimed to be current. If one advertised a batch and then sent nothing, the
 gateway asked the same ledger again without end. It now also watches the nearest other site, with a request slot of its own, and only
 for the two newest batches, so that a backlog still crosses the ocean once.
+
+## Figures at 0d7d944
+
+This commit includes the earlier standby connection (a958428) and the cheaper filters and envelopes (da41654). Neither was timed by itself
+here. Each row is one run of `gateway_failover.py --fault FAULT --settle-s 5` with 5,000 subscribers on an idle 32-core machine.
+
+| Fault | First to last subscriber, four healthy images, s | Commit to the last: healthy median, s | With the fault, s |
+| --- | --- | --- | --- |
+| `pause` | 0.93, 0.37, 0.34, 0.36 | 0.48 | 1.00 |
+| `cut-off` | 0.38, 0.35, 0.32, 0.33 | 0.43 | 0.92 |
+| `throttle` | 0.39, 0.31, 0.28, 0.32 | 0.40 | 0.91 |
+| `resets` | 0.35, 0.33, 0.28, 0.29 | 0.38 | 0.35 |
+
+The spread is the same as at 6b44f0a, and its median of 0.34 s misses the target of 0.3 s. The 0.93 s was the machine's first image. An image
+and its interval cost the gateways 3.3 to 4.2 core-seconds, and the subscribers 4.7 to 6.6 in 16 processes, which is 0.3 to 0.4 s in each.
+
+With 50,000 subscribers on 8 gateways of 3 workers (the script's example, with `--settle-s 15 --images 3`, one run), the healthy images took
+6.6, 3.7 and 3.1 s from the commit. The image with a paused gateway took 3.65 s and moved 6,368 subscribers, and the next took 3.0 s. The target
+of 3 s is missed. The limit is the shared machine's CPU: an image and its 6 s interval cost the subscribers 106 core-seconds and the gateways 45,
+which is 4.7 s of all 32 cores.
+
+A second failure is cheap only once the subscribers have their next standby. With 1,250 subscribers on 10 cores, the standby gateway was paused
+4 s before the active one (`--gateways 2 --interval-s 4 --dead base-gateway-0`), and the last subscriber had the batch after 3.35 s instead
+of 0.27 s. By the timers, peers advertise a silent gateway for 2.5 s, and at that load the new handshakes are spread over another 2.3 s.
+
+On a local cluster with three gateways a site, `tiny` frames and 100 subscribers (loaded machine, one run), a paused gateway of `main` added
+0.3 s to the last subscriber's 0.7 s. With that gateway still paused and the ocean cut, an image took 0.18 s. It took 0.52 s when the busiest
+gateway of `base` was paused, and 0.61 s when the next was paused 8 s later.
