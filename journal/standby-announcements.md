@@ -110,8 +110,10 @@ of 3 s is missed. The limit is the shared machine's CPU: an image and its 6 s in
 which is 4.7 s of all 32 cores.
 
 A second failure is cheap only once the subscribers have their next standby. With 1,250 subscribers on 10 cores, the standby gateway was paused
-4 s before the active one (`--gateways 2 --interval-s 4 --dead base-gateway-0`), and the last subscriber had the batch after 3.35 s instead
+4 s before the active one (`--gateways 2 --interval-s 4 --dead base-gateway-0`), and the last subscriber had the batch after 3.35 and 2.73 s instead
 of 0.27 s. By the timers, peers advertise a silent gateway for 2.5 s, and at that load the new handshakes are spread over another 2.3 s.
+With 10 s between the two failures it took 0.54 s. When the active gateway was paused first, and a gateway that took over 4 s later
+(`--dead main-gateway-0 --target base-gateway-0`), it took 0.46 s (one run each).
 
 On a local cluster with three gateways a site, `tiny` frames and 100 subscribers (loaded machine, one run), a paused gateway of `main` added
 0.3 s to the last subscriber's 0.7 s. With that gateway still paused and the ocean cut, an image took 0.18 s. It took 0.52 s when the busiest
