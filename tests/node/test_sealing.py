@@ -63,7 +63,11 @@ async def test_files_uploaded_while_the_ledger_is_down_are_sealed_after_the_summ
 ):
     upload_files = FileUploader.upload_files
 
+    async def skip_upload(uploader, uploads):
+        """The client retries while the summit starts. A retry must neither upload nor kill it again."""
+
     async def upload_without_ledger(uploader, uploads):
+        monkeypatch.setattr(FileUploader, "upload_files", skip_upload)
         await tiny_cluster.kill_nodes("summit-ledger")
         await upload_files(uploader, uploads)
         await tiny_cluster.kill_nodes("summit")
