@@ -68,3 +68,10 @@ results alone would race the stall too, but it cannot tell a silent relay from o
 
 *Wrong guess:* that a stall proves a failure for the rest of the image. A relay that is busy with 6 GB can miss two heartbeats, and its
 whole share would have been sent twice. A relay that answers again is now trusted unless it has restarted, and one request is at most 256 MB.
+
+## Host faults on ten cores
+
+One run of `host_failure.py hosts` at 0d7d944 had 60 MB frames, packet-level links, a RAM disk and 10 cores of a machine with a load of 20 to 32.
+A healthy image took 1.84 s. Pauses and silent cut-offs cost 0.04 to 0.47 s. Three of the 15 faults missed the target of 1 s: a restart at `base` (1.10 s),
+a restart at `main` (1.24 s) and the death of a host at `main` (1.01 s). In the first, backup tasks started 0.29 s after the kill and `base` held every
+file at 1.15 s, but processing ended at 2.59 s instead of 1.39 s. The restarting processes share the workers' cores here, which is the likely cause. We did not isolate it.

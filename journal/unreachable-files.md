@@ -49,3 +49,9 @@ violation. Its messages were lost, so the link is an inference from the code; bo
 | A manifest that is older than the process and new to its catalog counts as held by the unheard sites. | The stored receipts of those sites are lost with the catalog, and miss whatever passed while the ledger was down. |
 
 We rejected a wait for as long as some client polls the image. A coordinator that has no files polls too, and would hold the batch forever.
+
+## The test that expected an unlimited wait
+
+A simulated test required a whole batch after the last copy of a saved file had been on a dead relay for 90 s. That contradicts P4, because a path
+is up, so it failed once the wait had a limit. Its replacement requires a whole batch after an absence of 30 s. After 90 s it requires a first batch
+within the deadline, every alert exactly once over two batches, and no remaining report of a loss.
