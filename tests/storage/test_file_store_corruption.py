@@ -5,9 +5,11 @@ import shutil
 import threading
 
 import pytest
+from msgspec.structs import replace
 
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import BLOCK_BYTES
+from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.shares import Share
 from polaris_relay.runtime import durable
 from polaris_relay.storage.database import Database
@@ -184,6 +186,31 @@ async def test_repair_restores_the_primary_path_after_corruption_and_catalog_los
     await store_image(store)
     assert path.read_bytes() == samples[0].content
     assert [path.read_bytes() for path in tmp_path.glob("alternates/**/*.fits")] == [corrupt_content]
+
+
+async def test_verification_removes_adopted_corrupt_bytes_from_the_primary_path(open_store, tmp_path):
+    store = await open_store()
+    samples, manifest = await store_image(store)
+    path = await store.get_path(samples[0].key)
+    await store.close()
+    flip_bit(path, 0)
+    corrupt_content = path.read_bytes()
+    delete_catalog(tmp_path)
+    store = await open_store()
+    for verify in (False, True):
+        assert (await store.confirm_share(manifest, verify, {})).held == [1, 2]
+    assert not path.exists()
+    assert [path.read_bytes() for path in tmp_path.glob("alternates/**/*.fits")] == [corrupt_content]
+
+
+async def test_verification_keeps_the_file_of_another_manifest(open_store):
+    store = await open_store()
+    samples, manifest = await store_image(store)
+    path = await store.get_path(samples[0].key)
+    rival = create_manifest([SampleFile(samples[0].key.name, seed=99)])
+    rival = replace(rival, sequence=SequenceNumber(manifest.sequence.epoch, manifest.sequence.counter + 1))
+    assert await store.confirm_share(rival, True, {}) == Share([], [])
+    assert path.read_bytes() == samples[0].content
 
 
 async def test_corrupt_manifest_is_withdrawn_and_stored_again(open_store, tmp_path):

@@ -115,9 +115,13 @@ class CompleteFiles:
 
     def claim_primary_path(self, file: FileKey) -> None:
         """Move `file` from its alternate path to its primary path, and any bytes there to their alternate."""
+        self.clear_primary_path(file)
+        self._relocate_file(file, to_alternate=False)
+
+    def clear_primary_path(self, file: FileKey) -> None:
+        """Move any bytes at the primary path of `file` to their alternate path."""
         if content := self.find_primary_content(file):
             self._relocate_file(content, to_alternate=True)
-        self._relocate_file(file, to_alternate=False)
 
     def delete_file(self, file: FileKey) -> None:
         while path := self.find_path(file):

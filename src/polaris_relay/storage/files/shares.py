@@ -76,6 +76,13 @@ def _check_file(store: ChunkStore, file: FileKey, verify: bool) -> bool:
             content = store.complete.find_primary_content(file)
             if content is None or not store.is_in_confirmed_manifest(content):
                 store.complete.claim_primary_path(file)
+        elif path is None and verify:
+            # A rebuilt catalog adopts corrupt bytes, and no repair replaces them if a sibling has the file.
+            content = store.complete.find_primary_content(file)
+            if content is not None and not store.is_in_confirmed_manifest(content):
+                store.complete.clear_primary_path(file)
+                message = "moved bytes that match no manifest to alternates/: file=%s"
+                logger.warning(message, file, extra={"image_id": file.object_key.object_id})
         return path is None and was_present
 
 
