@@ -204,7 +204,7 @@ class Scrubber:
         relay_count = len(context.placement.list_relays(context.site))
         self._rate_bytes_per_s = context.config.settings.scrub_mb_per_s * 1e6 * relay_count
         self._interval_s = 0.0
-        """The pause that the last object requires."""
+        """The time that the last object takes at the configured rate."""
         self._next_scrub_time = self._next_batch_time = context.start_time + SCRUB_PASS_INTERVAL_S
 
     def handle_tick(self, now: float, *, is_throttled: bool) -> None:
@@ -217,7 +217,7 @@ class Scrubber:
             self._next_scrub_time = now + SCRUB_PASS_INTERVAL_S
         else:
             self._next_scrub_time = float("inf")
-            self._verifier.start_verification([sequence], partial(self._schedule_next, sequence), now)
+            self._verifier.start_verification([sequence], partial(self._schedule_next, sequence, now), now)
 
     def scrub_batches(self, now: float) -> None:
         """Verify the next batches if they are due. A replica that is not active calls this on each tick."""
@@ -231,7 +231,10 @@ class Scrubber:
             self._next_batch_time = now + BATCH_SCRUB_INTERVAL_S
             self._verifier.start_batch_verification(sequences, lambda verification, now: None)
 
-    def _schedule_next(self, sequence: SequenceNumber, verification: Verification, now: float) -> None:
+    def _schedule_next(
+        self, sequence: SequenceNumber, start_time: float, verification: Verification, now: float
+    ) -> None:
+        """The interval runs from `start_time`, so that slow replies do not lower the configured rate."""
         if self._holdings.has_no_pending_relays:
             self._sets.unscrubbed = self._sets.unscrubbed.with_membership(sequence, False)
         self._interval_s = max(
@@ -239,4 +242,4 @@ class Scrubber:
             verification.file_count / MAX_SCRUBBED_FILES_PER_S,
             MIN_SCRUB_INTERVAL_S,
         )
-        self._next_scrub_time = now + self._interval_s
+        self._next_scrub_time = start_time + self._interval_s
