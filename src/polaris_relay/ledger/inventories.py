@@ -108,16 +108,17 @@ class InventoryExchange:
     def has_reached_all_voters(self) -> bool:
         return set(self.list_other_voting_sites()) <= set(self.reachable_sites)
 
-    def is_saved(self, sequence: SequenceNumber) -> bool:
-        """Whether two sites report a receipt for `sequence` now. An unreachable site may be destroyed."""
-        return self._count_receipts(sequence, self.reachable_sites) >= SAVED_COPY_COUNT
+    def is_saved(self, *sequences: SequenceNumber) -> bool:
+        """Whether two sites each report all of `sequences` now. An unreachable site may be destroyed."""
+        return self._count_holders(sequences, self.reachable_sites) >= SAVED_COPY_COUNT
 
     def was_saved(self, sequence: SequenceNumber) -> bool:
         """Whether the last inventories of two sites have a receipt for `sequence`."""
-        return self._count_receipts(sequence, self._sources) >= SAVED_COPY_COUNT
+        return self._count_holders((sequence,), self._sources) >= SAVED_COPY_COUNT
 
-    def _count_receipts(self, sequence: SequenceNumber, other_sites: Iterable[str]) -> int:
-        return sum(sequence in self.get_inventory(site).receipts for site in (self._site, *other_sites))
+    def _count_holders(self, sequences: tuple[SequenceNumber, ...], other_sites: Iterable[str]) -> int:
+        inventories = map(self.get_inventory, (self._site, *other_sites))
+        return sum(all(sequence in item.receipts for sequence in sequences) for item in inventories)
 
     def handle_update(self, ledger: str, update: InventoryUpdate, now: float) -> None:
         peer = self._peers[ledger]

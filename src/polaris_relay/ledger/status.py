@@ -47,7 +47,9 @@ def list_milestones(core: LedgerCore, sequences: list[SequenceNumber]) -> list[M
         Milestone.HELD: lambda sequence: (
             sequence in core.holdings.receipts or core.inventories.was_saved(sequence)
         ),
-        Milestone.SAVED: lambda sequence: _is_saved(core, sequence),
+        Milestone.SAVED: lambda sequence: (
+            core.inventories.is_saved(*sequences) and not _may_have_unknown_manifest(core, sequence)
+        ),
         Milestone.DISTRIBUTED: lambda sequence: _is_distributed(core, sequence),
     }
     return [
@@ -57,10 +59,6 @@ def list_milestones(core: LedgerCore, sequences: list[SequenceNumber]) -> list[M
 
 def has_reached(core: LedgerCore, key: ObjectKey, milestone: Milestone) -> bool:
     return milestone in list_milestones(core, core.contents.list_complete_sequences(key))
-
-
-def _is_saved(core: LedgerCore, sequence: SequenceNumber) -> bool:
-    return core.inventories.is_saved(sequence) and not _may_have_unknown_manifest(core, sequence)
 
 
 def _may_have_unknown_manifest(core: LedgerCore, sequence: SequenceNumber) -> bool:
@@ -358,7 +356,7 @@ def _summarize_object(
         exposure=exposure,
         total_bytes=total_bytes,
         copies=get_copy_states(_get_site_copies(core), sequences),
-        saved=bool(sequences) and all(_is_saved(core, sequence) for sequence in sequences),
+        saved=Milestone.SAVED in list_milestones(core, sequences),
         batch=core.batches.get_summary(key.object_id) if key.kind is ObjectKind.IMAGE else None,
         retired=key.kind is ObjectKind.REFERENCE
         and len(sequences) > 1
