@@ -143,3 +143,25 @@ RAM disk and 10 reserved cores of a loaded machine. Each figure is the median of
 | With the deferral | 0.22, 0.29 | 0.63, 0.69 | 1.13, 1.17 | 2.22, 2.58 | 1.38, 1.42 |
 
 The alerts came no sooner, and the archive's copy came 0.6 to 1.1 s later. It was not kept. This series had no 6 GB frames.
+
+## Earlier benchmark figures
+
+[The conventions](baseline.md#conventions-of-earlier-benchmark-figures) define the machines and the notation.
+
+`science_frames.py` sends science frames through all four sites on the idle machine, and subtracts them at `base` and `main`. The table gives
+the seconds from readout to the last file at each site and to the batch at one subscriber, at ~497437d. The releases ran on different machines of
+that kind, not alternately.
+
+| Frame | Release, relays a site | `summit` | `base` | `main` | Batch | Core-seconds of the machine |
+| --- | --- | --- | --- | --- | --- | --- |
+| 60 MB; each figure is the median of three frames | This release, 2 | 0.49, 0.43, 0.42 | 0.81, 0.75, 0.75 | 1.27, 1.12, 1.18 | 1.62, 1.43, 1.50 | 14 to 15 |
+| | 0.4.0, 2 | 0.72 | 0.77 | 1.22 | 1.45 | 12 |
+| 3.05 GB (`--profile full --detector-count 96 --mtu 9000`), touched RAM disk; each figure is one frame | This release, 4 | 4.2 | 4.6 | 5.5 | 5.9 | 163 |
+| | 0.4.0, 2, on a machine whose host withheld 12% of the CPU time | 4.2, 4.8 | 4.9, 5.6 | 11.1, 11.0 | 9.4, 9.7 | 190 |
+
+The link of 1 Gb/s limits the 60 MB frame. Processor time limits the large one: a whole 6 GB frame needs about 320 core-seconds, or 10 s of all 32
+cores. The targets for 6 GB on one machine (6 s to saved, 8 s to `main` and 9 s to the last subscriber) are therefore **missed**. Per GB, the camera
+takes 1.8 core-seconds, the relays of `summit` 4.7, those of `base` 6.3, `main` 6.4 and `archive` 5.0, and the pipelines of both sites 20.
+
+`summit_failure.py` kills or pauses a summit host, with its relay and ledger, 0.08 to 0.45 s after the readout of a 60 MB frame. In one run with three
+hosts a site, healthy images took 1.45 to 1.55 s to a subscriber, four with a killed host 1.44 to 1.63 s, and four with a paused one 1.75 to 2.10 s.

@@ -101,3 +101,45 @@ An image's packets are 780 MB. At first the main process cached cutouts and pick
 brokers, pickling was the largest Python item in its profile and the benchmark's packet count failed. Reconnections are the
 likely reason, but that was not confirmed. Now the main process writes each cutout once to a 1 GiB ring in a shared anonymous
 file, and workers read it from there. The same run then passed, with the last broker at 35.7 s (load average 68).
+
+## Earlier benchmark figures
+
+[The conventions](baseline.md#conventions-of-earlier-benchmark-figures) define the machines and the notation.
+
+Mock ledgers, real gateways and library subscribers share one otherwise idle virtual machine, on loopback with TLS. Latencies **start at
+the commit**, not at readout, and every delivery is checked.
+
+`gateway_failover.py` fails the subscribers' gateway just before a commit. Each of two sites has one gateway, and each of the 189
+detectors has two warnings. Each cell is the range of three runs, and on 8 cores the two versions ran alternately.
+
+| Commit to the last subscriber | 1,250 subscribers, 8 cores, 8f7cb6c | The same with 0.4.0 | 5,000 subscribers, 32 cores, 6b44f0a |
+| --- | --- | --- | --- |
+| Healthy, median of four images | 0.28 to 0.34 s | 0.79 to 0.99 s | 0.37 to 0.66 s |
+| The gateway is paused | 0.80 to 0.83 s | 3.10 to 3.34 s | 0.89 to 1.19 s |
+| It is cut off from its ledger | 0.87 to 0.96 s | 3.63 to 4.01 s | |
+| It runs for 5% of the time | 0.79 to 0.87 s | 25.3 to 27.9 s | |
+| It is killed | 0.30 to 0.35 s | 0.95 to 1.18 s | |
+
+The 8-core runs have `--subscribers 1250 --workers 3 --load-processes 4`. With 5,000 healthy subscribers, the last follows the first by 0.29
+to 0.40 s, against a target of 0.3 s. In the slowest run, whose host was short of CPU time, it followed by 0.44 to 1.11 s.
+
+`reconnection_storm.py --fault pause --gateways 3 --workers 4` pauses the gateways of `main` 50 ms after a commit, under 15,000
+subscribers with 5,000 distinct filters, of which 10,000 replay 20 batches. The two versions did not run alternately.
+
+| 32 cores | Three runs at 6b44f0a, with `--images 3 --return-images 0 --settle-s 10` | One run at 010e2e3, before standby announcements | Target |
+| --- | --- | --- | --- |
+| The interrupted batch at its last subscriber | 4.30, 4.45, 4.53 s | 4.80 s | 8 s |
+| Later batches, at most | 1.75, 1.20, 1.27 s | 1.09 s | 8 s |
+| Handshakes a subscriber during the outage | 0.63, 0.74, 0.71 | 0.60 | About 1 |
+| Duration of the replay | 32.2, 25.3, 25.0 s | 23.2 s | 60 s |
+| Gateway CPU time a connection | 2.90, 2.20, 2.18 ms | 1.85 ms | 3 ms |
+| `/healthz` answers after the resumption | 0.51, 0.75, 0.54 s | 0.68 s | |
+
+The Python client chooses the X25519 key exchange. On a host whose OpenSSL prefers P-384, other clients cost about 5.5 ms a connection.
+
+| Measure, loaded machine | Result | Release 0.3.0 | Method |
+| --- | --- | --- | --- |
+| Gateway CPU time an image | 0.24, 0.27, 0.28 s | 0.21, 0.23, 0.25 s | `fanout.py standard --subscribers 625 --workers 1`, side by side, ~010e2e3 |
+| Commit to an ordinary subscriber, beside another token's costly filters or replays | At most 0.28 s | 1.3 to over 20 s | `costly_subscribers.py`, one run of six cases, ~7f2cef5 |
+| Commit to the last of 1,000 [watch lists](watchlists.md) of 10,000 positions across the sky | 0.22 to 0.34 s | | `watchlists.py`, 8 workers, ~309350f |
+| The same with all positions in one field | 0.69 to 1.1 s, and 1.9 to 3.7 s at a load average of 137 | | The same |

@@ -150,3 +150,26 @@ overall and sustained:
 
 The 608 is below the earlier 764, so we ran the transport of release 0.3.0 and this one at the same time, with 8 s up and 8 s
 cut. Their medians were 669 and 713 Mb/s, which points to the load. [brief-cuts.md](brief-cuts.md) has S3 on a slow link.
+
+## Earlier benchmark figures
+
+[The conventions](baseline.md#conventions-of-earlier-benchmark-figures) define the machines and the notation.
+
+`goodput.py MOVER...` sends the same files over the same packet-level link with each mover. *Overall* goodput includes connection
+set-up, and *sustained* goodput covers 25% to 85% of the bytes. Both are in Mb/s of the link's uptime. The `s3` mover is the Rubin
+Observatory's method: parallel PUTs over TLS to MinIO. **Each figure is a single run**, at ~09d16b0 or earlier unless it names a commit.
+
+| Link and files | Overall (sustained) | S3 PUTs | Target | Machine |
+| --- | --- | --- | --- | --- |
+| 1 Gb/s, 3.2 GB in files of 32 MB (76ed1c9) | 859 (940) | 748 (903), loaded | The ceiling is 955 | Idle, RAM disk |
+| The same with 2.6 GB, 10 s up and 10 s cut | 608 (683) | 482 (631) | 750, **missed** | Loaded, RAM disk |
+| 1 Gb/s, 10,000 files of 10 kB, four relays; two relays (~497437d) | 150 (280); 114 (180) | | 440, **missed** | Idle, RAM disk |
+| 10 Mb/s, files of 320 kB, 3% loss, 8 s up and 1 s cut | 8.09 | 8.04 | 8 | Loaded |
+| The same with 1% loss, 10 s up and 3 s cut | 8.04 | 7.26 | 8 | Loaded |
+| The same with 3% loss, 8 s up and 3 s cut | 7.51 | 6.17 | 8, **missed** | Loaded |
+| 10 Mb/s, 3% loss, cuts that reset the connections (`--reset`), 12 s up and 2 s cut (~c5c05df) | 8.10 (8.36) | | 8 | Loaded |
+| The same with 8 s up and 1 s cut | 7.38 (7.53) | | 8, **missed** | Loaded |
+| The same at 5 Mb/s, 10 s up and 2 s cut | 3.68 (3.89) | | 4, **missed** | Loaded |
+| The same at 2 Mb/s, 2% loss, 13 s up and 2 s cut | 1.42 (1.55) | | 1.6, **missed** | Loaded |
+| 10 Gb/s, MTU 9000, 6 GB, four relays, as `polaris init` gives a site of one host; one relay (~96adb7a) | 6,282 (9,450); 4,607 (7,022) | | 8,500 sustained | Idle, RAM disk |
+| The same without storage (`transport.py burst`, median of three images) | 6,700 | | | 16 idle cores |

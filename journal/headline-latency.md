@@ -161,3 +161,73 @@ healthy median. They are now the slowest images. The last file reaches `main` 0.
 
 An earlier pair is void, because its runs lost 5,450 and 2,200 core-seconds to the host. The first timed out. The second, with the changes, passed every check of the
 whole scenario with a p99 of 6.3 s, and `base` published every image.
+
+## Earlier benchmark figures
+
+[The conventions](baseline.md#conventions-of-earlier-benchmark-figures) define the machines and the notation.
+
+`headline.py` runs the `link-faults` [scenario](../docs/scenarios.md): 17 images of 60 MB and 10,000 alerts, 7 s apart, to 5,000 subscribers.
+It then runs `catch-up`, and times a backlog of 1.2 GB on the 1 Gb/s primary link from 5% to 95% of its bytes. On so short a transfer,
+that goodput can read a few percent above the link's ceiling of 955 Mb/s.
+
+The table gives the slowest image of each kind in each of three runs, in seconds. The two commits alternated on the idle machine without
+a warm-up, each with `polaris scenario run link-faults --network netns`. Every check passed in every run.
+
+| Links | Release 0.4.0 | fa2358b | Publishing site at fa2358b | Target |
+| --- | --- | --- | --- | --- |
+| Healthy (the first four images) | 2.41, 1.81, 2.17 | 1.96, 3.14, 2.11 | `main` | |
+| Primary cut mid-image | 2.54, 2.60, 2.59 | 2.86, 3.01, 2.94 | `base` | |
+| Backup only | 1.95, 1.70, 2.08 | 1.69, 2.64, 1.90 | `base` | |
+| Ocean cut mid-image | 2.26, 2.17, 2.51 | 1.75, 2.90, 2.86 | `base` for five of six images | |
+| Primary and backup cut, with a route through `archive` | 2.23, 2.18, 2.15 | 2.24, 2.27, 2.08 | `base` | |
+| The other five images, during and after outages | 1.88, 1.94, 2.27 | 2.29, 2.90, 3.03 | `main` for nine of 15 images | |
+| **p50 of the healthy images** | 1.99, 1.79, 2.06 | **1.83, 2.95, 1.96** | | 1.3, **missed** |
+| p50 of all images | 1.95, 1.80, 2.07 | 1.96, 2.64, 2.05 | | |
+| **p99 (the maximum)** | 2.54, 2.60, 2.59 | **2.86, 3.14, 3.03** | | 2.0, **missed** |
+| Core-seconds that the machine lost to its host | 4, 77, 112 | 1, 621, 105 | | |
+
+The p99 is 0.3 to 0.5 s **slower** than that of release 0.4.0 in every pair of runs, including the two pairs that lost similar CPU time to the host.
+In those two pairs, the p50 of all images is unchanged.
+
+The next figures are from **one run each** at fa2358b, on the same machine, and every check passed. The degraded-link scenarios send nine images to
+three subscribers, one of which reaches only `main`.
+
+| Scenario | Result | Target |
+| --- | --- | --- |
+| `slow-link`: the primary falls to 10 Mb/s | p50 1.77 s, maximum 3.37 s | 4 s |
+| `lossy-link`: the primary drops 15%, then 40%, of its packets | p50 2.41 s, maximum 2.63 s | 4 s |
+| `delayed-link`: the primary's round trip rises to 0.8 s, then 3 s | Not measured on the idle machine at this commit | 4 s |
+| `catch-up`: goodput | 837 Mb/s; an earlier series at e6eac9c gave 979, 966 and 1,002 | 955, **missed** |
+
+Each [scenario](../docs/scenarios.md) sends nine 60 MB images while the primary link degrades without going down. One of its three subscribers
+reaches only `main`. The target for the slowest image is 4 s. Each row is one run of `polaris scenario run NAME` on the idle machine, at 76ed1c9.
+
+| Scenario | Change of the primary link | Median, s | Slowest image, s |
+| --- | --- | --- | --- |
+| `slow-link` | 1,000 to 10 Mb/s | 1.99 | 2.46 with the other routes up; 3.74 without them |
+| `lossy-link` | 15%, then 40% loss | 2.33 | 2.53 |
+| `delayed-link` | A round trip of 0.8 s, then 3 s | 1.96 | 2.21 |
+
+## e0f184a against release 0.4.0 and the baseline
+
+`docs/benchmarks.md` has the method. The suffix is the publishing site, `main` or `base`. The cause of the 4.42 s image is not known.
+
+| Run | Core-seconds lost to the host | Latency of each image, s |
+| --- | --- | --- |
+| b6d7635, run 1 | 2.6 | 2.52m 1.86m 1.81m 1.76m 1.98b 2.70b 1.99b 2.07b 1.89m 2.50b 1.33b 1.76b 1.99m 1.43b 1.97m 2.04b 2.04b |
+| e0f184a, run 1 | 2.4 | 2.10m 1.83m 1.82m 1.86m 1.67b 2.04b 1.94b 1.78b 2.08m 1.69b 1.61b 1.95m 2.32m 1.48b 1.91m 4.42b 1.75b |
+| b6d7635, run 2 | 1.6 | 1.88m 1.74m 1.78m 1.71m 1.87b 2.48b 1.77b 1.91b 1.75m 2.28b 1.36b 1.69b 1.90m 1.45b 1.95m 1.97b 1.99b |
+| e0f184a, run 2 | 2.3 | 1.82m 1.75m 1.71m 1.75m 1.85b 1.76m 1.75b 1.51b 2.01m 1.50b 1.28b 2.05m 2.40m 2.03b 2.14m 2.06b 2.03b |
+| b6d7635, run 3 | 4.1 | 2.08m 1.87m 1.91m 1.92m 1.91b 2.52b 1.96b 1.89b 2.02m 2.49b 1.26b 1.72b 2.34m 1.53b 1.92m 2.12b 2.14b |
+| e0f184a, run 3 | 4.9 | 2.18m 1.86m 1.94m 1.93m 1.86b 2.07b 1.68b 1.67b 1.99m 1.41b 1.38b 2.30m 2.53b 2.14b 2.05m 1.95b 2.16b |
+
+The next runs use the baseline's scenario. At e0f184a, the lost time includes the benchmarks that followed each run.
+
+| Run | Core-seconds lost to the host | Latency of each image, s |
+| --- | --- | --- |
+| 1660c29, run 1 | 0.5 | 2.44m 4.87b 2.03m 4.41b 2.61b 2.49b 1.98m 2.76b 1.19b |
+| e0f184a, run 1 | 26.6 | 1.79m 1.56b 1.96m 1.65b 1.65b 1.65b 1.80m 1.18b 0.93b |
+| 1660c29, run 2 | 2.2 | 2.55m 4.52b 1.84m 4.49b 2.18b 2.17b 1.94m 2.49b 1.14b |
+| e0f184a, run 2 | 31.1 | 1.73m 1.58b 1.65m 1.57b 1.76b 2.41b 1.55m 1.10b 0.95b |
+| 1660c29, run 3 | 2.3 | 1.92m 4.64b 2.06m 4.95b 2.81b 2.39b 1.75m 2.67b 1.08b |
+| e0f184a, run 3 | 7.3 | 1.57m 1.81b 1.73m 1.71b 2.02b 1.82b 1.51m 1.24b 0.98b |

@@ -87,3 +87,29 @@ So requests must not overlap an image, and the pause had two gaps. It lasted at 
 first measurement, every second image had no pause. By calculation it also missed 40% of an image that takes 15 s to arrive. And only chunks
 prolonged it, not results. A token bucket now limits the pause to the same half of the time, and results prolong it. The comparison of the two versions
 at 4 s was abandoned when the load passed 200 (7.0 s before, 8.3 s after, 3.2 and 7.7 s without a bucket), so **the gain is unmeasured**.
+
+## Earlier benchmark figures
+
+[The conventions](baseline.md#conventions-of-earlier-benchmark-figures) define the machines and the notation.
+
+`benchmarks/object_store.py images rebuild latency --sizes-mb 60 3000 --manifest-counts 500 5000` ran three times on an 8-core AMD EPYC
+virtual machine, with all four sites and MinIO on its one disk. MinIO used plain HTTP on loopback, and the links were TCP proxies.
+
+| Step, for 189 files | 60 MB | 3 GB |
+| --- | --- | --- |
+| Upload | 1.4, 1.7, 2.1 s | 9.3, 8.0, 9.4 s |
+| Read back and release | 1.2, 1.2, 0.8 s | 2.1, 2.3, 2.2 s |
+| `verify` | 0.5, 0.3, 0.4 s | 1.2, 1.1, 2.4 s |
+| `fetch` | 1.2, 1.0, 1.5 s | 8.8, 8.0, 10.0 s |
+
+An empty site started and read 500 manifests from its bucket in 5.7, 3.5 and 4.5 s, and 5,000 in 27.5, 29.2 and 31.8 s. At that rate ten
+years of manifests take about six hours. The reading of batches was not timed.
+
+| Bucket at all four sites | Median alert latency of 5 `standin` images, 4 s apart | Of 3 images, 12 s apart (one run) |
+| --- | --- | --- |
+| None | 1.87, 2.12, 1.96 s | 1.67 s |
+| Frozen | 2.10, 2.19, 2.41 s | 2.10 s |
+| Working, with `local_retention_days = 0` | 2.91, 3.15, 3.45 s | 2.20 s |
+
+No alert waits for the bucket, but the sites and MinIO share the 8 cores here, and a relay's requests overlapped every second image, which they
+no longer do. That change has not been timed on a quiet machine, and neither has the cost on separate machines.

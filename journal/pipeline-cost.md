@@ -129,3 +129,16 @@ adds 0.66 s, or 11 core-seconds for 16 workers, to the first image and to one af
 
 Not built: filtering in strips that stay in the cache, which would show whether bandwidth is the limit; and decoding the
 reference before its science file arrives, which would take a quarter of a job off the critical path for 64 MB a detector.
+
+## Earlier benchmark figures
+
+[The conventions](baseline.md#conventions-of-earlier-benchmark-figures) define the machines and the notation.
+
+`pipeline.py` measures the CPU time, completeness and purity of the built-in subtraction on a synthetic sky. With 60 MB frames,
+completeness is 99.7% and purity 100%. The ratios below come from two processes that ran the same files alternately.
+
+| Measure, loaded machine | Result | Method |
+| --- | --- | --- |
+| CPU time for 60 MB frames, as a ratio to release 0.3.0 | 1.09, 1.07, 1.11 | 735 files, ~ffab2b1 |
+| The same for 6 GB frames | 0.97, 0.93, 0.98 | 30 files, ~ffab2b1 |
+| Peak resident memory of a worker with 6 GB frames | 525 MiB (release 0.3.0: 397) | The same |

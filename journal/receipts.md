@@ -56,3 +56,12 @@ sends it empty and a new ledger ignores it, so a mixed site issues no receipt.
 
 The review estimated 300 lines fewer. The files concerned grew by about 260, for the rules, the nonce and the evictions. The gain is
 one invariant, which `tests/ledger/test_receipt_calculator.py` checks against a model of every file.
+
+## Earlier benchmark figures
+
+[The conventions](baseline.md#conventions-of-earlier-benchmark-figures) define the machines and the notation.
+
+| Measure, loaded machine | Result | Method |
+| --- | --- | --- |
+| A relay's report with 3.65 million images and three relays | 40 kB | `receipt_scale.py`, median of 50, ~7c2c649 |
+| Ledger CPU time there: first receipts after a start; each new image | 3.6 ms; 5.2 ms | The same |

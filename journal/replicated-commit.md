@@ -115,3 +115,31 @@ extended its wait for main, and the virtual machine lost 249 core-seconds to its
 
 After a whole site's restart, its first batch took 4.24 s at the summit, 4.47 s at base and 2.29 s at main, against a target
 of 4 s. At commit 2d1acca, 100,000 commit schedules with mixed site sizes and dead hosts had no violation.
+
+## Earlier benchmark figures
+
+[The conventions](baseline.md#conventions-of-earlier-benchmark-figures) define the machines and the notation.
+
+`host_failure.py` runs three hosts a site, each with a ledger, a relay and, at `base` and `main`, a gateway. A fault hits the host of
+the site's active ledger at a random time up to 0.9 s after readout. These figures are for 60 MB frames, packet-level links and six
+subscribers, on an idle 32-core machine with a disk, at b8ce9f4. Each cell has **two runs**, and gives the seconds that the fault added
+to the median of the run's healthy images: 1.59 and 1.70 s, or 0.89 and 0.86 s in an ocean outage. A cost is negative when the fault makes
+`base` publish without waiting for `main`.
+
+| `hosts`, target 1 s | Paused | Restarted | Emptied | Dead for good |
+| --- | --- | --- | --- | --- |
+| A `summit` host | 0.01, 0.39 | 0.95, 0.35 | -0.03, -0.19 | 0.17, 0.52 |
+| A `base` host | 0.47, 0.45 | -0.17, -0.10 | -0.09, -0.26 | 0.15, 0.03 |
+| A `main` host | 0.57, 0.24 | 0.00, -0.31 | 0.59, 0.43 | **1.12, missed**, 0.53 |
+| A `summit` host, with `--outage` of the ocean | 0.35, 0.22 | 0.51, 0.14 | 0.33, 0.18 | 0.42, 0.17 |
+| A `base` host, with `--outage` | 0.88, **1.03, missed** | 0.45, 0.58 | 0.31, 0.40 | 0.60, 0.77 |
+
+| Measure | Result | Target | Method |
+| --- | --- | --- | --- |
+| Images on healthy links that `main` supplied | 29 of 29 | 95% | Every run in this section |
+| Latency that three ledgers a site add to one | 0.18 s | 0.1 s, **missed** | `healthy --ledgers-per-site 1` and `3`, medians of 10 images, one run |
+| First batch after a restart of all of `summit` | 4.10 s | 4 s, **missed** | `sites`, from the start of the processes, with three images waiting, one run |
+| The same for `base` | 4.71 s | 4 s, **missed** | The same |
+| The same for `main` | 2.69 s | 4 s | The same |
+| Longest gap between batches in the upgrade from release 0.4 | 3.5, 3.5, 3.2 s | 15 s | Printed by `pytest -rP tests/deployment/test_upgrade.py`, with small frames on a loaded machine; the second run had three ledgers at `summit` and `base` |
+| Time until a restarted ledger votes, with 3.65 million batches and 4,000 open registers | 0.45 s | 2 s | `commit_recovery.py`, without a network or the start of the process, one run |

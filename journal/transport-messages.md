@@ -75,3 +75,17 @@ Not solved: when the primary stalls while a backlog is using the backup, that on
 
 These go as copies through two relays, on two streams each. Of 80 messages at 1% loss the slowest took 0.097 s
 (load 45), so none waited for a retransmission.
+
+## Earlier benchmark figures
+
+[The conventions](baseline.md#conventions-of-earlier-benchmark-figures) define the machines and the notation.
+
+`transport.py` times the transport alone. The message has 350 kB, the size of a batch. All rows but the last are from the loaded machine, at ~10ad8e7.
+
+| Case | Arguments | Seconds |
+| --- | --- | --- |
+| Message on an idle 1 Gb/s link | `alert --forward` | Median 0.10 |
+| Message after a collapse to 10 Mb/s in the middle of an image, with a backup | `collapse --changed-rate-mbps 10 --backup-mbps 10 --delay-s 0.3` | 0.50 to 0.60 |
+| The same without a backup | `collapse --changed-rate-mbps 10` | 1.07 to 1.39 (release 0.4.0: 3.9 to 6.3) |
+| Message past a relay that has just been paused, at 1 Gb/s; at 10 Mb/s | `relay` | 0.09 to 0.44; 0.62 to 1.26 |
+| 60 MB image on an idle 1 Gb/s link, on four idle cores | `burst` | Median 0.84, against a roofline of 0.73 to 0.88 |
