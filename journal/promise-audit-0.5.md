@@ -113,3 +113,65 @@ Seeds 904 and 921 ran once, at the same time, on an otherwise idle machine with 
 cause of the late batches above. **Each failed one other check:** 904 "Recovery without an operator", and 921 "Alerts of each detector exactly once" with one violation. The messages and
 logs were not kept, so both causes are unknown. None of the runs in the table above had an alert violation. The suspects are the two latest changes to what a batch covers: publishing
 without a file whose summit host is dead, and letting a superset join a sealed image.
+
+## The audit of the release candidate
+
+A tester who wrote none of the code chose the seeds 8531 to 8533 before any of them ran. Every run had three ledgers a site, `--drain-timeout-s 150`, network namespaces and
+ext4 images on a RAM disk. The machine had 32 cores and other work, often a second audit, with load averages of 14 to 72. The first run was confined to 10 cores.
+The new seeds have 500 images, 220 faults, `--loss-after-death` and hosts that are never replaced. The others have the options of the table above. Every run that started is listed.
+
+| Seed | Images | Commit | Result | Wait (s) |
+| --- | --- | --- | --- | --- |
+| 921 | 200 | 0d7d944 | **Fails** P2 (1 image) and Recovery: violation 1 | 38 |
+| 904 | 200 | e0f184a | Passes | 24 |
+| 922 | 200 | e0f184a | Passes | 27 |
+| 923 | 200 | e0f184a | Passes | 16 |
+| 8531 | 500 | e0f184a | **Fails** Alerts (1 image): violation 4 | 27 |
+| 8532 | 500 | e0f184a | **Fails** P1 (3 replies), P2 (2 images) and Recovery: violations 2 and 3 | 20 |
+| 8533 | 500 | e0f184a | Passes | 17 |
+| 921 | 200 | 047243f | Passes | 19 |
+| 8532 | 500 | 047243f | Passes | 18 |
+
+No run lost a file, missed the deadline, or had wrong, absent or repeated alerts. A seed does not fix the timing, so a pass after a fix does not show that the same state recurred.
+
+### Violations
+
+1. **A corrupt copy stayed under an image's name, and `verify` reported nothing.** A relay had bit rot in a surplus copy and then lost its catalog. It indexed the bytes
+   as another version of that name, and nothing replaced them, because a sibling had the intact file. We first blamed the scrubber, but the relay's catalog had the digest of the corrupt bytes.
+   fed654f moves such bytes to `alternates/`. `verify` logs that, and does not list it.
+2. **An image was reported as saved while only one site had all of its files.** All three images had late files, and so two manifests, each of which was counted separately.
+   The summit had evicted the first part of one image, and `base` had failed to sync the first part of the other two. 047243f requires the same two sites for all parts.
+3. **The scrubber found bit rot after the drain timeout.** It needed 173 and 226 s for two files. Its interval began at each reply, so slow replies lowered its rate, and it also waits for a relay that has just died.
+   26d9504 starts the interval at the request. We did not measure the share of each cause.
+4. **A batch named its missing detectors by placeholders.** A watcher submitted 24 of 36 files during a partition, the loss of the summit's catalogs and a restart of the cluster. The batch listed
+   12 missing files as `unnamed/25` to `unnamed/36`, although the reference has their names. All 12 got their alerts once, in a supplementary image. **This is not fixed.**
+
+### What the judge excuses
+
+`testbed/test_audit.py` makes the checks fail one by one. Apart from the gaps in the first table, the judge has these.
+
+- A copy with injected bit rot counts for every later saved or held reply, even after its site has quarantined the file. A copy that a disk loss destroyed counts for every later saved reply.
+- The disks are read after a reply, so a reply that is slightly early passes.
+- Random host deaths each wait for the recovery from the last disk loss. Only the host-loss phases, which these runs omit, test the loss of a host at every site at once.
+- The reason `missing` is accepted for every detector of an image that was held more than 10 s after its readout, also for one whose file was punctual.
+- If two cameras share an ID, P2 requires the winner's bytes, but accepts any other bytes beside them.
+- The costly subscriber fails a check only if it delays over 1% of the images beyond 60 s.
+
+### Cases outside the audit, on e0f184a
+
+A separate driver used only the `polaris` command, four raw event streams and the data directories, on a `tiny` cluster with three hosts a site, network namespaces and default settings.
+It compared each image's alerts with those of the same files in an undisturbed image, and checked late flags, versions and the final copies. Each case ran once on a commit.
+The latency is the longest of the images that had a path throughout, and includes the start of the command.
+
+| Case | Images | Result | Latency (s) |
+| --- | --- | --- | --- |
+| Relays and ledgers are killed or paused while small files and 12 MB files are forwarded | 33 | Passes | 21 |
+| In an ocean outage, a host of every site is destroyed a minute after a backlog is saved. Then `summit` and `base` are killed together. | 70 | Passes | 10 |
+| A full summit evicts, while `base` loses its disks and then has bit rot in 32 files | 39 | Passes, also on 047243f | |
+| In an ocean outage, the summit and then `base` are destroyed at a saved reply. Then the ocean has 0.3 Mb/s, or works one way. | 21 | Passes | 6 |
+| Bit rot in one of a site's two copies | 15 | Passes | 8 |
+| With a `summit-main` link, two ledgers of `base` die, and then the site | 13 | Passes | 2 |
+| Bit rot in surplus copies, and then the loss of that relay's catalog | 9 | **Fails** with violation 1. Passes on 047243f. | 2 |
+
+The 15 scripts that reproduce faults of release 0.4.0 with a verdict pass on 0d7d944 and e0f184a. Ten further scenarios of restarts and site losses end with one version of each batch and all copies.
+The script that needs a watcher of release 0.3.0 was not run.
