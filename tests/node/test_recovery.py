@@ -17,7 +17,7 @@ from polaris_relay.client.watch import planner, scanner, watcher
 from polaris_relay.deployment.topology import OCEAN_LINKS
 from polaris_relay.model.api import CopyState
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
-from polaris_relay.model.errors import PolarisError
+from polaris_relay.model.errors import PolarisError, RetryableError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.records import decode_record
 from polaris_relay.runtime.tasks import TaskSet
@@ -333,3 +333,25 @@ async def test_watcher_declares_a_partial_image_again_only_if_the_summit_lacks_i
         await wait_until(has_every_file)
     finally:
         await tasks.close()
+
+
+async def test_summit_that_is_rebuilding_its_catalogs_does_not_deny_a_reference(start_observatory):
+    """A watcher takes the names of an image's missing detectors from this reply."""
+    observatory = await start_observatory()
+    declaration = create_declaration(ObjectKey(ObjectKind.IMAGE, "image"), observatory.paths)
+    expected = await observatory.ingest.list_reference_files(declaration)
+    assert expected.keys() == {path.name for path in observatory.paths}
+
+    async def get_first_reply():
+        async with asyncio.timeout(TIMEOUT_S):
+            while True:
+                with contextlib.suppress(RetryableError):
+                    return await observatory.ingest.list_reference_files(declaration)
+                await asyncio.sleep(0.005)
+
+    await observatory.set_links(["summit-base"], "down")
+    async with asyncio.TaskGroup() as tasks, observatory.stop_nodes("summit") as directories:
+        for path in [path for directory in directories for path in directory.glob("catalog.sqlite*")]:
+            path.unlink()
+        first_reply = tasks.create_task(get_first_reply())
+    assert first_reply.result() == expected

@@ -134,7 +134,6 @@ class LedgerCore:
         )
 
         # Ingest.
-        self.pinner = pinner = Pinner(context, inventories, offers, references, pipelines)
         self.ingest: IngestCore | None = None
         if context.role is SiteRole.SOURCE:
             self.ingest = IngestCore(
@@ -147,7 +146,7 @@ class LedgerCore:
                 references,
                 pipelines,
                 contents,
-                pinner,
+                Pinner(context, inventories, offers, references, pipelines),
                 self.acquirer,
                 self.sequences,
                 self.publisher.is_token_issuer,

@@ -62,6 +62,7 @@ class LedgerApi:
         return [
             web.get("/v1/incarnation", require_role(self._get_incarnation, ingest)),
             web.post("/v1/declarations", require_role(self._declare_object, ingest)),
+            web.post("/v1/reference-predictions", require_role(self._predict_reference, ingest)),
             web.post("/v1/objects/image/{id}/abandonment", require_role(self._abandon_files, ingest)),
             web.get(objects_path + "/{id}", require_role(self._get_object, ingest, CredentialRole.READER)),
             web.get(objects_path, require_role(self._list_objects, CredentialRole.GATEWAY)),
@@ -81,6 +82,14 @@ class LedgerApi:
             lambda core, now: _require_ingest(core).declare_object(declaration, now), is_write=True
         )
         return create_json_response(plan)
+
+    async def _predict_reference(self, request: web.Request) -> web.Response:
+        declaration = await read_json_body(request, Declaration)
+        reference = await self._driver.call_core(
+            lambda core, now: _require_ingest(core).predict_reference(declaration, now)
+        )
+        entries = reference.entries if reference else ()
+        return create_json_response({entry.file.name: entry.detector for entry in entries if entry.detector})
 
     async def _abandon_files(self, request: web.Request) -> web.Response:
         key = ObjectKey(ObjectKind.IMAGE, request.match_info["id"])

@@ -1,15 +1,13 @@
-"""HTTP routes of a ledger that predict or retire a reference, and reprocess an image (docs/http-api.md)."""
+"""HTTP routes of a ledger that retire a reference and reprocess an image (docs/http-api.md)."""
 
 from aiohttp import web
 
 from polaris_relay.ledger.core import LedgerCore
-from polaris_relay.model.api import Declaration
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.supplements import ReprocessReply, ReprocessRequest
 from polaris_relay.node.http_server import read_json_body, require_role
 from polaris_relay.node.ledger_driver import LedgerDriver
 from polaris_relay.runtime.http import create_json_response
-from polaris_relay.security.credentials import CredentialRole
 
 
 class ReferenceApi:
@@ -18,18 +16,9 @@ class ReferenceApi:
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
-            web.post(
-                "/v1/reference-predictions", require_role(self._predict_reference, CredentialRole.INGEST)
-            ),
             web.post("/v1/objects/reference/{id}/retirement", require_role(self._retire_reference)),
             web.post("/v1/objects/image/{id}/supplements", require_role(self._reprocess_image)),
         ]
-
-    async def _predict_reference(self, request: web.Request) -> web.Response:
-        declaration = await read_json_body(request, Declaration)
-        pin = await self._driver.call_core(lambda core, _: core.pinner.pin_declaration(declaration, ()))
-        entries = pin.reference.entries if pin.reference else ()
-        return create_json_response({entry.file.name: entry.detector for entry in entries if entry.detector})
 
     async def _retire_reference(self, request: web.Request) -> web.Response:
         reference_id = request.match_info["id"]

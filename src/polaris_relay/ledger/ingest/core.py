@@ -39,7 +39,7 @@ from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.model.api import Abandonment, Declaration, Upload, UploadPlan
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.manifest import ImageManifest, Manifest
+from polaris_relay.model.manifest import ImageManifest, Manifest, ReferenceManifest
 from polaris_relay.model.unnamed_files import fit_placeholders
 from polaris_relay.protocol.ingest_messages import (
     DeclarationReport,
@@ -51,6 +51,8 @@ from polaris_relay.protocol.ingest_messages import (
 from polaris_relay.protocol.network import Envelope
 
 INGEST_MESSAGES = (UploadReport, SubmissionUpdate, PipelineUpdate, DeclarationReport)
+_REFERENCE_FETCH_TIMEOUT_S = 10.0
+"""Time after a ledger becomes ready in which a prediction waits for references that it is fetching."""
 
 
 class IngestCore:
@@ -83,7 +85,7 @@ class IngestCore:
         self._sealer = Sealer(context, manifests, holdings, images, offers, self._open_objects, sequences)
         self._space_grants = SpaceGrants(self._count_missing_files, self._sum_stored_bytes)
         self.activations = ActivationExchange(context, pipelines)
-        self._tick_time = context.start_time
+        self._tick_time = self._unready_time = context.start_time
 
     def is_ready(self, now: float) -> bool:
         """Whether this ledger has its relays' declarations, and its peers' state or a timeout for that."""
@@ -110,6 +112,16 @@ class IngestCore:
             and self._tick_time >= open_object.progress_time + STALL_TIMEOUT_S
         )
         return [submission for submission in submissions if submission is not None]
+
+    def predict_reference(self, declaration: Declaration, now: float) -> ReferenceManifest | None:
+        """Raises RetryableError instead of returning None while this ledger is catching up."""
+        reference = self._pinner.pin_declaration(declaration, ()).reference
+        is_starting = now < self._unready_time + _REFERENCE_FETCH_TIMEOUT_S
+        if reference is None and (
+            not self.is_ready(now) or (is_starting and self._offers.find_unmerged_references())
+        ):
+            raise RetryableError("the summit ledger is reading the references of its relays and peers")
+        return reference
 
     def declare_object(self, declaration: Declaration, now: float) -> UploadPlan:
         names = self._list_validated_names(declaration)
@@ -183,6 +195,8 @@ class IngestCore:
 
     def handle_tick(self, now: float) -> None:
         self._tick_time = now
+        if not self.is_ready(now):
+            self._unready_time = now
         self.activations.handle_tick(now)
         self._open_objects.send_queries(now)
         missing_count = sum(map(self._count_missing_files, self._open_objects.objects))
