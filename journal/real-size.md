@@ -210,6 +210,15 @@ The images took 20 to 38 s to `base`, which outlasts the pause, and 8 to 23 s to
 Release 0.4.0 then took 20 to 22 s to `base` and 9 s to the summit on the same machines. So the machines explain the first image, and the later ones are still slower than in 0.4.0.
 The next step is an alternating series on screened machines, with second copies off as a third variant.
 
+The seconds to the last of 5,000 subscribers in those runs were:
+
+| Machines | Release | Alert latency, s | Plain TCP, s |
+| --- | --- | --- | --- |
+| First set | 0.4.0 | 9.5, 9.1, 11.1 | 5.3 to 5.6 |
+| First set | 9cf0656, which does not yet pause second copies for a fresh image | 10.7, 13.0, 17.9; then 21.6 and 10.0 for the last two of three more | The same |
+| Second set, with one slow summit host | 0.4.0, whose batches `main` supplied | 22.9, 24.5, 24.5 | 10.3 to 12.4 |
+| Second set | 6c2a492 | **22.5, 37.7, 41.5, 28.2, 24.4** | The same |
+
 ## Eviction and the object store at real size
 
 A rehearsal at 79cd077 was the first run whose disks filled: 22 GB a host, or 14 images a site, with a bucket on one MinIO machine each for `main`
@@ -223,3 +232,11 @@ Twelve images reached `base` in 7.3 to 13.4 s, against 4 to 6 s for plain TCP. T
 | The buckets fell behind, at 60 to 80 s an image | One machine's network carried each image up to four times: upload, read-back, and the evictions of two sites. | None in the product. A site with a bucket should keep images on its disks for longer than `base` does, so that evictions read those. |
 
 Counting a recent read as evidence for a later eviction would save reads. It was rejected, because a disk can be lost in between.
+
+## 100 images at e0f184a: 58 seen, and the rest not collected
+
+The run had 16 machines, three MinIO machines behind nginx for the buckets, and two subscriber hosts. `docs/benchmarks.md` has the faults and the figures. A rehearsal of eight
+images at 323f791 took 8.7 to 9.9 s to the last subscriber against 4 s of plain TCP, so the 22 to 42 s above did not recur. The machines were other ones, and 0.4.0 did not run beside it.
+
+The summit evicted throughout, which it had failed to do at 79cd077. The progress was read up to image 58. The records stayed on the machines until the end, and
+the machines were shut down first. **The deliveries and the copies of this run were therefore never checked.** A long run should copy its records off as it goes.

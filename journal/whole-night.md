@@ -1,14 +1,28 @@
 # A whole night on separate machines
 
-Default settings, driven by `benchmarks/whole_night.py` and judged by `whole_night_report.py`. The plot is the night of release
-0.5. The sections from [Method](#method) on describe the six nights of release 0.3, which had the same images.
+Default settings, driven by `benchmarks/whole_night.py` and judged by `whole_night_report.py`. The plot is the night at
+e0f184a. The sections from [Method](#method) on describe the six nights of release 0.3, which had the same images.
 
 ![Alert latency and backlog through the night](../docs/night.png)
 
-## Release 0.5: nothing lost, and one stuck connection
+## Release 0.5 at e0f184a: every copy without an operator, and a p99 of 4.9 s
+
+The machines and faults were those of the next section, with 3 cores for a relay host at `summit`, 6 at `base`, 5 at `main` and 2 at `archive`, and 2 for a gateway.
+The figures are in `docs/benchmarks.md`. The p50 fell from 2.04 to 1.57 s and the number of images over 4 s from 37 to 19, but the p99 only from 5.05 to 4.93 s.
+The machines differ between the nights, so no single change gets the credit. The stuck connection did not recur, and all copies were verified within about two minutes of the last readout.
+
+| Slow images | First subscriber | Last subscriber | Reading |
+| --- | --- | --- | --- |
+| Three crowded images in a row, in the ocean outage and after the death of a gateway | 0.7 to 2.6 s | 5 to 7 s | About 2.9 GB in 3.5 s leave the remaining gateways. At the real cadence these batches are 35 s apart. |
+| The images just after the ocean outage | Uploads alone took 2.6 to 3.3 s | Up to 7 s | The summit refills a destroyed host and serves the backlog on 3 cores a host. |
+
+Both readings come from the stage times, and neither was tested by a second run. The last hundred images were slower than the first (p50 1.81 against 1.24 s,
+p99 2.60 against 2.02 s), with four relays and a gateway fewer.
+
+## Release 0.5 at d69205f: nothing lost, and one stuck connection
 
 One run at ~d69205f on 49 machines, with the images and the kinds of fault of the next section. The faults came at other times, and no host died during
-the outage. Other clusters of 8-core machines ran audits meanwhile. The figures are in `docs/benchmarks.md`: the p99 fell from 10.6 to 5.05 s, and the
+the outage. Other clusters of 8-core machines ran audits meanwhile. The p50 was 2.04 s and the maximum 8.68 s. The p99 fell from 10.6 to 5.05 s, and the
 last subscriber now follows the first by 0.5 s at the median. The tail is ingest in the 40 s after the ocean outage: the slowest image was uploaded only
 after 5.0 s. That is when `main` pulls its backlog and the summit still makes second copies, but neither was shown to be the cause.
 
@@ -27,7 +41,7 @@ The four files all belonged to one pair of relays. Their channel had 49.7 MB pen
 11 kB unsent, a BBR bandwidth of 0, no smoothed round trip and a last transmission 6 s earlier. Heartbeats use the control streams, so the channel
 looked healthy. Why the kernel lost its round-trip estimate is unknown; the restarts of BBR and the throttle's very low pacing limit are the suspects.
 After a restart of that relay, 180 images were repaired in a minute. The fix does not depend on the cause: a session ends when a written transfer
-stays unacknowledged for 60 s. It is tested with streams that discard their frames, and has not run in a night.
+stays unacknowledged for 60 s. It is tested with streams that discard their frames.
 
 **Neither the scoring nor the subscribers' comparison of contents finished**, because batch records were fetched at one a second. The guesses were
 a token's budget and decoding, but the log had 1.03 s for empty batches too. That is the client's wait before it tries a second gateway: its first
