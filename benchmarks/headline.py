@@ -3,6 +3,7 @@
 Alert latency comes from the `link-faults` scenario and goodput from `catch-up`. Every result is checked.
 """
 
+import argparse
 import os
 import sys
 
@@ -11,6 +12,7 @@ from polaris_relay.testbed.scenario.definition import load_scenario
 
 
 def main() -> None:
+    argparse.ArgumentParser(description=__doc__).parse_args()
     reports = [execute_scenario(load_scenario(name), None, "netns") for name in ("link-faults", "catch-up")]
     for report in reports:
         print_report(report)
