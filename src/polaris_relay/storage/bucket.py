@@ -231,7 +231,9 @@ class Bucket:
             except NoCredentialsError:
                 self._client = None  # Only a new client searches the credential chain again.
                 raise
-            return reply
+        # These are names of HTTP headers. A server or a proxy may change their case, and botocore keeps it.
+        reply["Metadata"] = {name.lower(): value for name, value in reply.get("Metadata", {}).items()}
+        return reply
 
     def _get_client(self) -> Any:
         """The first call can block on the credential chain, so no constructor makes it."""
