@@ -6,7 +6,9 @@ import threading
 import pytest
 
 from polaris_relay.config.cluster import ObjectStoreConfig
-from polaris_relay.storage.bucket import Bucket
+from polaris_relay.model.errors import RetryableError
+from polaris_relay.protocol.object_store_messages import RecordKind
+from polaris_relay.storage.bucket import UPLOAD_PART_BYTES, Bucket
 from tests.object_store.test_bucket import create_file
 
 
@@ -65,3 +67,17 @@ def test_file_is_not_overwritten_if_the_server_capitalizes_metadata_names(bucket
         bucket.upload_file(file, path)
     for file, path in files:
         assert b"".join(bucket.read_file(file)) == path.read_bytes()
+
+
+@pytest.mark.parametrize("page", [b"", b"<html><body>Down for maintenance</body></html>", b"<p>Sign in"])
+def test_web_page_in_place_of_a_reply_is_a_retryable_error(bucket, tmp_path, monkeypatch, page):
+    def send_page(handler):
+        handler.rfile.read(int(handler.headers.get("Content-Length", 0)))
+        handler.send_reply(404 if handler.command == "HEAD" else 200, {}, page)
+
+    for name in ("do_GET", "do_POST"):
+        monkeypatch.setattr(ObjectHandler, name, send_page, raising=False)
+    with pytest.raises(RetryableError):
+        bucket.list_records(RecordKind.DAMAGE)
+    with pytest.raises(RetryableError):
+        bucket.upload_file(*create_file(tmp_path, UPLOAD_PART_BYTES + 1))

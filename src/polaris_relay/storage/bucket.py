@@ -39,6 +39,12 @@ TIMEOUT_S = 10.0
 _MAX_CONNECTIONS = 32
 _DIGEST_METADATA = "blake3"
 _COMMIT_TIME_METADATA = "commit-time"
+_REQUIRED_FIELDS = {
+    "list_objects_v2": "IsTruncated",
+    "create_multipart_upload": "UploadId",
+    "upload_part": "ETag",
+}
+"""By operation. botocore accepts any empty or well-formed page with the status 200 as a reply."""
 _GROUP_PATTERN = re.compile(r"([0-7][0-9a-f]{15})-([0-9]{1,9})/")
 _RECORD_PATTERN = re.compile(r"([0-7][0-9a-f]{15})-([0-9]{1,12})")
 
@@ -231,6 +237,8 @@ class Bucket:
             except NoCredentialsError:
                 self._client = None  # Only a new client searches the credential chain again.
                 raise
+        if (field := _REQUIRED_FIELDS.get(operation)) and field not in reply:
+            raise RetryableError(f"{self._config.url}: the reply is not from S3: {operation} has no {field}")
         # These are names of HTTP headers. A server or a proxy may change their case, and botocore keeps it.
         reply["Metadata"] = {name.lower(): value for name, value in reply.get("Metadata", {}).items()}
         return reply
