@@ -80,6 +80,38 @@ def test_slow_link_keeps_its_streams_and_carries_few_hedges(rate_bytes_per_s, de
     assert hedge_bytes <= 0.05 * channel.sent_bytes["BULK"] + doubling_count * chunks[0].size
 
 
+def test_batch_leaves_a_stopped_stream_while_chunks_are_throttled():
+    node, channel, chunks = start_backlog(chunk_count=2, data_stream_count=8)
+    channel.estimator.capacity = 1e6
+    node.take_frames(channel)
+    chunk_streams = {transfer.stream for transfer in channel.transfers.values()}
+    node.router.send_message(PEER, create_message(100_000), Priority.ALERT, node.now)
+    node.take_frames(channel)
+    stopped_stream = next(
+        item.stream for item in channel.transfers.values() if item.priority is Priority.ALERT
+    )
+    node.handler.add_chunks(PEER, [later_chunk := create_chunk(2)])
+    delivery_times = run_link(node, channel, 6, 1e6, [stopped_stream])
+    assert not channel.has_undelivered_batch()
+    assert delivery_times.keys() == {*chunks, later_chunk}
+    assert stopped_stream not in channel.data_streams and chunk_streams <= channel.data_streams.keys()
+
+
+@pytest.mark.parametrize("rate_bytes_per_s", [20_000, 250_000])
+def test_throttled_streams_and_those_of_a_slow_batch_stay_open(rate_bytes_per_s):
+    node, channel, _ = start_backlog(chunk_count=2, data_stream_count=8)
+    channel.estimator.capacity = 1e6
+    node.take_frames(channel)
+    streams, chunk_streams = set(channel.data_streams), {item.stream for item in channel.transfers.values()}
+    node.router.send_message(PEER, create_message(1_000_000), Priority.ALERT, node.now)
+    node.take_frames(channel)
+    run_link(node, channel, 0.8 * 1_000_000 / rate_bytes_per_s, rate_bytes_per_s, chunk_streams)
+    assert channel.has_undelivered_batch()
+    assert streams == {*channel.data_streams, *channel.retirement.streams} and not node.handler.lost
+    assert channel.sent_bytes["duplicate"] == 0
+    assert channel.sent_bytes["probe"] <= 0.05 * channel.sent_bytes["ALERT"]
+
+
 async def test_session_outlives_the_reset_of_one_control_stream(cluster):
     (channel,) = cluster.nodes["summit-relay-0"].mesh._table.by_peer["base-relay-0"]
     await wait_until(lambda: len(channel.control_streams) == 4)

@@ -300,8 +300,9 @@ class Channel:
         if not self.transfers:
             self._overdue_streams.clear()
             return None
-        if self.monitor.is_stalled or self._throttled_streams:
+        if self.monitor.is_stalled:
             self.watchdog.restart_timeouts(now)
+        self.watchdog.restart_stream_timeouts(self._throttled_streams, now)
         is_delivering = self.estimator.recent_rate >= _MAX_IDLE_BYTES_PER_S
         overdue = self.watchdog.list_overdue_transfers(
             self.transfers.values(), now, is_delivering=is_delivering

@@ -34,13 +34,18 @@ class StreamWatchdog:
         self._start_time = self._next_hedge_time = now
         self._close_times.clear()
 
+    def restart_stream_timeouts(self, streams: Iterable[Stream], now: float) -> None:
+        """Call when `streams` have made progress, and while they alone are not expected to."""
+        for stream in streams:
+            self._receipt_times[stream] = now
+            self._close_times.pop(stream, None)
+
     def handle_receipt(self, transfer: Transfer, others: Iterable[Transfer], now: float) -> None:
         """Record that the peer has received `transfer`, and not yet the `others`."""
         assert transfer.stream is not None
         delivery_s = min(now - self._get_wait_start(transfer.stream, transfer), MAX_TIMEOUT_S)
         self._mean_delivery_s += (delivery_s - self._mean_delivery_s) / 8
-        self._receipt_times[transfer.stream] = now
-        self._close_times.pop(transfer.stream, None)
+        self.restart_stream_timeouts([transfer.stream], now)
         if not transfer.is_hedge or transfer.write_time < self._start_time:
             return
         reference_s = max(now - transfer.write_time, self._mean_delivery_s)
