@@ -21,15 +21,17 @@ async def serve_relay(
     pool: WorkerPool | None,
     disk_history: DiskHistory,
 ) -> None:
-    """Serve until cancelled."""
-    async with asyncio.TaskGroup() as tasks, contextlib.AsyncExitStack() as stack:
+    """Serve until cancelled. A service closes only after every source of its requests has stopped."""
+    async with contextlib.AsyncExitStack() as stack:
+        tasks = asyncio.TaskGroup()
         driver = RelayDriver(config, node_name, store, pool, tasks, disk_history)
-        await driver.mesh.start()
-        stack.push_async_callback(driver.mesh.close)
         if driver.uploads is not None:
             stack.push_async_callback(driver.uploads.close)
         if driver.object_store is not None:
             stack.push_async_callback(driver.object_store.close)
+        await stack.enter_async_context(tasks)
+        await driver.mesh.start()
+        stack.push_async_callback(driver.mesh.close)
         driver.start()
         app = create_application()
         refuse_revoked_readers(app, driver.revocations)
