@@ -11,12 +11,14 @@ async def open_dashboard(page, url):
     """Load the page until it has rendered. Only a load that a network change aborted is repeated."""
     failures = []
     page.on("requestfailed", lambda request: failures.append(request.failure))
-    for _ in range(_MAX_ATTEMPTS):
+    for attempt in range(_MAX_ATTEMPTS):
         failures.clear()
         try:
             await page.goto(url)
         except playwright.async_api.Error as error:
-            if NETWORK_CHANGE_ERROR not in error.message:
+            # Chromium may still be opening the error page of the previous attempt.
+            is_interrupted = attempt > 0 and "chrome-error://" in error.message
+            if NETWORK_CHANGE_ERROR not in error.message and not is_interrupted:
                 raise
             continue
         if not any(NETWORK_CHANGE_ERROR in failure for failure in failures):
