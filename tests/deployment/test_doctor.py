@@ -3,6 +3,7 @@ import socket
 import time
 from datetime import timedelta
 from email.utils import formatdate
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -32,6 +33,14 @@ def test_exit_status_is_1_only_after_an_error(config, config_path):
     get_key_path(config, NODE_NAME).chmod(0o644)
     results = json.loads(run_polaris("doctor", "--config", config_path, "--json", expected_status=1))
     assert [result["subject"] for result in results if result["severity"] == "error"] == [f"{NODE_NAME}.key"]
+
+
+@pytest.mark.parametrize("name", ["readers/a.key", "readers/a.token", "token-signing-next.private"])
+def test_every_secret_must_be_private(config, name):
+    (path := Path(config.settings.credentials_directory, name)).parent.mkdir(exist_ok=True)
+    path.touch()
+    path.chmod(0o644)
+    assert [result.subject for result in host_checks.check_key_permissions(config)] == [path.name]
 
 
 @pytest.mark.parametrize(("days", "expected"), [(-1, "error: expired"), (9, "warning: expires"), (99, "ok")])

@@ -116,8 +116,8 @@ def _validate_holder(config: ClusterConfig, name: str) -> None:
 
 def check_key_permissions(config: ClusterConfig) -> Iterator[CheckResult]:
     """Yield an error for each key or token that users other than its owner may access."""
-    for path in sorted(Path(config.settings.credentials_directory).glob("*")):
-        if path.suffix in (".key", ".token") and path.stat().st_mode & 0o077:
+    for path in sorted(Path(config.settings.credentials_directory).rglob("*")):
+        if path.suffix in (".key", ".token", ".private") and path.stat().st_mode & 0o077:
             yield CheckResult(
                 "permissions", path.name, Severity.ERROR, f"not private; run `chmod 600 {path}`"
             )
