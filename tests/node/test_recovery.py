@@ -355,3 +355,36 @@ async def test_summit_that_is_rebuilding_its_catalogs_does_not_deny_a_reference(
             path.unlink()
         first_reply = tasks.create_task(get_first_reply())
     assert first_reply.result() == expected
+
+
+async def test_watcher_uploads_every_unsaved_image_to_an_emptied_summit(start_observatory, tmp_path):
+    observatory = await start_observatory()
+    await observatory.set_links(["summit-base"], "down")
+    sky, image_ids = SyntheticSky(PROFILES["tiny"], 1), ["first", "second", "third"]
+    for index, image_id in enumerate(image_ids):
+        paths = sky.write_exposure(tmp_path / image_id, index).paths
+        (directory := tmp_path / "camera" / image_id).mkdir(parents=True)
+        for path in paths:
+            shutil.copy(path, directory)
+
+    async def has_every_file():
+        return all(len(observatory.list_copies("summit", image_id)) == len(paths) for image_id in image_ids)
+
+    held_statuses, tasks = asyncio.Queue(), TaskSet()
+    options = planner.WatchOptions(settle_s=0.1, file_count=len(paths))
+    camera = watcher.DirectoryWatcher(observatory.ingest, directory.parent, options)
+    tasks.start_task(camera.submit_images(held_statuses.put_nowait))
+    try:
+        async with asyncio.timeout(TIMEOUT_S):
+            for _ in image_ids:
+                await held_statuses.get()
+        async with observatory.stop_nodes("summit") as directories:
+            for data_directory in directories:
+                shutil.rmtree(data_directory)
+        await wait_until(has_every_file)
+        await observatory.set_links(["summit-base"], "up")
+        for image_id in image_ids:
+            batch = (await observatory.wait_for_batch("base", image_id)).decode_batch()
+            assert [result.status for result in batch.results] == [DetectorStatus.OK] * len(paths)
+    finally:
+        await tasks.close()

@@ -186,10 +186,11 @@ class DirectoryWatcher:
                     await asyncio.sleep(_LOSS_CHECK_INTERVAL_S)
 
     async def _upload_lost_files(self, image: PendingImage) -> None:
-        status = await self._client.get_object_status(image.declaration.object_key, timeout_s=math.inf)
-        if {file.name for file in image.files}.isdisjoint(status.unheld_files or ()):
-            return
-        if await asyncio.to_thread(self._list_unchanged_files, image) == image.files:
+        lost_names = {file.name for file in image.files}
+        with contextlib.suppress(NotFoundError):  # The summit has lost the whole image.
+            status = await self._client.get_object_status(image.declaration.object_key, timeout_s=math.inf)
+            lost_names.intersection_update(status.unheld_files or ())
+        if lost_names and await asyncio.to_thread(self._list_unchanged_files, image) == image.files:
             with link_files({file.name: Path(os.fsdecode(file.path)) for file in image.files}) as paths:
                 await self._submit_files(image.declaration, paths, Milestone.HELD)
 
