@@ -6,15 +6,16 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.ledger.manifest_offers import ManifestOffers
-from polaris_relay.ledger.status import get_site_status
+from polaris_relay.ledger.status import get_site_status, list_objects
 from polaris_relay.model.api import Abandonment, Declaration, DeclaredFile, Milestone
 from polaris_relay.model.errors import ConflictError, RetryableError
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.partner import decode_partner
-from polaris_relay.model.sequence import EMPTY_SEQUENCES
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.custody_messages import ManifestDelivery
 from polaris_relay.protocol.ingest_messages import SubmissionUpdate
+from polaris_relay.protocol.publication_messages import PrepareRequest
 from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope
 from polaris_relay.testbed.simulation.network import MessageFilter
@@ -46,6 +47,11 @@ def create_host(cluster, submission, readout_offset_s, **fields):
     exposure = Exposure(cluster.ledgers[SUMMIT].get_wall_time() + readout_offset_s)
     declaration = Declaration(submission.key, exposure, [DeclaredFile(name) for name in NAMES])
     return Submission(submission.key, submission.files, declaration=replace(declaration, **fields))
+
+
+def get_listed_summary(cluster, submission):
+    summaries = list_objects(cluster.ledgers[SUMMIT].machine, ObjectKind.IMAGE, None, None, 10)
+    return next(summary for summary in summaries if summary.object_key == submission.key)
 
 
 def erase_summit_ledger(cluster):
@@ -289,10 +295,28 @@ def test_resubmitted_subset_is_not_saved_while_the_summit_fetches_the_larger_dec
     cluster.cut_links()
     cluster.scheduler.advance_clock(15.0)
     assert Milestone.SAVED not in get_status(cluster, submission).milestones
+    assert not get_listed_summary(cluster, submission).saved
     cluster.network.filters.remove(deliveries)
     cluster.scheduler.advance_clock(5.0)
     status = get_status(cluster, submission)
     assert (status.milestones, status.missing_files) == ([], NAMES[2:])
+
+
+@pytest.mark.parametrize("is_resubmission", [False, True], ids=["without a batch", "resubmitted"])
+def test_listing_agrees_with_the_status_while_the_summit_fetches_a_manifest(is_resubmission):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    if not is_resubmission:
+        cluster.network.filters.append(MessageFilter((PrepareRequest,)))
+    submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    cluster.scheduler.advance_clock(10.0)
+    upload_once(cluster, create_subset(submission, NAMES, is_first=not is_resubmission))
+    cluster.scheduler.advance_clock(10.0)
+    summary = get_listed_summary(cluster, submission)
+    assert (summary.saved, summary.batch is not None) == (True, is_resubmission)
+    unknown = SequenceSet.from_numbers([SequenceNumber(1, 0)])
+    with mock.patch.object(ManifestOffers, "find_unknown_manifests", return_value=unknown):
+        assert not get_status(cluster, submission).summary.saved
+        assert not get_listed_summary(cluster, submission).saved
 
 
 def seal_rivals_at_two_replicas(cluster):

@@ -41,7 +41,7 @@ class DurableSets:
     examined = _DurableSet("contents/examined")
     """The manifests for which the next two sets are current."""
     needing_manifest_merge = _DurableSet("contents/irregular")
-    """Manifests whose object has another manifest, or an absent file."""
+    """Manifests whose object has another manifest or an absent file, or is a resubmitted image."""
     incomplete = _DurableSet("contents/incomplete")
     """The first manifest of each image that has missing files."""
     defeated = _DurableSet("contents/defeated")

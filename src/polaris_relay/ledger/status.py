@@ -30,7 +30,7 @@ from polaris_relay.model.batch_outcome import list_detector_problems
 from polaris_relay.model.errors import NotFoundError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest, Exposure, ImageManifest, Manifest
-from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.publication.waits import describe_partner
 from polaris_relay.storage.catalog import CatalogRow
 from polaris_relay.transport.routing import list_neighbors
@@ -135,7 +135,10 @@ def list_objects(
 
 
 def take_snapshot(core: LedgerCore) -> CustodySnapshot:
-    return CustodySnapshot(_get_site_copies(core), core.contents.single_manifests)
+    """Applies `_may_have_unknown_manifest` to whole sets. `single_manifests` excludes resubmissions."""
+    is_fetching = core.ingest is not None and bool(core.offers.find_unknown_manifests())
+    unconfirmed = core.images.without_local_batch if is_fetching else EMPTY_SEQUENCES
+    return CustodySnapshot(_get_site_copies(core), core.contents.single_manifests, unconfirmed)
 
 
 def summarize_rows(

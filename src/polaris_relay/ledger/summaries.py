@@ -40,6 +40,8 @@ class CustodySnapshot:
     """By site. None for one that is unreachable."""
     single_manifests: SequenceSet
     """The manifests that are their object's only one, and list every declared file."""
+    unconfirmed: SequenceSet
+    """The manifests whose image is not saved whatever its copies, because it may have further files."""
 
     def is_self_contained(self, row: CatalogRow) -> bool:
         """Whether the summary of the row's object depends on no other manifest."""
@@ -51,7 +53,8 @@ class CustodySnapshot:
         key = row.object_key
         batch = get_batch(key.object_id) if key.kind is ObjectKind.IMAGE else None
         copies = get_copy_states(self.copies, [row.sequence])
-        is_saved = list(copies.values()).count(CopyState.HELD) >= SAVED_COPY_COUNT
+        held_count = list(copies.values()).count(CopyState.HELD)
+        is_saved = held_count >= SAVED_COPY_COUNT and row.sequence not in self.unconfirmed
         return ObjectSummary(key, row.exposure, row.total_bytes, copies, is_saved, batch)
 
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.manifest_index import ManifestIndex
-from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import (
     AmendingManifest,
     FileEntry,
@@ -182,6 +182,8 @@ class ContentsIndex:
         contents, sets = self.get_contents(key), self._context.sets
         sequences = self._context.catalog.list_sequences(key)
         needs_manifest_merge = len(sequences) > 1 or bool(contents.absent_names) or not contents.is_sealed
+        if key.kind is ObjectKind.IMAGE and contents.provenance and contents.provenance.is_resubmission:
+            needs_manifest_merge = True  # Another site may have an earlier manifest of the image.
         for sequence in sequences:
             sets.examined = sets.examined.with_membership(sequence, True)
             sets.needing_manifest_merge = sets.needing_manifest_merge.with_membership(
