@@ -177,6 +177,29 @@ def test_image_is_partial_until_it_has_the_declared_number_of_files(is_abandoned
     assert get_status(cluster, submission).summary.partial == is_abandoned
 
 
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_image_is_not_saved_while_an_added_file_is_missing(is_abandoned):
+    cluster = create_cluster()
+    submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    upload_once(cluster, create_subset(submission, NAMES[:3]))
+    wait_until_saved(cluster, submission)
+    addition = upload_once(cluster, create_subset(submission, NAMES[3:], adds_files=True), stalled=NAMES[3:])
+    cluster.scheduler.advance_clock(5.0)
+    status = get_status(cluster, submission)
+    assert status.missing_files == NAMES[3:]
+    assert Milestone.SAVED not in status.milestones
+    assert not status.summary.saved and not get_listed_summary(cluster, submission).saved
+    if is_abandoned:
+        ingest = cluster.ledgers[SUMMIT].machine.ingest
+        ingest.abandon_files(submission.key, Abandonment(), cluster.scheduler.now)
+    else:
+        upload_once(cluster, addition)
+    start_time = cluster.scheduler.now
+    wait_until_saved(cluster, submission)
+    assert cluster.scheduler.now < start_time + 5.0
+    assert len(list_files(*list_manifests(cluster, submission))) == len(NAMES) - is_abandoned
+
+
 def test_resubmitted_copy_with_other_file_names_yields_no_second_alerts():
     cluster = RecordingCluster(Scope.SYSTEM)
     submission = cluster.submit_object()

@@ -48,7 +48,9 @@ def list_milestones(core: LedgerCore, sequences: list[SequenceNumber]) -> list[M
             sequence in core.holdings.receipts or core.inventories.was_saved(sequence)
         ),
         Milestone.SAVED: lambda sequence: (
-            core.inventories.is_saved(*sequences) and not _may_have_unknown_manifest(core, sequence)
+            core.inventories.is_saved(*sequences)
+            and not _may_have_unknown_manifest(core, sequence)
+            and not (core.ingest and sequence in core.ingest.find_extended_manifests())
         ),
         Milestone.DISTRIBUTED: lambda sequence: _is_distributed(core, sequence),
     }
@@ -138,6 +140,8 @@ def take_snapshot(core: LedgerCore) -> CustodySnapshot:
     """Applies `_may_have_unknown_manifest` to whole sets. `single_manifests` excludes resubmissions."""
     is_fetching = core.ingest is not None and bool(core.offers.find_unknown_manifests())
     unconfirmed = core.images.without_local_batch if is_fetching else EMPTY_SEQUENCES
+    if core.ingest:
+        unconfirmed |= core.ingest.find_extended_manifests()
     return CustodySnapshot(_get_site_copies(core), core.contents.single_manifests, unconfirmed)
 
 

@@ -40,6 +40,7 @@ from polaris_relay.model.api import Abandonment, Declaration, Upload, UploadPlan
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import ImageManifest, Manifest, ReferenceManifest
+from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.unnamed_files import fit_placeholders
 from polaris_relay.protocol.ingest_messages import (
     DeclarationReport,
@@ -96,6 +97,11 @@ class IngestCore:
         """Return the most advanced submission of `key`, if the object is waiting for files."""
         open_object = self._open_objects.objects.get(key)
         return open_object.find_leading_submission() if open_object else None
+
+    def find_extended_manifests(self) -> SequenceSet:
+        """Return the manifests of the complete images for which a camera has declared further files."""
+        extended = (item for item in self._open_objects.objects.values() if item.has_pending_additions())
+        return SequenceSet.from_numbers(sequence for item in extended for sequence in item.contents.sequences)
 
     def count_rival_files(self, key: ObjectKey, names: Iterable[str]) -> int:
         """Count the `names` that the most advanced submission of `key` lacks, and that another one has."""

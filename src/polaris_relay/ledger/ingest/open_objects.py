@@ -85,6 +85,14 @@ class OpenObject:
         has_additions = any(item.assignments.keys() > names for item in self.list_extending_submissions())
         return not self.contents.is_sealed or bool(self.contents.absent_names) or has_additions
 
+    def has_pending_additions(self) -> bool:
+        """Whether the manifests lack no file, but a submission declares one that is not abandoned."""
+        contents = self.contents
+        if not contents.is_sealed or contents.missing_names or not (item := self.find_leading_submission()):
+            return False
+        known_names = contents.entries.keys() | contents.abandoned_names | item.abandoned_names
+        return not item.assignments.keys() <= known_names
+
     def is_fully_recorded(self) -> bool:
         """Whether the manifests already list every name, file and abandonment of the submissions."""
         contents = self.contents
