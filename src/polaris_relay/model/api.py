@@ -8,7 +8,7 @@ import msgspec
 from polaris_relay.model.batch import Problem
 from polaris_relay.model.batch_outcome import BatchOutcome
 from polaris_relay.model.camera_clock import UnixTime
-from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey, validate_file_name
+from polaris_relay.model.identifiers import MAX_FILE_BYTES, FileKey, NodeRole, ObjectKey, validate_file_name
 from polaris_relay.model.manifest import (
     MAX_FILES_PER_OBJECT,
     DecodedManifest,
@@ -73,7 +73,7 @@ class Declaration(msgspec.Struct, frozen=True):
 
     If it declares every file of the image, it may therefore continue the upload of another `camera_id`.
     """
-    total_bytes: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    total_bytes: Annotated[int, msgspec.Meta(ge=0, le=MAX_FILES_PER_OBJECT * MAX_FILE_BYTES)] | None = None
     """The expected size of all `files`, for which the summit reserves space. It may be an estimate."""
     adds_files: bool = False
     """`files` join an existing image whose camera did not know their names when it declared the image."""
