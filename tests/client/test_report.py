@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from polaris_relay.cli.time_range import parse_time_range
 from polaris_relay.client.listing import Listing, merge_summaries
@@ -96,6 +97,23 @@ def test_outage_continues_across_a_ledger_restart_and_startup_is_no_outage(confi
     restarted_log.record_view(up, 125)
     catalog.close()
     assert restarted_log.list_outages() == [LinkOutage("summit-base", 110, 125)]
+
+
+@pytest.mark.parametrize(
+    ("older", "newer"),
+    [
+        ({}, {"total_bytes": 9, "saved": False}),
+        ({}, {"partial": True, "missing_file_count": 1, "saved": False}),
+        ({"partial": True, "missing_file_count": 1, "saved": False}, {"partial": True}),
+        ({"saved": False}, {}),
+    ],
+    ids=["late files", "declared files", "abandoned files", "second copy"],
+)
+def test_only_a_site_that_knows_every_file_decides_that_an_image_is_saved(older, newer):
+    summaries = [replace(create_summary("a", 0, None), **fields) for fields in (older, newer)]
+    for order in (summaries, summaries[::-1]):
+        merged = merge_summaries(dict(zip(SITES, order, strict=False)), SITES, {})
+        assert replace(merged, copies=summaries[1].copies) == summaries[1]
 
 
 def test_copy_counts_as_held_only_on_the_sites_own_report():

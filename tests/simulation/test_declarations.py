@@ -168,6 +168,7 @@ def test_image_is_partial_until_it_has_the_declared_number_of_files(is_abandoned
     for ledger in (SUMMIT, MAIN):
         status = get_status(cluster, submission, ledger)
         assert (status.milestones, status.missing_files) == ([], ["unnamed/4"])
+        assert "saved" not in [event.stage for event in status.events]
     if is_abandoned:
         ingest = cluster.ledgers[SUMMIT].machine.ingest
         ingest.abandon_files(submission.key, Abandonment(), cluster.scheduler.now)
@@ -175,6 +176,7 @@ def test_image_is_partial_until_it_has_the_declared_number_of_files(is_abandoned
         upload_once(cluster, create_subset(submission, NAMES[3:], adds_files=True))
     wait_until_saved(cluster, submission)
     assert get_status(cluster, submission).summary.partial == is_abandoned
+    assert "saved" in [event.stage for event in get_status(cluster, submission).events]
 
 
 @pytest.mark.parametrize("is_abandoned", [False, True])
@@ -394,3 +396,21 @@ def test_lost_file_of_a_defeated_rival_is_no_gap():
         cluster.scheduler.advance_clock(2.0)
         site_status = get_site_status(core, cluster.scheduler.now)
         assert (reports[0].problems, site_status.lost_files, site_status.backlog_count) == ([], {}, 0)
+
+
+@pytest.mark.parametrize("readout_offset_s", [-5, 5])
+def test_listing_has_the_exposure_of_the_camera_that_has_the_batch(readout_offset_s):
+    cluster = create_cluster(3)
+    filters = [cluster.network.add_filter(kind) for kind in (SubmissionUpdate, ManifestDelivery)]
+    first = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    second = create_host(cluster, create_rival(first), readout_offset_s, camera_id="second")
+    for submission, ledger in zip((first, second), REPLICAS, strict=False):
+        cluster.camera.submit_once(submission, cluster.ledgers[ledger])
+    cluster.scheduler.advance_clock(1.0)
+    for message_filter in filters:
+        cluster.network.release_filter(message_filter)
+    cluster.wait_for_commit()
+    cluster.scheduler.advance_clock(5.0)
+    assert len(list_manifests(cluster, first, MAIN)) == 2
+    (summary,) = list_objects(cluster.ledgers[MAIN].machine, ObjectKind.IMAGE, None, None, 10)
+    assert summary.exposure == get_status(cluster, first, MAIN).summary.exposure

@@ -26,6 +26,11 @@ class Listing(msgspec.Struct):
     """Error message by site."""
 
 
+def _rank_summary(summary: ObjectSummary) -> tuple[int, bool, int, bool]:
+    """Highest for a site that knows the latest files, declarations and abandonments of the object."""
+    return summary.total_bytes, summary.partial, -summary.missing_file_count, summary.saved
+
+
 def merge_summaries(
     summaries: dict[str, ObjectSummary], sites: list[str], unreachable_sites: Container[str]
 ) -> ObjectSummary:
@@ -39,10 +44,9 @@ def merge_summaries(
     # Both proposers can declare a commit, and subscribers can have the batch from the earlier time.
     batches = [summary.batch for summary in summaries.values() if summary.batch]
     return msgspec.structs.replace(
-        max(summaries.values(), key=lambda summary: summary.total_bytes),
+        max(summaries.values(), key=_rank_summary),
         copies={site: get_copy_state(site) for site in sites},
         retired=any(summary.retired for summary in summaries.values()),
-        saved=any(summary.saved for summary in summaries.values()),
         batch=min(batches, key=lambda batch: batch.commit_time or math.inf, default=None),
     )
 

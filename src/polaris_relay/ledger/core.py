@@ -43,6 +43,7 @@ from polaris_relay.model.api import VerifyProblem, VerifyReport
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest, Manifest
+from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.supplements import LOST_FILE_REASON, is_supplement_id
 from polaris_relay.protocol.custody_messages import (
     FilesLost,
@@ -306,7 +307,17 @@ class LedgerCore:
         site_inventories += self.inventories.list_reachable_inventories()
         if site_inventories != self._timeline_inventories:
             self._timeline_inventories = site_inventories
-            self.context.timeline.record_pending_stage("saved", self.inventories.is_saved, now)
+            self.context.timeline.record_pending_stage("saved", self._is_object_saved, now)
+
+    def _is_object_saved(self, sequence: SequenceNumber) -> bool:
+        """Whether two sites each have every declared file of the object that `sequence` belongs to."""
+        if not self.inventories.is_saved(sequence) or sequence in self.contents.incomplete:
+            return False
+        if self.contents.has_single_complete_manifest(sequence):
+            return True
+        manifest = self.manifests.get_manifest(sequence)
+        sequences = self.contents.list_complete_sequences(manifest.object_key) if manifest else []
+        return bool(sequences) and self.inventories.is_saved(*sequences)
 
     def _record_committed_manifest(self, key: ObjectKey) -> None:
         sequence = self.batches.find_sequence(key.object_id)

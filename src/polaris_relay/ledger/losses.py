@@ -90,7 +90,7 @@ class LossDetector:
         self._failed_searches = {sequence: item for sequence, item in searches if item.object_key != key}
 
     def send_loss(self, role: SiteRole, loss: FilesLost) -> None:
-        """The primary site hears of a loss from the standby site, which may still be sending it the files."""
+        """The standby site reports a loss to the primary site, to which it may still be sending the files."""
         context = self._context
         context.outbox.send(context.replicas.get_active_ledger(context.config.get_site(role)), loss)
 

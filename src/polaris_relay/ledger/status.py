@@ -100,6 +100,8 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
         reason = "the manifest is not sealed yet"
     waits = (_explain_wait(core, manifest.sequence) for manifest in manifests)
     reason = reason or next(filter(None, waits), None)
+    if reason is None and not core.inventories.is_saved(*contents.sequences):
+        reason = "no two sites have both the first and the late files"
     if commit_wait := next(filter(None, (_explain_commit_wait(core, item) for item in manifests)), None):
         is_about_files = reason is not None and not reason.startswith("no batch yet")
         reason = f"{reason + '; ' if reason and is_about_files else ''}no batch yet; {commit_wait}"
@@ -151,9 +153,9 @@ def summarize_rows(
     def summarize_row(row: CatalogRow) -> ObjectSummary:
         if snapshot.is_self_contained(row):
             return snapshot.summarize_row(row, core.batches.get_summary)
-        return _summarize_contents(
-            core, row.object_key, row.exposure, core.contents.get_contents(row.object_key), None
-        )
+        contents = core.contents.get_contents(row.object_key)
+        exposure = contents.manifests[0].exposure if contents.is_sealed else row.exposure
+        return _summarize_contents(core, row.object_key, exposure, contents, None)
 
     return list(map(summarize_row, rows))
 
@@ -357,7 +359,8 @@ def _summarize_contents(
 def _summarize_object(
     core: LedgerCore, key: ObjectKey, exposure: Exposure, sequences: list[SequenceNumber], total_bytes: int
 ) -> ObjectSummary:
-    sequences = sequences + core.manifests.list_parent_sequences(key)
+    parents = core.manifests.list_parent_sequences(key)
+    sequences = sequences + [sequence for sequence in parents if sequence not in core.context.sets.defeated]
     return ObjectSummary(
         object_key=key,
         exposure=exposure,

@@ -268,7 +268,7 @@ class DirectoryWatcher:
                 image.declaration = msgspec.structs.replace(image.declaration, files=files)
             await self._keep_files(image, names)
             return None
-        if image.declaration.adds_files:  # The summit may not have heard of these names.
+        if image.declaration.adds_files:  # The summit may not know these names.
             changed_names &= {file.name for file in _list_sealed_files(status)}
         await self._keep_files(
             image, names | (changed_names - {*status.missing_files, *status.abandoned_files})
