@@ -23,6 +23,7 @@ from tests.pipeline.frames import (
     get_detections,
     process_files,
     render_gaussians,
+    write_pair,
 )
 
 SIDE = 300
@@ -165,6 +166,22 @@ def test_reference_that_cannot_be_registered_fails_with_the_cause(tmp_path, scie
     reply = process_files(science, write_frame(tmp_path / "reference.fits", create_stars(3), header))
     assert reply.failure is FailureKind.INVALID_INPUT
     assert expected in reply.reason
+
+
+@pytest.mark.parametrize("vanished_sources", [[], [TRANSIENT]], ids=["empty", "vanished source"])
+def test_subframe_without_sources_is_subtracted(tmp_path, vanished_sources):
+    science, reference = np.random.default_rng(1).normal(200, 5, (2, SIDE, SIDE))
+    reference += render_gaussians(SIDE, vanished_sources)
+    detections = detect_in_arrays(tmp_path, science[:200], reference)
+    assert_detections_match(detections, [(x, y, -flux) for x, y, flux in vanished_sources])
+
+
+def test_subframe_without_the_stars_of_the_reference_fails_with_the_cause(tmp_path):
+    science, reference = np.random.default_rng(1).normal(200, 5, (2, SIDE, SIDE))
+    reference += render_gaussians(SIDE, create_stars(3))
+    reply = process_files(*write_pair(tmp_path, science[:200], reference))
+    assert reply.failure is FailureKind.INVALID_INPUT
+    assert "an exposure without stars" in reply.reason
 
 
 def test_cutouts_show_the_registered_reference(tmp_path):

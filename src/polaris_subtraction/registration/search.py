@@ -157,7 +157,7 @@ class _StarLists:
         inverse = fit_affine(transform(grid := create_grid(self._shape)), grid)
         science_count = _count_defined(self._reference, transform(self._sources))
         covered_share = len(self._targets) * math.pi * _CHANCE_RADIUS_PIXELS**2 / self._searched_area
-        trial_count = _TRIANGLES_PER_STAR * len(self._sources) if fitted_count else 1
+        trial_count = _TRIANGLES_PER_STAR * max(len(self._sources), 1) if fitted_count else 1
         return Registration(
             transform,
             paired_sources=self._pair_stars(transform, _CONFIRMATION_RADIUS_PIXELS)[0],
