@@ -165,3 +165,23 @@ async def test_standby_that_is_reported_down_is_replaced_without_the_delay_of_an
     assert connection.url in set(BASE_URLS) - {dead_url}
     await connection.close()
     await pool.close()
+
+
+async def test_restarted_standby_overrides_the_last_report_of_a_silent_gateway(monkeypatch):
+    async def open_standby(url):
+        if url != BASE_URLS[0]:
+            raise RetryableError(f"{url}: connection refused")
+        return AsyncMock(receive=asyncio.Event().wait), Announcement(True, [])
+
+    monkeypatch.setattr(standby, "_SILENCE_TIMEOUT_S", 1000)
+    pool = ScriptedPool(None, [])
+    report_loads(pool.ranking, MAIN_URLS[0], IDLE)
+    report_loads(pool.ranking, MAIN_URLS[0], {MAIN_URLS[0]: 0})
+    connection = standby.Standby(pool, lambda: None, lambda image_ids: None)
+    monkeypatch.setattr(connection, "_open_standby", open_standby)
+    connection.review_choice(is_needed=True)
+    await wait_until(lambda: connection.is_current)
+    connection.review_choice(is_needed=True)  # The stream calls it before it decides whether to move.
+    assert connection.is_current and connection.url == BASE_URLS[0]
+    await connection.close()
+    await pool.close()

@@ -80,6 +80,8 @@ class Standby:
 
     def review_choice(self, is_needed: bool) -> None:
         """Start a connection attempt if one is due. `is_needed` is True while the active gateway fails."""
+        # A standby that has answered since the active gateway began to fail overrides that gateway's report.
+        is_report_stale = is_needed and self._is_needed.is_set()
         if is_needed:
             self._is_needed.set()
         else:
@@ -87,7 +89,7 @@ class Standby:
             self._search_interval_s = 0.0
         if self.url == self._ranking.active_url or (self._socket is None and not is_needed):
             self._drop_connection()
-        elif self.is_current and self._ranking.is_reported_down(self.url):
+        elif self.is_current and not is_report_stale and self._ranking.is_reported_down(self.url):
             self.is_current = False
             if self._attempt is not None:  # It may be waiting for a replacement's longer delay.
                 self._attempt.cancel()
