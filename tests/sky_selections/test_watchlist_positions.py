@@ -174,6 +174,9 @@ def test_one_of_several_tables_must_have_positions(tmp_path):
         ("ra,dec,eq\n1.5,2,2025.5", "column 'eq' has '2025.5'"),
         ("ra,dec,frame\n1.5,2,fk4", "column 'frame' has 'fk4'"),
         ("# equinox J2025.5\nra,dec\n1.5,2", "a comment mentions equinox J2025"),
+        ('ra,dec,note\n150,2,"open\n151,3,x\n', "line 2 has an unclosed double quote"),
+        ('ra dec note\n150 2 x\n151 3 "open\n152 4 x\n', "line 3 has an unclosed double quote"),
+        ('ra,dec,note\n150,2,"open\n151,3,x\n152,4,"closed"\n', "line 2 has an unclosed double quote"),
         (VIZIER_TSV * 2, "2 tables have positions"),
     ],
 )
@@ -181,3 +184,9 @@ def test_ambiguous_positions_name_the_cause(tmp_path, text, message):
     (path := tmp_path / "list.txt").write_text(text)
     with pytest.raises(InvalidInputError, match=message):
         read_watchlist(path, radius_arcsec=None if "radius" in text else 1)
+
+
+def test_quoted_value_can_continue_on_a_line_that_looks_like_a_comment(tmp_path):
+    (path := tmp_path / "list.csv").write_text('name,ra,dec,note\na,150,2,"see\n#12"\nb,151,3,\n')
+    rows = map(json.loads, read_watchlist(path, radius_arcsec=1).document.splitlines())
+    assert [row[0] for row in rows] == ["a", "b"]

@@ -9,7 +9,7 @@ import contextlib
 import csv
 import io
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -32,6 +32,10 @@ _MAX_HEADER_LINE = 2000
 _RULE = re.compile(r"[+|,;\s]*[-=][-=+|,;\s]*")
 _UNIT_ROW = re.compile(r"(?i)\b(deg|degrees?|rad|d+:m+:s+)\b")
 _VIZIER_COLUMN = re.compile(r"#Column\t(.*?)\t.*?\t(.*)\t\[ucd=(.*)\]")
+
+
+class _UnclosedQuoteError(InvalidInputError):
+    """astropy would take the following rows for a part of the quoted value."""
 
 
 def read_tables(path: Path, is_header: HeaderTest) -> list[Table]:
@@ -116,6 +120,8 @@ def _read_text(text: str, is_header: HeaderTest) -> Table | None:
     if header := _find_header(lines, is_header):
         try:
             return _read_delimited(lines, *header)
+        except _UnclosedQuoteError:
+            raise
         except (InvalidInputError, csv.Error) as caught:
             error = InvalidInputError(str(caught))
     # astropy recognizes fixed-width, LaTeX, HTML and SExtractor tables, and IPAC ones, which declare types.
@@ -135,10 +141,33 @@ def _split_header(line: str, delimiter: str) -> list[str]:
     return [cell.strip() for cell in next(_split_lines([line.lstrip("#")], delimiter), [])]
 
 
-def _split_lines(lines: Sequence[str], delimiter: str) -> Any:
+def _split_lines(lines: Iterable[str], delimiter: str, *, is_strict: bool = False) -> Any:
     if delimiter == " ":
-        lines = [line.replace("\t", " ").strip() for line in lines]
-    return csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
+        lines = (line.replace("\t", " ").strip() for line in lines)
+    return csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=is_strict)
+
+
+def _split_rows(lines: list[str], delimiter: str, first_line_number: int) -> Iterator[tuple[int, list[str]]]:
+    """Yield the line number and the values of each row that is no comment or rule, and is not empty."""
+    row_start = 0
+    reader = _split_lines(
+        (
+            # A line that continues a quoted value is never a comment.
+            "" if index == row_start and (line[:1] == "#" or _RULE.fullmatch(line)) else line
+            for index, line in enumerate(lines)
+        ),
+        delimiter,
+    )
+    for row in reader:
+        line_number = first_line_number + row_start
+        if reader.line_num - row_start > 1:
+            try:
+                next(_split_lines(lines[row_start : reader.line_num], delimiter, is_strict=True))
+            except csv.Error:
+                raise _UnclosedQuoteError(f"line {line_number} has an unclosed double quote") from None
+        row_start = reader.line_num
+        if any(row):
+            yield line_number, row
 
 
 def _find_header(lines: list[str], is_header: HeaderTest) -> tuple[int, str] | None:
@@ -170,15 +199,12 @@ def _read_delimited(lines: list[str], header_index: int, delimiter: str) -> Tabl
     has_units = body and _UNIT_ROW.search(body[0]) and len(_split_header(body[0], delimiter)) == len(names)
     if (has_units or (has_rule and delimiter != " ")) and not re.search(r"(^|[,;|\s])[-+]?\d", body[0]):
         units, body[0] = _split_header(body[0], delimiter), ""
-    reader = _split_lines(
-        ["" if line[:1] == "#" or _RULE.fullmatch(line) else line for line in body], delimiter
-    )
     cells: list[str] = []  # One list for each row would cost more in garbage collection than in parsing.
     padding = [""] * len(names)
-    for row in filter(any, reader):
+    for line_number, row in _split_rows(body, delimiter, header_index + 2):
         if len(row) != len(names) and (delimiter == " " or any(row[len(names) :])):
             raise InvalidInputError(
-                f"line {header_index + 1 + reader.line_num} has {len(row)} values, and the header has "
+                f"line {line_number} has {len(row)} values, and the header has "
                 f"{len(names)}: put a value that contains {delimiter!r} in double quotes"
             )
         cells += row if len(row) == len(names) else (row + padding)[: len(names)]
