@@ -190,3 +190,11 @@ def test_quoted_value_can_continue_on_a_line_that_looks_like_a_comment(tmp_path)
     (path := tmp_path / "list.csv").write_text('name,ra,dec,note\na,150,2,"see\n#12"\nb,151,3,\n')
     rows = map(json.loads, read_watchlist(path, radius_arcsec=1).document.splitlines())
     assert [row[0] for row in rows] == ["a", "b"]
+
+
+def test_comment_that_could_be_a_row_is_named_in_a_warning(tmp_path, caplog):
+    (path := tmp_path / "list.csv").write_text("name,ra,dec\n# first, second, third\n#1,150,2\nb,151,3\n")
+    assert len(read_watchlist(path, radius_arcsec=1).document.splitlines()) == 1
+    assert "ignoring 1 rows that begin with '#', first line 3" in caplog.text
+    path.write_text('name,ra,dec\n"#1",150,2\n')
+    assert json.loads(read_watchlist(path, radius_arcsec=1).document)[0] == "#1"

@@ -8,6 +8,7 @@ frames that its file declares without naming a column.
 import contextlib
 import csv
 import io
+import logging
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
@@ -20,6 +21,8 @@ from astropy.table import Column, Table
 from astropy.utils.data import get_readable_fileobj
 
 from polaris_relay.model.errors import InvalidInputError
+
+logger = logging.getLogger(__name__)
 
 FRAME_KEY = "stated_frame"
 UNIT_KEY = "stated_unit"
@@ -191,6 +194,20 @@ def _find_header(lines: list[str], is_header: HeaderTest) -> tuple[int, str] | N
     )
 
 
+def _warn_of_commented_rows(lines: list[str], delimiter: str, first_line_number: int) -> None:
+    """A comment with two numeric values may be a row with a name such as #1."""
+    line_numbers = [
+        line_number
+        for line_number, line in enumerate(lines, first_line_number)
+        if line[:1] == "#" and len(re.findall(rf"{re.escape(delimiter)}[ \"]*[-+]?\d", line)) >= 2
+    ]
+    if line_numbers:
+        logger.warning(
+            "ignoring %d rows that begin with '#', first line %d: put a name such as #1 in double quotes",
+            *(len(line_numbers), line_numbers[0]),
+        )
+
+
 def _read_delimited(lines: list[str], header_index: int, delimiter: str) -> Table:
     names = _split_header(lines[header_index], delimiter)
     preamble, body = lines[:header_index], lines[header_index + 1 :]
@@ -208,6 +225,7 @@ def _read_delimited(lines: list[str], header_index: int, delimiter: str) -> Tabl
                 f"{len(names)}: put a value that contains {delimiter!r} in double quotes"
             )
         cells += row if len(row) == len(names) else (row + padding)[: len(names)]
+    _warn_of_commented_rows(body, delimiter, header_index + 2)
     table = Table(meta={"comments": preamble})
     annotations = {match[1]: match for match in map(_VIZIER_COLUMN.match, preamble) if match}
     columns = np.array(cells, object).reshape(-1, len(names)).T
