@@ -63,21 +63,22 @@ async def test_files_uploaded_while_the_ledger_is_down_are_sealed_after_the_summ
 ):
     upload_files = FileUploader.upload_files
 
-    async def skip_upload(uploader, uploads):
-        """The client retries while the summit starts. A retry must neither upload nor kill it again."""
+    class CameraExitError(Exception):
+        """Ends the call before it declares the image again, so the summit must seal from its own disks."""
 
     async def upload_without_ledger(uploader, uploads):
-        monkeypatch.setattr(FileUploader, "upload_files", skip_upload)
         await tiny_cluster.kill_nodes("summit-ledger")
         await upload_files(uploader, uploads)
         await tiny_cluster.kill_nodes("summit")
         await tiny_cluster.start_nodes("summit")
+        raise CameraExitError
 
     async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
         declaration = await camera.declare_object(create_declaration(create_key("image"), paths))
         await camera.upload_files(declaration, paths[:2])
         monkeypatch.setattr(FileUploader, "upload_files", upload_without_ledger)
-        await camera.upload_files(declaration, paths[2:], timeout_s=TIMEOUT_S)
+        with pytest.raises(CameraExitError):
+            await camera.upload_files(declaration, paths[2:], timeout_s=TIMEOUT_S)
         status = await camera.wait_for_milestone(create_key("image"), Milestone.SAVED, timeout_s=TIMEOUT_S)
     assert [len(manifest.entries) for manifest in status.manifests] == [len(paths)]
     assert await fetch_contents(tiny_cluster, "image") == read_contents(paths)
