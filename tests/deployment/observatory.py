@@ -7,12 +7,20 @@ import os
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.model.api import Milestone
+from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from tests.deployment.loopback import TIMEOUT_S, run_deployment
 
 CADENCE_S = 1.0
-EXPOSURE_COUNT = 22
-"""The camera repeats these exposures, because exposure 22 has a legitimate pipeline warning."""
+_WARNED_DETECTORS = {"image-022": "D002", "image-042": "D000", "image-133": "D002", "image-328": "D002"}
+"""The warnings that the pipeline gives, also outside a cluster, for the first 400 exposures of seed 1."""
+
+
+def assert_expected_problems(batch):
+    problems = [(problem.detector, problem.status) for problem in batch.detector_problems]
+    detector = _WARNED_DETECTORS.get(batch.image_id)
+    expected = [(detector, DetectorStatus.OK)] if detector else []
+    assert problems == expected, (batch.image_id, batch.detector_problems)
 
 
 class Observatory:
@@ -39,7 +47,7 @@ class Observatory:
         ):
             index = len(self.paths_by_image)
             image_id = f"image-{index:03}"
-            paths = self._sky.write_exposure(self._directory / image_id, index % EXPOSURE_COUNT).paths
+            paths = self._sky.write_exposure(self._directory / image_id, index).paths
             await client.ingest_image(paths, image_id, wait=Milestone.SAVED, timeout_s=TIMEOUT_S)
             self.paths_by_image[image_id] = paths
             await self._receive_batches(follow=True)
@@ -54,7 +62,7 @@ class Observatory:
         subscriber = AsyncSubscriber(*access, start="earliest", cursor=self._cursor, follow=follow)
         async with subscriber, asyncio.timeout(TIMEOUT_S), contextlib.aclosing(aiter(subscriber)) as batches:
             async for batch in batches:
-                assert not batch.detector_problems, (batch.image_id, batch.detector_problems)
+                assert_expected_problems(batch)
                 assert batch.alert_count > 0, (batch.image_id, batch.empty_reason)
                 self._delivered_ids.append(batch.image_id)
                 self._cursor = batch.cursor

@@ -19,7 +19,7 @@ from polaris_relay.model.partner import Partner
 from polaris_relay.security.credentials import get_ca_path, get_credential_path
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from tests.deployment.loopback import TIMEOUT_S, assert_no_crash, run_deployment, write_loopback_config
-from tests.deployment.observatory import EXPOSURE_COUNT
+from tests.deployment.observatory import assert_expected_problems
 from tests.polling import wait_until
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(900)]
@@ -107,7 +107,7 @@ class OldCamera:
                 index = len(self.paths_by_image)
                 image_id = f"image-{index:03}"
                 self.paths_by_image[image_id] = self._sky.write_exposure(
-                    self._directory / image_id, index % EXPOSURE_COUNT
+                    self._directory / image_id, index
                 ).paths
                 save_task = tasks.create_task(self._save_image(image_id))
                 if index in self.outage_indexes:
@@ -243,7 +243,9 @@ async def test_upgrade_from_release_0_4_loses_nothing(
         await deployment.run_command("verify", environment=old_environment)
         batches = await read_with_new_client(config, None)
         assert sorted(batch.image_id for batch in batches) == list(camera.paths_by_image)
-        assert [batch.image_id for batch in batches if batch.detector_problems or not batch.alert_count] == []
+        assert [batch.image_id for batch in batches if not batch.alert_count] == []
+        for batch in batches:
+            assert_expected_problems(batch)
         expected_deliveries = Counter(
             (batch.image_id, batch.batch_digest, batch.alert_count) for batch in batches
         )
