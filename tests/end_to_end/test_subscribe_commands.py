@@ -107,20 +107,14 @@ def test_kcat_reads_the_exported_keys(cluster, kafka_address):
 
 
 def test_exported_packets_name_their_watchlist_matches(cluster, kafka_address, tmp_path):
-    """Other tests ingest the files of "first" under other image IDs, and each image has its own alert."""
-    alerts = index_alerts(read_batches(cluster))
-    target = alerts["first:D000:0"]
-    position = target["ra"], target["dec"]
-    expected_ids = [alert_id for alert_id, alert in alerts.items() if (alert["ra"], alert["dec"]) == position]
+    target = index_alerts(read_batches(cluster))["first:D000:0"]
     (path := tmp_path / "list.csv").write_text(f"name,ra,dec\ntarget,{target['ra']},{target['dec']}\n")
     token = cluster.read_output("token", "issue", "watcher", "--broker").strip()
     options = ("--packets", "--token", token, "--no-follow", "--watchlist", path, "--watchlist-radius", 1e-6)
     cluster.read_output("export", "kafka", "--bootstrap-servers", kafka_address, *options)
-    messages = consume_messages(kafka_address)
-    assert sorted(message.key().decode() for message in messages) == sorted(expected_ids)
-    for message in messages:
-        (match,) = json.loads(dict(message.headers())["matches"])
-        assert match["name"] == "target"
+    (message,) = consume_messages(kafka_address)
+    (match,) = json.loads(dict(message.headers())["matches"])
+    assert (message.key().decode(), match["name"]) == (target["alertId"], "target")
 
 
 def test_self_describing_packets_decode_without_a_schema(cluster, kafka_address):

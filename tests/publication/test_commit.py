@@ -33,6 +33,15 @@ def test_batch_crosses_the_ocean_once_and_reaches_each_node_once(links, main_del
     assert sorted(cluster.list_transfers()) == sorted(expected)
 
 
+def test_differing_simultaneous_results_cross_the_ocean_once_each_and_reach_other_nodes_once():
+    cluster = RecordingCluster()
+    cluster.delay_results("main", 0.0)
+    assert cluster.publish_image()[0] == "main"
+    cluster.wait_for_convergence()
+    expected = [(BASE, SUMMIT), (MAIN, ARCHIVE), (BASE, BASE_GATEWAY), (MAIN, MAIN_GATEWAY)]
+    assert sorted(cluster.list_transfers()) == sorted([(BASE, MAIN), (MAIN, BASE), *expected])
+
+
 @pytest.mark.parametrize(("deadline_s", "expected"), [(60.0, Priority.ALERT), (0.01, Priority.BULK)])
 def test_batch_bytes_have_alert_priority_only_before_the_deadline(deadline_s, expected):
     cluster = RecordingCluster(deadline_s=deadline_s)

@@ -43,6 +43,15 @@ def test_batch_enters_each_site_once(links):
     assert list_site_transfers(cluster) == [("base", "main"), ("base", "summit"), ("main", "archive")]
 
 
+def test_differing_simultaneous_results_enter_each_site_once():
+    cluster = RecordingCluster(ledger_count=3)
+    cluster.delay_results("main", 0.0)
+    cluster.publish_image()
+    cluster.wait_for_convergence()
+    expected = [("base", "main"), ("base", "summit"), ("main", "archive"), ("main", "base")]
+    assert list_site_transfers(cluster) == expected
+
+
 def test_siblings_add_no_ocean_round_trip():
     single_s, replicated_s = (RecordingCluster(ledger_count=count).publish_image()[1] for count in (1, 3))
     assert replicated_s - single_s < 0.05

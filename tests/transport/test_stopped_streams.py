@@ -137,6 +137,16 @@ async def test_session_outlives_a_data_stream_that_stopped(cluster, monkeypatch)
     assert all(isinstance(error, TimeoutError) for error in failed_channels)  # A loaded host may be silent.
 
 
+async def test_message_arrives_although_every_data_stream_has_stopped(cluster, monkeypatch):
+    sender, receiver = cluster.nodes["summit-relay-0"], cluster.nodes["base-relay-0"]
+    (channel,) = sender.mesh._table.by_peer["base-relay-0"]
+    for stream in channel.data_streams:
+        monkeypatch.setattr(stream, "write_frame", lambda frame: None)
+    message = create_message(400_000)
+    sender.mesh.send("base-relay-0", message, Priority.BULK)
+    await wait_until(lambda: message in receiver.messages)
+
+
 @pytest.mark.skipif(not is_bbr_available(), reason="pacing limits need BBR")
 def test_pacing_limit_allows_a_segment_in_under_half_a_second():
     with (
