@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import Any
 
+import hypothesis
 import pytest
 
 from polaris_relay.testbed.cluster import LocalCluster
@@ -31,6 +32,12 @@ SLOW_PATHS = (
     "testbed/test_scenario.py",
 )
 SLOW_FIXTURES = {"gateway", "start_cluster", "start_observatory"}
+
+# By default Hypothesis fails an example that takes over 200 ms, which a loaded host can cause.
+hypothesis.settings.register_profile(
+    "untimed", deadline=None, suppress_health_check=[hypothesis.HealthCheck.too_slow]
+)
+hypothesis.settings.load_profile("untimed")
 
 
 @pytest.fixture

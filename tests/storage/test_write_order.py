@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from polaris_relay.model.identifiers import BLOCK_BYTES, ObjectKey, ObjectKind
 from polaris_relay.protocol.custody_messages import Urgency
 from polaris_relay.storage.thread_pools import THREAD_COUNTS, PoolName
+from tests.polling import block_until
 from tests.storage.samples import SampleFile, store_image
 
 SIZES = [300_000, 600_000]
@@ -75,6 +76,7 @@ async def test_no_further_call_starts_while_the_event_loop_is_busy(open_store, s
     store, sample = await open_store(), SampleFile()
     queries = asyncio.gather(*(store.get_custody([sample.key]) for _ in range(FILE_COUNT)))
     await asyncio.sleep(0)
+    block_until(lambda: "get_custody" in [name for name, _ in started_calls])
     time.sleep(0.2)
     assert 0 < [name for name, _ in started_calls].count("get_custody") <= THREAD_COUNTS[PoolName.QUERY]
     await queries
