@@ -1,7 +1,7 @@
 # Independent review of the encrypted streams
 
 The data streams and upload streams use a record layer of the project's own on top of AES-GCM
-([encrypted-streams.md](encrypted-streams.md)), so a reviewer who wrote none of it checked it before release. The review read
+([encrypted-streams.md](encrypted-streams.md)), so a model that had written none of it checked it before release. The review read
 `runtime/{framing,encryption,blocking_sockets,buffers}.py`, `transport/{connector,data_stream,stream,retirement}.py`,
 `node/upload_stream.py`, `client/node_connection.py` and every caller of `allocate_buffer`, and ran two real meshes through a proxy
 that alters their bytes. It is a reading and a set of tests, not a proof, and it did not look at side channels.
