@@ -92,3 +92,33 @@ Not fixed at 2d9c76a. The first three come from reading the code:
 - A late image repeats its `ProcessRequest` 1 ms later for each missing result of the images before it, including images
   that cannot be processed. Behind 1,000 of those, a lost request costs 3 minutes. Fresh images are not affected.
 - Of 300 random rotated frames, 7 still have a false alert.
+
+## Third review: the tests of release 0.5
+
+A model that had written none of them read every change to an existing test and to the testbed's checkers from 7988c86 to 047243f. From
+b6d7635 to 7988c86 it read only the hunks that remove or replace a line.
+
+| Change | Verdict |
+| --- | --- |
+| The test of sealing after a restart skips repeated uploads (743779f) | **Weaker, restored.** The client now declares the image again after its upload, so the summit no longer had to seal from its own disks. The call now ends at the restart. |
+| The deployment tests repeat exposures 0 to 21 (76ed1c9, c17ed44, 7edf87e) | **A changed workload, reverted.** Every image has its own exposure again. The tests require exactly the four warnings that both 0.4.0 and this release give for the first 400. |
+| The watch list export accepts several packets (a885643) | **Reverted** to exactly one, which 323f791 made possible. |
+| Batch transfers are counted only for equal results, with `main` 0.4 s late (ac32092) | **Narrower.** The earlier case is tested again. It now crosses the ocean once in each direction, which is the cost of the preview. |
+| One stopped data stream, where all were stopped (ded62f7) | **Narrower.** A test stops all of them again, and requires the first message instead of a repeat. |
+| A supplementary image after a 90 s absence of the last copy (ec44890, a577a29) | Accepted. The unlimited wait contradicted P4. The replacement requires the deadline, each alert once and no remaining loss, and excuses only the dead relay's files. |
+| Two tests exempt references from the checker (603eb5d) | Accepted. That check was added at the same time, and both assert the exact reference. |
+| A cluster for each module of command tests (323f791) | Accepted. No assertion changed. No test relied on another module's images. |
+| Two TLS tests skip if Python cannot select X25519 (88356dd) | Accepted. The probe runs no product code, and another test covers that case. |
+| The simulator's liveness check, loss budget and erased reference list | Accepted. They excuse fewer images and permit more faults. |
+| The audit's watcher cannot abandon files, and renamed files may be listed by their count | Accepted. The first is stricter. The second applies only to a new workload. |
+| A failed ledger of `base` is one of three in the 5 s failover test | Accepted as a consequence of the partner rule, but it is a narrower promise: with one ledger at `base`, images in flight wait. |
+| The synthetic noise comes from 65,536 quantiles (5631407) | Accepted. Single pixels end at 4.3 sigma, which matters little after the filter's sum over a star's area. |
+
+Two races in tests were removed: Hypothesis's limit of 200 ms an example, and a fixed 0.2 s for a pool's first thread to start. These tests
+still depend on a product timer in real time, and can fail if the host stalls for about that long:
+
+| Test | Timer |
+| --- | --- |
+| `test_timeout_names_the_last_obstacle`, `test_timeout_without_an_obstacle_names_only_the_milestone` | The first reply must come within `timeout_s=1.5`. |
+| `test_overlapping_images_share_upload_slots_and_one_health_check` | The counts are exact only until the silent relay is given up, after 0.6 s. |
+| `test_upload_that_outlasts_the_seal_timeout_is_sealed` | The first two files must be stored within `seal_timeout_s=3`. |
