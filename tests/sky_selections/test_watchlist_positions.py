@@ -198,3 +198,11 @@ def test_comment_that_could_be_a_row_is_named_in_a_warning(tmp_path, caplog):
     assert "ignoring 1 rows that begin with '#', first line 3" in caplog.text
     path.write_text('name,ra,dec\n"#1",150,2\n')
     assert json.loads(read_watchlist(path, radius_arcsec=1).document)[0] == "#1"
+
+
+@pytest.mark.parametrize("delimiter", [",", " "])
+def test_unclosed_quote_in_a_long_list_names_its_line(tmp_path, delimiter):
+    text = 'ra,dec,note\n150,2,"open\n' + "151.125,3.125,x\n" * 10_000
+    (path := tmp_path / "list.txt").write_text(text.replace(",", delimiter))
+    with pytest.raises(InvalidInputError, match="line 2 has an unclosed double quote"):
+        read_watchlist(path, radius_arcsec=1)

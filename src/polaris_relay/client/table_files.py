@@ -161,16 +161,18 @@ def _split_rows(lines: list[str], delimiter: str, first_line_number: int) -> Ite
         ),
         delimiter,
     )
-    for row in reader:
-        line_number = first_line_number + row_start
-        if reader.line_num - row_start > 1:
-            try:
+    try:
+        for row in reader:
+            if reader.line_num - row_start > 1:
                 next(_split_lines(lines[row_start : reader.line_num], delimiter, is_strict=True))
-            except csv.Error:
-                raise _UnclosedQuoteError(f"line {line_number} has an unclosed double quote") from None
-        row_start = reader.line_num
-        if any(row):
-            yield line_number, row
+            if any(row):
+                yield first_line_number + row_start, row
+            row_start = reader.line_num
+    except csv.Error:  # From the strict reader, or from a value that exceeds csv.field_size_limit().
+        if reader.line_num - row_start <= 1:
+            raise
+        line_number = first_line_number + row_start
+        raise _UnclosedQuoteError(f"line {line_number} has an unclosed double quote") from None
 
 
 def _find_header(lines: list[str], is_header: HeaderTest) -> tuple[int, str] | None:
