@@ -206,3 +206,51 @@ def test_unclosed_quote_in_a_long_list_names_its_line(tmp_path, delimiter):
     (path := tmp_path / "list.txt").write_text(text.replace(",", delimiter))
     with pytest.raises(InvalidInputError, match="line 2 has an unclosed double quote"):
         read_watchlist(path, radius_arcsec=1)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("ra,dec,m\n150,2,18", (150, 2)),
+        ("ra,dec,m\n150.5,-2,18.2", (150.5, -2)),
+        ("ra,dec,M,s\n150.5,2.5,-18.2,0.1", (150.5, 2.5)),
+        ("ra,dec,m1,m2,designation\n150,2,18,19,a", (150, 2)),
+        ("ra;dec;m\n150,5;2,5;18,2", (150.5, 2.5)),
+        ("dec,ra,m\n2,50,18.2", (50, 2)),
+        ("ra,dec,min,max\n150.5,2.5,18,12", (150.5, 2.5)),
+        ("ra,dec,m\n10:00:00,+02:30:00,18.2", (150, 2.5)),
+        ("RAh,RAm,dec,m\n10,2,2.5,18.2", (150.5, 2.5)),
+        ("ra,m,dec,m\n10,2,2,30", (150.5, 2.5)),
+        ("RAh,RAm,RAs,DEd,m,s\n10,2,0,2,30,0", (150.5, 2.5)),
+        ("ra,DEd,DEm\n150.5,2,30", (150.5, 2.5)),
+    ],
+)
+def test_magnitude_after_a_position_is_not_read_as_its_minutes(tmp_path, text, expected):
+    (path := tmp_path / "list.csv").write_text(text)
+    assert json.loads(read_watchlist(path, radius_arcsec=1).document)[1:3] == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(("unit", "expected_dec"), [(None, 2), ("mag", 2), ("arcmin", 2.5)])
+def test_unit_tells_minutes_from_a_magnitude(unit, expected_dec):
+    table = Table({"ra": [150.5], "dec": [2.0], "m": [30.0]}, units={"m": unit})
+    assert json.loads(read_watchlist(table, radius_arcsec=1).document)[2] == expected_dec
+    assert table.colnames == ["ra", "dec", "m"] and table["m"].name == "m"
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("ra,dec,m\n10:00:00,2,18", "column 'm' could be the minutes of column 'dec'"),
+        ("ra_hour,dec,m\n10.5,2,18", "column 'm' could be the minutes of column 'dec'"),
+        ("ra,dec,m,s\n150,2,18.2,0.1", "column 'm' could be the minutes of column 'dec'"),
+        ("ra,dec,min,max\n150,2,18,12", "column 'min' could be the minutes of column 'dec'"),
+        ("RAh,RAm,DEd,m\n10,2,2,18", "column 'm' could be the minutes of column 'DEd'"),
+        ("ra,m,dec\n10,18,2.5", "column 'm' could be the minutes of column 'ra'"),
+        ("ra,sign,dec,m\n150.5,-,2,18", "column 'sign' could be the sign of column 'dec'"),
+        ("ra,DE-,dec\n150.5,-,2.5", "column 'DE-' could be the sign of column 'dec'"),
+    ],
+)
+def test_column_that_could_be_a_part_of_an_unsplit_position_is_refused(tmp_path, text, message):
+    (path := tmp_path / "list.csv").write_text(text)
+    with pytest.raises(InvalidInputError, match=message):
+        read_watchlist(path, radius_arcsec=1)

@@ -38,7 +38,12 @@ _PART_PREFIX = f"(ra|dec?)?({FRAME_PATTERN}|{EQUINOX_PATTERN})?"
 _PART_SUFFIX = rf"({FRAME_PATTERN}|{EQUINOX_PATTERN}|\d)?"
 _MINUTES = re.compile(f"{_PART_PREFIX}(m|mm|(arc)?min(ute)?s?){_PART_SUFFIX}")
 _SECONDS = re.compile(f"{_PART_PREFIX}(s+|(arc)?sec(ond)?s?){_PART_SUFFIX}")
-_SIGN = re.compile(r"(?i)dec?\d*-|.*sign.*")
+_MAGNITUDE = re.compile(r"m\d?")
+_WHOLE_NUMBER = r"(?i)[^\w.,]?\s*\d+([.,]0*)?|nan"
+_DECIMAL_NUMBER = r"(?i)[^\w.,]?\d*[.,]?\d*(e[-+]?\d+)?|nan"
+_SIGN_WORD = ".*sign(?!at).*"
+"""It does not match "designation"."""
+_SIGN = re.compile(rf"(?i)dec?\d*-|{_SIGN_WORD}")
 _SIXTIETHS = r"([0-5]?\d(?:\.\d*)?|60(?:\.0*)?)"
 _SEXAGESIMAL = re.compile(
     rf"""([+-]?)\s*(\d+)\s*([:hd°\s])\s*{_SIXTIETHS}(?:\s*[:m'\s]\s*{_SIXTIETHS})?[ms'"]*"""
@@ -53,7 +58,7 @@ _FRAME_COLUMNS = {
     "frame|radesys|radecsys|coordsys|system": r"(?i)(?!.*(FK4|B1[89]|1950)).*",
 }
 """By pattern for a column's name, the values that leave its row in the ICRS."""
-_PART = re.compile(f"{_MINUTES.pattern}|{_SECONDS.pattern}|(ra|dec?)[dc][ms]|.*sign.*")
+_PART = re.compile(f"{_MINUTES.pattern}|{_SECONDS.pattern}|(ra|dec?)[dc][ms]|{_SIGN_WORD}")
 _MIN_ROWS_FOR_UNIT_CHECK = 10
 
 
@@ -103,6 +108,67 @@ def _find_sign(table: Table, name: str, parts: list[str]) -> str | None:
     index = table.colnames.index(name)
     neighbors = table.colnames[max(index - 1, 0) : index + len(parts) + 2]
     return next(filter(_SIGN.fullmatch, neighbors), None) if normalize_name(name).startswith("de") else None
+
+
+def _has_only_matches(table: Table, name: str, pattern: str) -> bool:
+    return all(map(re.compile(pattern).fullmatch, filter(None, read_texts(table, name))))
+
+
+def _is_false_minutes(table: Table, name: str, other_name: str) -> bool:
+    """Return whether a column such as `m` after the coordinate `name` holds another quantity than minutes.
+
+    `other_name` is the other coordinate. Raises InvalidInputError if both readings are plausible.
+    """
+    parts, other_parts = list_parts(table, name), list_parts(table, other_name)
+    if not parts or _names_coordinate(parts[0]):
+        return False
+    if unit := str(table[parts[0]].unit or (table[parts[0]].info.meta or {}).get(UNIT_KEY, "")).strip("-"):
+        return "mag" in unit.lower()
+    is_other_split = other_parts and _has_only_matches(table, other_name, _WHOLE_NUMBER)
+    if is_other_split and len(parts) == 2:
+        return False
+    if not _has_only_matches(table, name, _WHOLE_NUMBER):
+        return True
+    if is_other_split and not _names_coordinate(other_parts[0]):
+        return False
+    if (
+        len(parts) == 1
+        and not other_parts
+        and _MAGNITUDE.fullmatch(normalize_name(parts[0]))
+        and table.colnames.index(other_name) < table.colnames.index(name)
+        and {get_unit(table, name), get_unit(table, other_name)} <= {None, "deg"}
+        and _has_only_matches(table, other_name, _DECIMAL_NUMBER)
+    ):
+        return True
+    raise InvalidInputError(
+        f"column {parts[0]!r} could be the minutes of column {name!r}, which has whole numbers: "
+        "rename it to RAm or DEm if it is, and otherwise to a name such as mag"
+    )
+
+
+def _names_coordinate(part_name: str) -> bool:
+    return normalize_name(part_name).startswith(("ra", "de"))
+
+
+def _rename_false_minutes(table: Table, ra_name: str, dec_name: str) -> Table:
+    """Return a view of `table` in which `list_parts` does not take a magnitude `m` for minutes."""
+    view = table
+    for name, other_name in ((ra_name, dec_name), (dec_name, ra_name)):
+        if _is_false_minutes(table, name, other_name):
+            view, part_name = view.copy(copy_data=False), list_parts(table, name)[0]
+            view.rename_column(part_name, f"{part_name} (no angle)")
+    return view
+
+
+def _check_unused_sign(table: Table, dec_name: str, dec: Floats) -> None:
+    """Refuse a declination in one column whose negative sign is in another."""
+    if list_parts(table, dec_name) or (dec < 0).any() or not (name := _find_sign(table, dec_name, [])):
+        return
+    values = set(read_texts(table, name))
+    if values & {"-", "-1", "S"} and values <= {"", "+", "-", "1", "+1", "-1", "N", "S"}:
+        raise InvalidInputError(
+            f"column {name!r} could be the sign of column {dec_name!r}: put the sign into the declinations"
+        )
 
 
 def _check_unused_parts(table: Table, ra_name: str, dec_name: str) -> None:
@@ -187,8 +253,10 @@ def read_degrees(table: Table, name: str, sexagesimal_unit: str = "deg") -> Floa
 
 def read_positions(table: Table, ra_name: str, dec_name: str) -> tuple[Floats, Floats]:
     """Return the ICRS right ascensions and declinations in degrees. A row without a position has NaN."""
+    table = _rename_false_minutes(table, ra_name, dec_name)
     ra, dec = read_degrees(table, ra_name, "hourangle"), read_degrees(table, dec_name)
     _check_unused_parts(table, ra_name, dec_name)
+    _check_unused_sign(table, dec_name, dec)
     is_valid = np.isfinite(ra) & (np.abs(dec) <= 90)
     if is_valid.any() and not list_parts(table, ra_name):
         _check_unnamed_parts(table, ra_name, dec_name, is_valid.argmax())
