@@ -254,3 +254,28 @@ def test_column_that_could_be_a_part_of_an_unsplit_position_is_refused(tmp_path,
     (path := tmp_path / "list.csv").write_text(text)
     with pytest.raises(InvalidInputError, match=message):
         read_watchlist(path, radius_arcsec=1)
+
+
+@pytest.mark.parametrize("file_format", ["csv", "votable"])
+def test_repeated_position_column_must_be_chosen(tmp_path, file_format):
+    text = "ra,dec,ra,dec\n150,2,151,3\n"
+    if file_format == "votable":
+        fields = '<FIELD name="ra" datatype="double"/><FIELD name="dec" datatype="double"/>' * 2
+        cells = "".join(f"<TD>{value}</TD>" for value in (150, 2, 151, 3))
+        text = format_votable(
+            "", f"<TABLE>{fields}<DATA><TABLEDATA><TR>{cells}</TR></TABLEDATA></DATA></TABLE>"
+        )
+    (path := tmp_path / "list.txt").write_text(text)
+    with pytest.raises(InvalidInputError, match="'ra' and 'ra_1' could each be the ra"):
+        read_watchlist(path, radius_arcsec=1)
+    with pytest.raises(InvalidInputError, match="'dec' and 'dec_1' could each be the dec"):
+        read_watchlist(path, radius_arcsec=1, columns={"ra": "ra"})
+    for ending, expected in (("", [150, 2]), ("_1", [151, 3])):
+        columns = {role: role + ending for role in ("ra", "dec")}
+        assert json.loads(read_watchlist(path, radius_arcsec=1, columns=columns).document)[1:3] == expected
+
+
+def test_chosen_repetition_of_a_column_keeps_its_unit(tmp_path):
+    (path := tmp_path / "list.csv").write_text("Targets\nra_hour;dec;ra_hour\n1,5;2;10,5\n")
+    selection = read_watchlist(path, radius_arcsec=1, columns={"ra": "ra_hour_1"})
+    assert json.loads(selection.document)[1:3] == pytest.approx([157.5, 2])

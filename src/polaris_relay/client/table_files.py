@@ -114,6 +114,10 @@ def _read_votable(content: bytes) -> list[Table]:
         table.meta[FRAME_KEY] = [*frames.values(), *equinoxes]
         for field, column in zip(element.fields, table.itercols(), strict=True):
             column.meta[FRAME_KEY] = frames.get(field.ref)
+        for field, name in zip(element.fields, table.colnames, strict=True):
+            # astropy names a repeated "ra" "ra2" in a VOTable, and "ra_1" in other tables.
+            if name == f"{field.name}2" and f"{field.name}_1" not in table.colnames:
+                table.rename_column(name, f"{field.name}_1")
     return tables
 
 

@@ -66,6 +66,11 @@ def normalize_name(name: str) -> str:
     return re.sub("[^a-z0-9]", "", name.lower())
 
 
+def remove_repetition(name: str) -> str:
+    """Remove the suffix that a repeated column name gets, as in "ra_1"."""
+    return re.sub(r"_\d$", "", name)
+
+
 def read_texts(table: Table, name: str) -> list[str]:
     """A masked value is empty."""
     values = np.asarray(table[name]).tolist()
@@ -82,7 +87,7 @@ def get_unit(table: Table, name: str) -> str | None:
     if stated := str(column.unit or (column.info.meta or {}).get(UNIT_KEY, "")).strip("-"):
         text = normalize_name(stated)
     else:
-        stem = re.sub(f"{FRAME_PATTERN}|{EQUINOX_PATTERN}", "", normalize_name(name))
+        stem = re.sub(f"{FRAME_PATTERN}|{EQUINOX_PATTERN}", "", normalize_name(remove_repetition(name)))
         if not (match := re.fullmatch(f"(?:ra|dec?|.*?(?=.{{3}}))({UNIT_PATTERN})", stem)):
             return None
         text = match[1]

@@ -24,6 +24,7 @@ from polaris_relay.client.table_positions import (
     read_degrees,
     read_positions,
     read_texts,
+    remove_repetition,
 )
 from polaris_relay.gateway_api.sky_selections import MAX_NAME_BYTES, MAX_RADIUS_DEGREES, MAX_ROW_COUNT
 from polaris_relay.model.errors import InvalidInputError
@@ -124,7 +125,10 @@ def _match_names(names: Sequence[str], role: str) -> list[str]:
 
 def _has_position_names(names: Sequence[str], columns: Mapping[str, str]) -> bool:
     return all(
-        columns[role] in names if role in columns else _match_names(names, role) for role in ("ra", "dec")
+        {columns[role], remove_repetition(columns[role])}.intersection(names)
+        if role in columns
+        else _match_names(names, role)
+        for role in ("ra", "dec")
     )
 
 
@@ -139,12 +143,14 @@ def _find_column(table: Table, role: str, columns: Mapping[str, str]) -> str | N
         return columns[role]
     parts = [part for name in table.colnames for part in list_parts(table, name) if role in ("ra", "dec")]
     names = [name for name in table.colnames if name not in parts and not _SIGN_COLUMN.fullmatch(name)]
-    candidates = [name for name in _list_main_columns(table, role) if name in names]
-    candidates = candidates or _match_names(names, role)
+    main_names = [name for name in _list_main_columns(table, role) if name in names]
+    candidates = main_names or _match_names(names, role)
     if role in ("ra", "dec"):
         # VizieR's computed columns begin with an underscore. They and split angles repeat another column.
         originals = [name for name in candidates if name[0] != "_" and not list_parts(table, name)]
         candidates = originals or [name for name in candidates if name[0] == "_"] or candidates
+    if role != "name" and not main_names:
+        candidates = [name for name in names if name in candidates or name.removesuffix("_1") in candidates]
     if len(candidates) > 1:
         raise InvalidInputError(
             f"the columns {' and '.join(map(repr, candidates))} could each be the {role}: "
