@@ -1,6 +1,8 @@
 """The positions of watch lists in the layouts and frames of catalog services, compared with astropy's."""
 
 import json
+import subprocess
+import sys
 
 import pytest
 from astropy import units
@@ -279,3 +281,20 @@ def test_chosen_repetition_of_a_column_keeps_its_unit(tmp_path):
     (path := tmp_path / "list.csv").write_text("Targets\nra_hour;dec;ra_hour\n1,5;2;10,5\n")
     selection = read_watchlist(path, radius_arcsec=1, columns={"ra": "ra_hour_1"})
     assert json.loads(selection.document)[1:3] == pytest.approx([157.5, 2])
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["-c", "from polaris_relay.client import read_watchlist; read_watchlist('list.txt')"],
+        ["-m", "polaris_relay", "subscribe", "--watchlist", "list.txt", "--region", "absent.fits"],
+    ],
+    ids=["Python", "command"],
+)
+def test_warning_of_a_commented_row_reaches_standard_error(tmp_path, arguments):
+    (tmp_path / "list.txt").write_text("name ra dec radius_deg\n#1\t150\t2\t1\nb 151 3 1\n")
+    # The command exits at the absent region, before it connects.
+    options = ["--url", "https://gateway.invalid", "--token", "unused"] if "subscribe" in arguments else []
+    command = [sys.executable, *arguments, *options]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
+    assert "ignoring 1 rows that begin with '#', first line 2" in result.stderr

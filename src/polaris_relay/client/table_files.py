@@ -202,10 +202,11 @@ def _find_header(lines: list[str], is_header: HeaderTest) -> tuple[int, str] | N
 
 def _warn_of_commented_rows(lines: list[str], delimiter: str, first_line_number: int) -> None:
     """A comment with two numeric values may be a row with a name such as #1."""
+    separator = r"\s" if delimiter == " " else re.escape(delimiter)
     line_numbers = [
         line_number
         for line_number, line in enumerate(lines, first_line_number)
-        if line[:1] == "#" and len(re.findall(rf"{re.escape(delimiter)}[ \"]*[-+]?\d", line)) >= 2
+        if line[:1] == "#" and len(re.findall(rf"{separator}[ \"]*[-+\N{{MINUS SIGN}}]?\.?\d", line)) >= 2
     ]
     if line_numbers:
         logger.warning(
