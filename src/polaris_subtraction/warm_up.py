@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 
 from polaris_relay.pipeline.plugin import Header, Image
+from polaris_subtraction.background import match_background
 from polaris_subtraction.detection import detect_changes
 
 _SIDE_PIXELS = 128
@@ -12,7 +13,7 @@ _STAR_COUNT = 16
 
 
 def compile_loops() -> None:
-    # An equal reference, and a flipped one with an undefined pixel, take every path of the pipeline.
+    # An equal reference, and a flipped one with an undefined pixel, call every loop of the pipeline.
     indexes = np.arange(_STAR_COUNT)[:, None]
     rows, columns = (
         np.exp((np.arange(_SIDE_PIXELS) - 10 - centers % 107) ** 2 / -4)
@@ -26,3 +27,6 @@ def compile_loops() -> None:
         science, reference = (Image(pixels, np.inf, Header({}), Path(), 0) for pixels in frames)
         with np.errstate(all="ignore"):
             detect_changes(science, reference, {})
+    # The overlap with a reference that is shifted in x is a view whose rows are not contiguous.
+    science_overlap, reference_overlap = np.ones((2, _SIDE_PIXELS, _SIDE_PIXELS), np.float32)[:, :, 1:]
+    match_background(science_overlap, reference_overlap, 1.0)
