@@ -14,13 +14,14 @@ from polaris_relay.client import event_stream
 from polaris_relay.client.subscriber import AsyncSubscriber, Subscriber, read_token_file
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.gateway_api import stream
-from polaris_relay.gateway_api.stream_codec import encode_batch, encode_event, encode_header, encode_packet
+from polaris_relay.gateway_api.stream_codec import encode_event, encode_header, encode_packet
 from polaris_relay.model.alert_values import encode_alerts, list_alerts
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult, DetectorStatus
 from polaris_relay.model.errors import AuthenticationError, InvalidInputError
 from polaris_relay.runtime.http import create_json_response
 from polaris_relay.security.credentials import get_ca_path
+from tests.gateway_api.blocks import encode_batch
 from tests.polling import wait_until
 
 CODEC = Codec.ZSTANDARD

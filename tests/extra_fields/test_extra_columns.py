@@ -79,7 +79,7 @@ def test_values_follow_their_detections_into_json_and_avro(columns, monkeypatch)
     ],
 )
 def test_filters(columns, expression, expected):
-    assert compile_filter(expression).select_indexes(columns).tolist() == expected
+    assert run_steps(compile_filter(expression).evaluate_in_steps(columns)).tolist() == expected
 
 
 @pytest.mark.parametrize("name", ["extras.score", "reliability", "abs(-extras.score)"])
@@ -94,7 +94,9 @@ def test_float_equals_the_constant_from_which_it_was_rounded(result, name):
         "{} IN (0.9, 0.1, 1e-60)": [0, 1],
         "{} BETWEEN 0.1 AND 0.9": [0, 1],
     }.items():
-        assert compile_filter(template.format(name)).select_indexes(columns).tolist() == expected
+        assert (
+            run_steps(compile_filter(template.format(name)).evaluate_in_steps(columns)).tolist() == expected
+        )
 
 
 def test_every_filter_that_compiles_evaluates(columns):
@@ -115,7 +117,7 @@ def test_every_filter_that_compiles_evaluates(columns):
             alert_filter = compile_filter(text)
         except InvalidInputError:
             continue
-        alert_filter.select_indexes(columns)
+        run_steps(alert_filter.evaluate_in_steps(columns))
         compiled_count += 1
     assert compiled_count > 1000
 

@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 
 from polaris_relay.gateway.columns import AlertColumns
 from polaris_relay.gateway.filters import compile_filter
+from polaris_relay.gateway.scheduler import run_steps
 from polaris_relay.model.alert_values import list_alerts, pack_column
 from polaris_relay.model.alerts import Alert
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult, DetectorStatus
@@ -45,7 +46,7 @@ COLUMNS = AlertColumns(BATCH)
 
 
 def select_indexes(text):
-    return compile_filter(text).select_indexes(COLUMNS).tolist()
+    return run_steps(compile_filter(text).evaluate_in_steps(COLUMNS)).tolist()
 
 
 def fill_templates(templates, *operands):
@@ -260,4 +261,4 @@ def test_arbitrary_text_is_rejected_or_evaluates(text):
     except InvalidInputError as error:
         assert "position" in str(error)
     else:
-        assert len(alert_filter.select_indexes(COLUMNS)) <= BATCH.alert_count
+        assert len(run_steps(alert_filter.evaluate_in_steps(COLUMNS))) <= BATCH.alert_count

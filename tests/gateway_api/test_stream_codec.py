@@ -19,7 +19,6 @@ from polaris_relay.gateway_api.stream import (
 )
 from polaris_relay.gateway_api.stream_codec import (
     StreamDecoder,
-    encode_batch,
     encode_event,
     encode_header,
     encode_packet,
@@ -29,6 +28,7 @@ from polaris_relay.model.alerts import ALERT_SCHEMA, decode_alerts, parse_alert_
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult, DetectorStatus
 from polaris_relay.model.errors import CorruptDataError, ProtocolError
+from tests.gateway_api.blocks import encode_batch
 
 
 def create_batch(image_id="image", detector="D1", band="r", alert_count=3):

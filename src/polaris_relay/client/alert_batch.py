@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any, Self
 
 import msgspec
 
+from polaris_relay.client.table_columns import create_column
 from polaris_relay.gateway_api.sky_selections import WatchlistMatch
 from polaris_relay.gateway_api.stream import BatchDelivery, BatchEnvelope
 from polaris_relay.model.alert_fields import ALERT_FIELDS, DTYPES, SCHEMA_VERSION
@@ -99,13 +100,9 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
         table.meta |= self.provenance
         for field in ALERT_FIELDS:
             values = [getattr(alert, field.attribute) for alert in self.alerts]
-            fill_value = np.zeros((), DTYPES[field.type]).item()
-            data = np.array([fill_value if value is None else value for value in values], DTYPES[field.type])
-            if field.is_nullable:
-                table[field.name] = MaskedColumn(data, mask=[value is None for value in values])
-            else:
-                table[field.name] = Column(data)
-            table[field.name].unit = field.unit
+            table[field.name] = create_column(
+                values, DTYPES[field.type], is_masked=field.is_nullable, unit=field.unit
+            )
         for name, values in self.list_extra_columns().items():
             fill_value = type(next((value for value in values if value is not None), 0.0))()
             filled = [fill_value if value is None else value for value in values]

@@ -4,6 +4,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
 import msgspec
 
+from polaris_relay.client.table_columns import create_column
 from polaris_relay.gateway_api.alert_search import ResultField
 from polaris_relay.model.errors import PolarisError, ProtocolError
 
@@ -34,20 +35,11 @@ class SearchResult(NamedTuple):
     def to_table(self) -> "Table":
         """A column is masked if it has a null value."""
         try:
-            import numpy as np
-            from astropy.table import Column, MaskedColumn, Table
+            from astropy.table import Table
         except ImportError as error:
             raise PolarisError(f"cannot create a table: {error}; install the extra `tables`") from error
         columns = []
         for field, values in zip(self.fields, self.columns, strict=True):
-            dtype = _DTYPES[field.type]
-            options = {"name": field.name, "unit": field.unit, "description": field.description}
-            if None in values:
-                fill_value = np.zeros((), dtype).item()
-                data = np.array([fill_value if value is None else value for value in values], dtype)
-                columns.append(
-                    MaskedColumn(data, mask=np.array([value is None for value in values]), **options)
-                )
-            else:
-                columns.append(Column(np.array(values, dtype), **options))
+            attributes = {"name": field.name, "unit": field.unit, "description": field.description}
+            columns.append(create_column(values, _DTYPES[field.type], is_masked=None in values, **attributes))
         return Table(columns, copy=False)

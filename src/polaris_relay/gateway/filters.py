@@ -20,7 +20,7 @@ from polaris_relay.gateway import filter_operations as operations
 from polaris_relay.gateway.columns import FALSE, TRUE, UNKNOWN, AlertColumns, compute_unit_vectors
 from polaris_relay.gateway.extra_operands import ExtraOperand, Usage
 from polaris_relay.gateway.filter_syntax import FIELDS, Token, TokenKind, parse_filter, reject_filter
-from polaris_relay.gateway.scheduler import Steps, run_steps
+from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.model.alert_fields import FieldType
 from polaris_relay.model.extra_fields import PREFIX
 
@@ -117,9 +117,6 @@ class AlertFilter:
             yield
         is_selected = stack.pop() == TRUE
         return np.flatnonzero(is_selected if is_selected.ndim else np.full(columns.alert_count, is_selected))
-
-    def select_indexes(self, columns: AlertColumns) -> NDArray[np.intp]:
-        return run_steps(self.evaluate_in_steps(columns))
 
 
 @functools.lru_cache(maxsize=4096)

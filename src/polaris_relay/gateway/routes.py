@@ -123,10 +123,7 @@ async def _create_selector(admission: _Admission) -> AlertSelector:
     worker, claims, query = admission
     account = admission.get_account(is_bulk=False)
     alert_filter = await account.run_call(partial(compile_filter, query["filter"]))
-    watchlist, region = [
-        await worker.selections.open_selection(claims, kind, query[kind]) if kind in query else None
-        for kind in (SelectionKind.WATCHLIST, SelectionKind.REGION)
-    ]
+    watchlist, region = await worker.selections.open_selections(claims, query)
     extra_names = parse_field_names(query["extras"]) if "extras" in query else ()
     return AlertSelector(alert_filter, watchlist, region, extra_names)
 

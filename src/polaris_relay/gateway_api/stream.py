@@ -5,7 +5,7 @@ Invariants:
 - A cursor takes effect once its batch is complete: a stream that is cut anywhere resumes without a gap.
 - A failure is an HTTP status with an ErrorBody, or a final StreamFailure. It is never part of a batch.
 
-model.stream_codec encodes and decodes the binary form.
+gateway_api.stream_codec encodes and decodes the binary form.
 """
 
 import enum

@@ -218,11 +218,6 @@ def encode_packet(alert_record: bytes, cutouts: Iterable[bytes | None], codec: C
     return encode_block(b"".join(fields), codec, deflate_level=0)
 
 
-def encode_batch(envelope: BatchEnvelope, records: bytes, codec: Codec) -> bytes:
-    """Return the block of a Batch whose alerts are the concatenated Avro `records`."""
-    return encode_block(encode_batch_record(envelope, records, LATEST_SCHEMA), codec)
-
-
 def encode_matches(matches: Sequence[WatchlistMatch]) -> bytes:
     """Return one block of an Avro array. `matches` must not be empty."""
     return encode_long(len(matches)) + b"".join(

@@ -26,7 +26,6 @@ from polaris_relay.gateway.sky_selections.store import SelectionStore
 from polaris_relay.gateway.state import StoreSnapshot
 from polaris_relay.gateway_api.alert_search import CONTENT_TYPES, WARNING_HEADER, ResultFormat
 from polaris_relay.gateway_api.image_selection import parse_selection
-from polaris_relay.gateway_api.sky_selections import SelectionKind
 from polaris_relay.gateway_api.stream import MAX_LISTED_IMAGES
 from polaris_relay.model.errors import InvalidInputError, PolarisError, RetryableError
 from polaris_relay.runtime.http import create_json_response
@@ -93,12 +92,7 @@ class QueryService:
             raise RetryableError(f"this gateway has yet to fetch or store {snapshot.missing_count:,} batches")
         await self._is_index_loaded.wait()
         async with self._acquire_account(claims) as account:
-            watchlist, region = [
-                await self._selections.open_selection(claims, kind, parameters[kind])
-                if kind in parameters
-                else None
-                for kind in (SelectionKind.WATCHLIST, SelectionKind.REGION)
-            ]
+            watchlist, region = await self._selections.open_selections(claims, parameters)
             results = ResultSet(query.limit, watchlist is not None, self._open_results)
             if not snapshot.is_current:
                 results.add_warnings(

@@ -12,7 +12,7 @@ import contextlib
 import re
 import time
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Mapping
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -61,6 +61,15 @@ class SelectionStore:
         self._selections: WeakValueDictionary[tuple[str, str], OpenSelection] = WeakValueDictionary()
         self._locks: defaultdict[Account, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._waiting_counts: Counter[Account] = Counter()
+
+    async def open_selections(
+        self, claims: TokenClaims, parameters: Mapping[str, str]
+    ) -> list[OpenSelection | None]:
+        """Return the watch list and the region that a request's `parameters` name, or None for each."""
+        return [
+            await self.open_selection(claims, kind, parameters[kind]) if kind in parameters else None
+            for kind in (SelectionKind.WATCHLIST, SelectionKind.REGION)
+        ]
 
     async def open_selection(self, claims: TokenClaims, kind: SelectionKind, digest: str) -> OpenSelection:
         """Raises MissingSelectionError unless the token has uploaded the selection to this gateway."""
