@@ -45,3 +45,7 @@ zero and every alert was at `CRVAL`. Leaving the decision to astropy was tried o
 from m = 5, so it reads SCAMP's first-order `PV1_2 = 0.002` as a native latitude and is 0.3 degrees off, and it also returns `CRVAL`
 for a zero `PV2_5`. The rule therefore looks at the values: a polynomial has linear terms on both axes, or a nonzero high term. A
 singular polynomial is refused.
+
+That includes a header without `PV1_1` and `PV2_1`. The TPV convention defaults both to 1, but astropy 8.0.3 defaults them to 0:
+a pixel that `TAN` puts at (149.8999, 2.0500) is at `CRVAL`, (150, 2), in a `TPV` header without `PV` cards. The two readings
+differ by the whole field, so the positions stay null, and the problem entry names the cards.
