@@ -43,6 +43,7 @@ def encode_region(source: Path | bytes | MOC, credible_level: float | None) -> b
     ranges = np.asarray(region.to_depth29_ranges, np.int64) >> 2 * (MAX_ORDER - order)
     if not 0 < len(ranges) <= MAX_ROW_COUNT:
         raise InvalidInputError(f"expected 1 to {MAX_ROW_COUNT:,} ranges of cells, found {len(ranges):,}")
+    _check_cells(order, ranges[:, 0])
     return msgspec.json.Encoder().encode_lines((order, start, stop - 1) for start, stop in ranges.tolist())
 
 
@@ -55,9 +56,13 @@ def _read_file(source: Path | bytes) -> Any:
         text = content.decode("utf-8-sig").strip()
         moc_class = STMOC if text.startswith(("t", "[")) else MOC
         try:
-            return moc_class.from_string(text, "json" if text.startswith(("{", "[")) else "ascii")
+            moc = moc_class.from_string(text, "json" if text.startswith(("{", "[")) else "ascii")
         except OSError as error:
             raise InvalidInputError(f"expected a FITS file, or a MOC as JSON or text: {error}") from error
+        cells_by_order = msgspec.json.decode(text) if text.startswith("{") else {}
+        for order in range(MAX_ORDER + 1):
+            _check_cells(order, cells_by_order.get(str(order), []))
+        return moc
     hdu = next((hdu for hdu in fits.open(io.BytesIO(content)) if isinstance(hdu, fits.BinTableHDU)), None)
     if hdu is None:
         raise InvalidInputError("expected a MOC or a HEALPix sky map, but the FITS file has no table")
@@ -76,6 +81,13 @@ def _read_file(source: Path | bytes) -> Any:
     if dimension != "SPACE":
         raise InvalidInputError(f"expected a spatial or space-time MOC, found {card}={dimension!r}")
     return MOC.from_fits(io.BytesIO(content))
+
+
+def _check_cells(order: int, cells: Any) -> None:
+    """mocpy would drop a cell that does not exist, or replace it with another."""
+    cells, cell_count = np.asarray(cells), 12 * 4**order
+    for cell in cells[(cells < 0) | (cells >= cell_count)][:1]:
+        raise InvalidInputError(f"order {order} has no cell {cell}: expected 0 to {cell_count - 1}")
 
 
 def _split_uniq(uniq: _Integers) -> tuple[_Integers, _Integers]:
@@ -127,6 +139,7 @@ def _compute_credible_region(hdu: Any, credible_level: float | None) -> Any:
             )
         rows = _select_densest(probabilities, np.ones(1), credible_level)
     cells = np.asarray(hdu.data["PIXEL"], np.int64).ravel()[rows] if is_explicit else rows
+    _check_cells(order, cells)
     return _create_moc(np.full(len(cells), order), from_ring(cells, order) if ordering == "RING" else cells)
 
 
