@@ -18,7 +18,7 @@ from polaris_relay.testbed.scenario.definition import (
 )
 from polaris_relay.testbed.scenario.demo import create_demo_scenario
 from polaris_relay.testbed.scenario.record import RunClock
-from polaris_relay.testbed.scenario.runner import run_scenario
+from polaris_relay.testbed.scenario.runner import ScenarioRun, run_scenario
 from polaris_relay.testbed.scenario.script import FaultScript
 from tests.dashboard.browser import open_dashboard
 from tests.polling import wait_until
@@ -63,15 +63,23 @@ async def test_script_never_undoes_what_the_user_did(start_cluster):
 
 
 @pytest.mark.parametrize("core_count", [2, 8], ids=["one ledger", "three ledgers"])
-async def test_demo_passes_while_its_buttons_are_pressed_at_random(page, tmp_path, core_count):
+async def test_demo_passes_while_its_buttons_are_pressed_at_random(page, tmp_path, monkeypatch, core_count):
     scenario = scale_scenario(create_demo_scenario(core_count), speedup=3)
     scenario = replace(scenario, cluster=replace(scenario.cluster, profile="tiny", relays_per_site=1))
-    messages, errors = [], []
+    messages, errors, is_page_open = [], [], asyncio.Event()
+    record_run = ScenarioRun.record_run
+
+    async def record_run_with_open_page(*arguments):
+        await is_page_open.wait()  # On two cores, the first step can otherwise pass while the page loads.
+        return await record_run(*arguments)
+
+    monkeypatch.setattr(ScenarioRun, "record_run", record_run_with_open_page)
     page.on("pageerror", lambda error: errors.append(error))
     run = asyncio.create_task(run_scenario(scenario, tmp_path, dashboard_port=0, on_progress=messages.append))
     try:
         await wait_until(lambda: run.done() or any("Dashboard: " in text for text in messages), timeout_s=200)
         await open_dashboard(page, next(text for text in messages if "Dashboard: " in text).split()[-1])
+        is_page_open.set()
         await expect(page.locator("#script [aria-current]")).to_contain_text("Cut base-main-primary")
         buttons, rng = page.locator("[data-fault-path]"), random.Random(14)
         await expect(buttons.first).to_be_enabled()
