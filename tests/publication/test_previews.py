@@ -9,10 +9,11 @@ from polaris_relay.protocol.publication_messages import (
     BatchTransfer,
     Candidate,
     CandidateOffer,
+    CommitNotice,
     ResultPreview,
 )
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN
-from tests.publication.recording import MAIN_GATEWAY, RecordingCluster
+from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_DELAY_S, RecordingCluster
 from tests.publication.samples import create_batch
 
 
@@ -70,3 +71,36 @@ def test_main_fetches_the_batch_if_the_preview_is_lost():
     cluster.delay_results("main", 60.0)
     assert cluster.publish_image([MAIN_GATEWAY])[1] < 5.0
     cluster.wait_until(lambda: cluster.ledgers[MAIN].batches.sequences, "the batch at main")
+
+
+@pytest.mark.parametrize("ledger_count", [1, 3])
+def test_main_publishes_the_preview_if_the_notice_is_lost_in_a_link_cut(ledger_count):
+    """Until a cut link stalls, small messages are lost. The transport reroutes only the preview."""
+    stall_timeout_s, advertisement_interval_s = 0.35, 0.5
+    cluster = RecordingCluster(ledger_count=ledger_count)
+    filters = [
+        cluster.network.add_filter(CommitNotice, destination=ledger)
+        for ledger in cluster.config.list_ledgers("main")
+    ]
+    cluster.delay_results("main", 60.0)
+    assert cluster.publish_image([BASE_GATEWAY])[0] == "base"
+    cluster.scheduler.advance_clock(stall_timeout_s)
+    for message_filter in filters:
+        cluster.network.filters.remove(message_filter)
+    assert not cluster.ledgers[MAIN].batches.sequences
+    cluster.scheduler.advance_clock(advertisement_interval_s + 2 * OCEAN_DELAY_S)
+    assert cluster.ledgers[MAIN].batches.sequences
+    assert cluster.list_transfers().count((BASE, MAIN)) == 1
+
+
+@pytest.mark.parametrize("is_preview_lost", [False, True])
+def test_notice_is_not_repeated_after_the_delivery_or_the_transfer_timeout(is_preview_lost):
+    cluster = RecordingCluster()
+    if is_preview_lost:
+        cluster.network.add_filter(ResultPreview, BatchTransfer, destination=MAIN)
+    cluster.delay_results("main", 60.0)
+    cluster.publish_image([BASE_GATEWAY])
+    cluster.scheduler.advance_clock(3.0 if is_preview_lost else 0.5)
+    cluster.sent.clear()
+    cluster.scheduler.advance_clock(2.0)
+    assert not cluster.list_messages(CommitNotice)

@@ -25,6 +25,7 @@ from typing import NamedTuple
 import msgspec
 from blake3 import blake3
 from cachetools import FIFOCache
+from msgspec.structs import replace
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.batch import CommittedBatch
@@ -32,7 +33,12 @@ from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Priority
-from polaris_relay.protocol.publication_messages import BatchAdvertisement, BatchRequest, BatchTransfer
+from polaris_relay.protocol.publication_messages import (
+    BatchAdvertisement,
+    BatchRequest,
+    BatchTransfer,
+    CommitNotice,
+)
 from polaris_relay.protocol.scheduling import ReadoutTracker
 from polaris_relay.publication.peers import (
     HEARTBEATS_PER_TIMEOUT,
@@ -72,6 +78,8 @@ class _Peer(msgspec.Struct):
     """Of `sequences`."""
     push_deadlines: dict[SequenceNumber, float] = {}
     """Until its deadline a pushed batch counts as in transit, and a request for it is ignored."""
+    notices: dict[SequenceNumber, CommitNotice] = {}
+    """For the batches in transit as previews, which the peer cannot publish without the notice."""
 
 
 class _Fetch(msgspec.Struct):
@@ -217,11 +225,12 @@ class BatchReplicator:
                 self.push_batch(name, batch, now)
 
     def push_batch(
-        self, peer_name: str, batch: CommittedBatch, now: float, *, is_in_transit: bool = False
+        self, peer_name: str, batch: CommittedBatch, now: float, *, notice: CommitNotice | None = None
     ) -> None:
         """Send the stored `batch` to `peer_name` unasked, if that peer is live and lacks it.
 
-        `is_in_transit` means that another message carries the bytes, so the push is only recorded.
+        With `notice`, a preview carries the bytes. Advertisements then repeat the notice until the peer has
+        the batch or the push times out, because the transport reroutes no small message after a link cut.
         """
         peer, sequence = self._peers.get(peer_name), batch.manifest.sequence
         if peer is None or sequence in peer.sequences or not self.monitor.is_live(peer_name, now):
@@ -229,8 +238,10 @@ class BatchReplicator:
         peer.push_deadlines = {key: time for key, time in peer.push_deadlines.items() if time > now}
         queued_bytes = estimate_size_bytes(batch) * (len(peer.push_deadlines) + 1)
         peer.push_deadlines[sequence] = now + self.monitor.get_transfer_timeout_s(peer_name, queued_bytes)
-        if not is_in_transit:
+        if notice is None:
             self._send_batch(peer_name, batch, now)
+        else:
+            peer.notices[sequence] = notice
 
     @property
     def _is_active(self) -> bool:
@@ -312,6 +323,15 @@ class BatchReplicator:
             clock_sample=self.camera_clock.create_sample(now),
         )
         self._outbox.send(peer_name, advertisement)
+        if peer and peer.notices:
+            self._repeat_notices(peer_name, peer, now)
+
+    def _repeat_notices(self, peer_name: str, peer: _Peer, now: float) -> None:
+        for sequence, notice in list(peer.notices.items()):
+            if sequence in peer.sequences or peer.push_deadlines.get(sequence, now) <= now:
+                del peer.notices[sequence]
+            else:
+                self._outbox.send(peer_name, replace(notice, age_s=self.get_age_s(sequence, now)))
 
     def _select_sources(self, now: float) -> bool:
         """Rank the live peers to fetch from, and return whether the ranking or `is_current` changed."""

@@ -423,7 +423,7 @@ class Voter:
                 is_sent = ledger == commit.preview_recipient and reference.restore_value(
                     header, commit.preview
                 )
-                self._replicator.push_batch(ledger, batch, now, is_in_transit=bool(is_sent))
+                self._replicator.push_batch(ledger, batch, now, notice=notice if is_sent else None)
 
     def _learn_commit(
         self, header: BatchHeader, readout_monotonic: float | None, commit_time: float | None, now: float
