@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.protocol.custody_messages import ManifestDelivery
 from polaris_relay.protocol.publication_messages import (
     BatchHeader,
     BatchReference,
@@ -104,3 +105,19 @@ def test_notice_is_not_repeated_after_the_delivery_or_the_transfer_timeout(is_pr
     cluster.sent.clear()
     cluster.scheduler.advance_clock(2.0)
     assert not cluster.list_messages(CommitNotice)
+
+
+@pytest.mark.parametrize("ledger_count", [1, 3])
+def test_main_keeps_a_notice_that_precedes_the_manifest_and_the_preview(ledger_count):
+    cluster = RecordingCluster(ledger_count=ledger_count)
+    for ledger in cluster.config.list_ledgers("main"):
+        cluster.network.add_filter(ManifestDelivery, destination=ledger)
+    previews = cluster.network.add_filter(ResultPreview)
+    assert cluster.publish_image([BASE_GATEWAY])[0] == "base"
+    cluster.scheduler.advance_clock(2 * OCEAN_DELAY_S)
+    cluster.network.add_filter(CommitNotice)
+    cluster.scheduler.advance_clock(2 * OCEAN_DELAY_S)
+    assert not cluster.ledgers[MAIN].batches.sequences
+    cluster.network.release_filter(previews)
+    cluster.scheduler.advance_clock(0.01)
+    assert cluster.ledgers[MAIN].batches.sequences

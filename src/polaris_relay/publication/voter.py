@@ -81,7 +81,7 @@ class _OpenCommit:
     """The standby site's result, as it was sent or received."""
     preview_recipient: str | None = None
     notice: CommitNotice | None = None
-    """A notice that has overtaken the preview."""
+    """A notice that has overtaken the preview, and perhaps the manifest."""
 
 
 class Voter:
@@ -349,12 +349,12 @@ class Voter:
         header, reference = notice.header, notice.reference
         if self._learn_commit(header, readout_monotonic, notice.commit_time, now) or reference is None:
             return
-        if commit := self._commits.get(header.image_id):
-            commit.notice = notice
-            if readout_monotonic is not None:
-                commit.readout_monotonic = readout_monotonic
-            if batch := self._restore_value(header, reference):
-                self._replicator.add_batch(batch, commit.readout_monotonic, now, notice.commit_time)
+        commit = self._commits.setdefault(header.image_id, _OpenCommit())
+        commit.notice = notice
+        if readout_monotonic is not None:
+            commit.readout_monotonic = readout_monotonic
+        if batch := self._restore_value(header, reference):
+            self._replicator.add_batch(batch, commit.readout_monotonic, now, notice.commit_time)
 
     def _forward_to_siblings(self, source: str, message: Candidate | AcceptRequest) -> None:
         if self._config.nodes[source].site != self._replicas.site:
