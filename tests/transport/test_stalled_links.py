@@ -53,6 +53,23 @@ def test_message_in_flight_is_sent_again_only_on_another_route(
     assert PRIMARY in relay.router.view.live_links
 
 
+def test_fragment_that_waits_for_a_writable_stream_leaves_the_stalled_link(relay: VirtualNode) -> None:
+    streams = [stream for channel in relay.table.by_link[PRIMARY] for stream in channel.data_streams]
+    for stream in streams:
+        stream.is_writable = False
+    assert send_message(relay) == [BACKUP]
+    relay.stall_links(PRIMARY, BACKUP)
+    frames = [
+        frame for channel in relay.table.by_link["base-archive"] for frame in relay.take_frames(channel)
+    ]
+    first_copies = [frame for frame in frames if not frame.header.copy_index]  # A slow link drops the others.
+    assert deliver_frames(VirtualNode("main-ledger"), first_copies)
+    for stream in streams:
+        stream.is_writable = True
+    for channel in relay.table.by_link[PRIMARY]:
+        assert not relay.take_frames(channel) and not any(channel.pending_bytes)
+
+
 def test_stalled_link_is_used_if_there_is_no_other_route(relay: VirtualNode) -> None:
     relay.stall_links(PRIMARY, BACKUP, "base-archive")
     assert send_message(relay) == [PRIMARY]

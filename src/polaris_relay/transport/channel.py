@@ -417,12 +417,14 @@ class Channel:
         return self._last_transfer_id
 
     def remove_transfer(self, transfer_id: int) -> Transfer:
-        """Release the window of a loading or written transfer."""
+        """Release the window of a loading, ready or written transfer."""
         transfer = self.transfers.pop(transfer_id)
         self._transfer_counts[transfer.priority] -= 1
         self.pending_bytes[transfer.priority] -= transfer.size
         if transfer.stream is None:
             self._unwritten_bytes[transfer.priority] -= transfer.cost_bytes
+            if transfer_id in self._ready_ids[transfer.priority]:
+                self._ready_ids[transfer.priority].remove(transfer_id)
         elif transfer.stream in self.data_streams:
             self.data_streams[transfer.stream] -= transfer.size
         return transfer

@@ -159,7 +159,7 @@ class Scheduler:
                 and transfer.priority <= Priority.ALERT
                 and self._router.has_responsive_hop(transfer.header.destination)
             ]
-            peer, transfers = channel.spec.peer, _remove_written(channel, transfer_ids)
+            peer, transfers = channel.spec.peer, list(map(channel.remove_transfer, transfer_ids))
             self._return_transfers(peer, transfers + self._take_queued(channel, Priority.ALERT))
 
     def _take_queued(self, channel: Channel, lowest_priority: Priority) -> list[Transfer]:
