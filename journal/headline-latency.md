@@ -210,7 +210,7 @@ reaches only `main`. The target for the slowest image is 4 s. Each row is one ru
 
 ## e0f184a against release 0.4.0 and the baseline
 
-`docs/benchmarks.md` has the method. The suffix is the publishing site, `main` or `base`. The cause of the 4.42 s image is not known.
+`docs/benchmarks.md` has the method. The suffix is the publishing site, `main` or `base`. [The last section](#the-442-s-image-a-preview-without-its-notice) explains the 4.42 s image.
 
 | Run | Core-seconds lost to the host | Latency of each image, s |
 | --- | --- | --- |
@@ -231,3 +231,74 @@ The next runs use the baseline's scenario. At e0f184a, the lost time includes th
 | e0f184a, run 2 | 31.1 | 1.73m 1.58b 1.65m 1.57b 1.76b 2.41b 1.55m 1.10b 0.95b |
 | 1660c29, run 3 | 2.3 | 1.92m 4.64b 2.06m 4.95b 2.81b 2.39b 1.75m 2.67b 1.08b |
 | e0f184a, run 3 | 7.3 | 1.57m 1.81b 1.73m 1.71b 2.02b 1.82b 1.51m 1.24b 0.98b |
+
+## The 4.42 s image: a preview without its notice
+
+**The machine was shared** for every run in this section: 12 of 32 cores, which other jobs used too, at load averages of 17 to 137. Links were packet-level with
+MTU 1500, on ext4, with three ledgers and two relays a site. A patch outside the package logged each node's batch messages, fragments and link views. The original run left no
+trace, so its cause is inferred from the same cut and the same latency.
+
+With 60 MB frames, `base` needed 2 to 10 s for an image on those cores, so a fixed offset missed the commit. Cuts triggered by stages gave one slow image in 16. Frames of 20 MB with
+the same 10,000 alerts restored the idle machine's timing, and gave 6 in 14. The preceding ocean outage and the 5,000 subscribers are not needed.
+
+### Cause
+
+`base` finishes between the cut and the stall, sends its preview, and commits when the links stall. The transport reroutes the preview through `archive`, and it arrives
+0.6 to 0.9 s after the commit. `main` also needs the commit notice, which was sent once. In 12 traced slow images:
+
+| Images | What happened to the notice |
+| --- | --- |
+| 9 | It arrived after 0.16 to 0.19 s, before the preview. `main` had no open commit for the image, because the cut had delayed the manifest too, and discarded it. |
+| 3 | It was written to the cut links just before they stalled. Small messages are not acknowledged, so nothing rerouted it. |
+
+`main` then held the bytes and could not publish them. It requested the batch within 0.4 s, but `base` ignores a request while a push is in transit. The retry waits
+for the transfer timeout, about 4 s on that route. Usually `archive` was earlier: it fetched the overdue batch after about 2 s, and the gateway of `main` fetched it from there after 2.8 to 3.9 s.
+Only subscribers who stay at `main` wait for this, and the scenario has one. On the backup link the gateway watches `base` instead of `archive`, which hides the fault.
+
+A third fault appeared after those two were fixed, in one image of ten. A fragment that was ready but had no writable stream was not taken back from a stalled
+channel, and left only when the channel went down, 1.5 s after the others.
+
+| Option | Verdict |
+| --- | --- |
+| Keep a notice that precedes the manifest (7ba0ecf) | Chosen. It covers the first row without any delay. |
+| Repeat the notice with each advertisement while the preview is in transit (aeda3e7) | Chosen. It covers any loss within 0.5 s of the route's return, and needs only the direction from `base` to `main`. |
+| Take back ready fragments at a stall (b527398) | Chosen. |
+| Answer the ignored request with the notice | Not built. It costs another round trip, and a lost request would again wait 4 s. |
+| Answer it with the bytes | Not built. A second copy takes 0.35 s of a 10 Mb/s link, after every failover. |
+| Acknowledge and reroute small messages | Not built. It changes every control message for the sake of one. |
+
+*Wrong guesses:* that the preceding outage had left a low rate estimate, by which the batch was paced (it stayed at 8.2 to 9.6 Mb/s while the link was up and measured); that subscribers had returned
+to `main` without a standby; and, after the first trace, that the notice was always lost. The first version of the test passed without the fix, because it
+watched the gateway, which fetched from `base` over links that the test had not cut.
+
+### Before and after
+
+Each run cuts the primary and the backup for 4 s in ten images of 20 MB, at 0.3, 0.5, 0.2, 0.4, 0.7, 0.3, 0.5, 0.4, 0.6 and 0.9 s after readout, with three subscribers. The rows are in the
+order of the runs, and every check passed. The three changes were not timed separately; each has a deterministic test that fails without it.
+
+| Code | Seconds to the last subscriber | Over 3 s | Slowest from the commit to the gateway of `main`, s |
+| --- | --- | --- | --- |
+| f3c0589 | 4.13 1.80 4.15 1.61 1.45 4.29 4.55 4.45 1.94 1.65 | 5 | 3.44 |
+| Both notice changes | 1.59 1.86 2.53 1.67 2.12 1.68 1.78 1.70 1.79 1.67 | 0 | 1.75, the third fault |
+| f3c0589 | 5.82 1.80 1.69 4.26 1.96 4.27 4.03 4.35 1.90 1.66 | 5 | 4.85 |
+| All three | 1.67 1.81 1.97 1.78 2.71 1.80 1.91 1.72 1.96 2.10 | 0 | 0.83 |
+| f3c0589 | 3.73 1.74 5.52 4.44 1.92 4.46 1.66 4.66 1.96 2.27 | 5 | 4.70 |
+| All three | 1.59 1.62 1.53 1.75 1.44 1.54 1.75 1.57 1.96 1.63 | 0 | 0.81 |
+| All three | 1.49 1.75 1.50 1.78 1.93 1.51 1.87 1.63 1.79 1.70 | 0 | 0.84 |
+
+The healthy first image of these runs took 1.43 to 1.84 s, and 2.38 s in the run with the 2.71 s image, during which the load average reached 78. One run of `link-faults` with all three changes
+and 5,000 subscribers passed every check. It was limited by the processor (3.5 to 4.0 s for the first four images, 3.92 s for image 15, 11.25 s at most), so the headline figure needs a new run on an idle machine.
+
+### Why an ocean cut costs 0.3 to 0.7 s
+
+The slow image of that kind is always image 12, whose cut comes 1.5 s after readout, about when `main` offers its result. Image 9, cut at 0.5 s, took 1.41 to 1.69 s, which is less than a healthy one.
+One run with 20 MB frames and 40 library subscribers, where healthy images took 1.36 to 1.54 s:
+
+| Cut, s after readout | 0.58 | 0.77 | 0.98 | 1.05 | 1.21 | 1.36, 1.41, 1.44 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Commit at `base` | 0.99 | 1.16 | 1.36 | 1.44 | 1.56 | Before the cut |
+| Last subscriber | 1.08 | 1.53 | 1.77 | 1.68 | 1.95 | 1.12 to 1.36 |
+
+Two timers run in sequence. `base` commits 0.35 to 0.41 s after the cut, which is the stall timeout. Subscribers at `main` then move when the gateway of `base` announces the batch, after 0.3 s
+and their own 0.03 s. Subscribers who are still at `base` after an earlier cut skip the second. Neither timer was changed: a shorter stall timeout needs faster heartbeats than two ticks of the mesh, and
+a shorter announcement delay would move subscribers during a healthy fan-out, which takes 0.3 s.
