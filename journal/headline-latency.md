@@ -302,3 +302,17 @@ One run with 20 MB frames and 40 library subscribers, where healthy images took 
 Two timers run in sequence. `base` commits 0.35 to 0.41 s after the cut, which is the stall timeout. Subscribers at `main` then move when the gateway of `base` announces the batch, after 0.3 s
 and their own 0.03 s. Subscribers who are still at `base` after an earlier cut skip the second. Neither timer was changed: a shorter stall timeout needs faster heartbeats than two ticks of the mesh, and
 a shorter announcement delay would move subscribers during a healthy fan-out, which takes 0.3 s.
+
+## 9a88eee against release 0.4.0
+
+The method and notation are those of the series at e0f184a, and 9a88eee has the three fixes for a cut around the commit. Image 15 took 1.84, 1.93 and 1.96 s.
+It was slow in only one of three runs before, so this series alone does not prove the fix; the repeated cuts above do.
+
+| Run | Core-seconds lost to the host | Latency of each image, s |
+| --- | --- | --- |
+| b6d7635, run 1 | 5.5 | 2.18m 1.78m 1.74m 1.83m 1.93b 2.62b 1.83b 2.07b 1.79m 2.55b 1.59b 1.72b 2.11m 1.51b 1.95m 2.42b 2.12b |
+| 9a88eee, run 1 | 1.9 | 1.88m 1.88m 1.92m 1.69m 1.87b 1.77m 1.77b 1.68b 1.83m 1.59b 1.24b 2.06m 1.84m 1.68b 2.11m 1.84b 1.91b |
+| b6d7635, run 2 | 7.9 | 1.92m 1.87m 1.89m 1.94m 1.80b 2.48b 2.10b 2.02b 2.00m 2.36b 1.30b 1.64b 2.36m 1.67b 2.10m 2.23b 2.15b |
+| 9a88eee, run 2 | 5.1 | 1.81m 1.76m 1.77m 1.77m 1.79b 2.02b 1.82b 1.94b 2.00m 1.56b 1.39b 1.94m 2.48m 1.57b 2.13m 1.93b 1.95b |
+| b6d7635, run 3 | 3.4 | 1.76m 1.67m 1.71m 1.80m 2.14b 2.45b 1.71b 1.93b 1.67m 2.24b 1.22b 1.44b 2.32m 1.44b 2.00m 2.00b 2.03b |
+| 9a88eee, run 3 | 1.6 | 1.78m 1.69m 1.90m 1.68m 2.02b 1.85m 1.67b 1.79b 1.78m 1.44b 1.14b 2.00m 1.99m 1.53b 1.99m 1.96b 1.88b |
