@@ -128,19 +128,17 @@ still depend on a product timer in real time, and can fail if the host stalls fo
 Three models that had written none of it read the source since b6d7635, mostly as present files, and a fourth read what they had skipped. They did not read the removed side of
 every diff, or `gateway/openapi.py`. Each fix has a test that fails without it.
 
-| Bug | Why no test saw it |
-| --- | --- |
-| Behind a proxy that capitalizes headers, a bucket's object seemed to have no digest, and another file of its name overwrote it. | MinIO sends lower case. |
-| A web page with the status 200 from a bucket's endpoint stopped the site's ledgers. | The faults were errors and silence. |
-| The chunk throttle suspended the timeout of the batch's own stream. | The two mechanisms were tested apart. |
-| An image stayed "saved" while an added file was missing, and listings, the merged listing and the timeline each had their own rule for "saved". | Tests compared a display with the disks only for an image's first declaration. |
-| A declaration with an absurd `total_bytes` stopped the summit ledger. | No test sent one. |
-| A watcher ignored an unsaved image that an emptied summit no longer knew. | The test emptied one relay, and not the ledgers. |
-| A frame without sources and of another size than its reference failed with a division by zero. | Synthetic frames have their reference's size. |
-| A watch list lost the rows after an unclosed quote, read a magnitude column `m` as minutes, and took the first of two `ra` columns. Regions dropped an invalid cell. | The cases were real files without those defects. |
-| A subscriber ignored a restarted standby if its gateway's last heartbeat had reported it as down. | It needs two failures in that order. |
-| One kernel was compiled during a job, and not in the warm-up. | Nothing compared the signatures. |
-| A stopping relay passed a query to its closed upload log. A loaded test run found this one. | It needs a message in the milliseconds of the shutdown. |
+- Behind a proxy that capitalizes headers, a bucket's object seemed to have no digest, and another file of its name overwrote it.
+- A web page with the status 200 from a bucket's endpoint stopped the site's ledgers.
+- The chunk throttle suspended the timeout of the batch's own stream.
+- An image stayed "saved" while an added file was missing, and listings, the merged listing and the timeline each had their own rule for "saved".
+- A declaration with an absurd `total_bytes` stopped the summit ledger.
+- A watcher ignored an unsaved image that an emptied summit no longer knew.
+- A frame without sources and of another size than its reference failed with a division by zero.
+- A watch list lost the rows after an unclosed quote, read a magnitude column `m` as minutes, and took the first of two `ra` columns. Regions dropped an invalid cell.
+- A subscriber ignored a restarted standby if its gateway's last heartbeat had reported it as down.
+- One kernel was compiled during a job, and not in the warm-up.
+- A stopping relay passed a query to its closed upload log. A loaded test run found this one.
 
 Not fixed: the rule for "saved" is still written for one object and again for a listing's sets. `Database.commit` exits the node if it cannot reopen a database after a full disk.
 A renamed copy of a watched file gets no notice. An unquoted watch list row that starts with `#` is a comment, with a warning if it looks like a target.
