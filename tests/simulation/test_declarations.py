@@ -5,6 +5,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.client.listing import merge_summaries
 from polaris_relay.ledger.manifest_offers import ManifestOffers
 from polaris_relay.ledger.status import get_site_status, list_objects
 from polaris_relay.model.api import Abandonment, Declaration, DeclaredFile, Milestone
@@ -200,6 +201,22 @@ def test_image_is_not_saved_while_an_added_file_is_missing(is_abandoned):
     wait_until_saved(cluster, submission)
     assert cluster.scheduler.now < start_time + 5.0
     assert len(list_files(*list_manifests(cluster, submission))) == len(NAMES) - is_abandoned
+
+
+@pytest.mark.parametrize("has_abandoned_file", [False, True])
+def test_merged_summaries_are_not_saved_while_an_added_file_is_missing(has_abandoned_file):
+    cluster = create_cluster()
+    submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    upload_once(cluster, create_subset(submission, NAMES[:3]), stalled=NAMES[2:3] * has_abandoned_file)
+    cluster.ledgers[SUMMIT].machine.ingest.abandon_files(submission.key, Abandonment(), cluster.scheduler.now)
+    wait_until_saved(cluster, submission)
+    upload_once(cluster, create_subset(submission, NAMES[3:], adds_files=True), stalled=NAMES[3:])
+    cluster.scheduler.advance_clock(5.0)
+    main_summary = get_status(cluster, submission, MAIN).summary
+    assert main_summary.saved
+    for summary in (get_status(cluster, submission).summary, get_listed_summary(cluster, submission)):
+        merged = merge_summaries({"main": main_summary, "summit": summary}, ["summit", "main"], ())
+        assert (merged.saved, merged.partial, merged.missing_file_count) == (False, True, 1)
 
 
 def test_resubmitted_copy_with_other_file_names_yields_no_second_alerts():

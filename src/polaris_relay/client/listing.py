@@ -26,9 +26,15 @@ class Listing(msgspec.Struct):
     """Error message by site."""
 
 
-def _rank_summary(summary: ObjectSummary) -> tuple[int, bool, int, bool]:
+def _rank_summary(summary: ObjectSummary) -> tuple[int, bool, bool, int, bool]:
     """Highest for a site that knows the latest files, declarations and abandonments of the object."""
-    return summary.total_bytes, summary.partial, -summary.missing_file_count, summary.saved
+    return (
+        summary.total_bytes,
+        summary.has_pending_additions,
+        summary.partial,
+        -summary.missing_file_count,
+        summary.saved,
+    )
 
 
 def merge_summaries(

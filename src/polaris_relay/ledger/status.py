@@ -142,9 +142,8 @@ def take_snapshot(core: LedgerCore) -> CustodySnapshot:
     """Applies `_may_have_unknown_manifest` to whole sets. `single_manifests` excludes resubmissions."""
     is_fetching = core.ingest is not None and bool(core.offers.find_unknown_manifests())
     unconfirmed = core.images.without_local_batch if is_fetching else EMPTY_SEQUENCES
-    if core.ingest:
-        unconfirmed |= core.ingest.find_extended_manifests()
-    return CustodySnapshot(_get_site_copies(core), core.contents.single_manifests, unconfirmed)
+    extended = core.ingest.find_extended_manifests() if core.ingest else EMPTY_SEQUENCES
+    return CustodySnapshot(_get_site_copies(core), core.contents.single_manifests - extended, unconfirmed)
 
 
 def summarize_rows(
@@ -155,7 +154,10 @@ def summarize_rows(
             return snapshot.summarize_row(row, core.batches.get_summary)
         contents = core.contents.get_contents(row.object_key)
         exposure = contents.manifests[0].exposure if contents.is_sealed else row.exposure
-        return _summarize_contents(core, row.object_key, exposure, contents, None)
+        addition = None
+        if core.ingest and core.ingest.has_pending_additions(row.object_key):
+            addition = core.ingest.find_submission(row.object_key)
+        return _summarize_contents(core, row.object_key, exposure, contents, addition)
 
     return list(map(summarize_row, rows))
 
@@ -353,6 +355,7 @@ def _summarize_contents(
     total_bytes = sum(entry.file.size for entry in contents.entries.values())
     summary = _summarize_object(core, key, exposure, sequences, total_bytes)
     summary.partial, summary.missing_file_count = bool(missing_names or abandoned_names), len(missing_names)
+    summary.has_pending_additions = core.ingest is not None and core.ingest.has_pending_additions(key)
     return summary
 
 

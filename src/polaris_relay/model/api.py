@@ -169,6 +169,8 @@ class ObjectSummary(msgspec.Struct):
     """Declared files that have not arrived and are not abandoned. Until it is 0, no site holds the image."""
     retired: bool = False
     """Whether the object is a retired reference."""
+    has_pending_additions: bool = False
+    """Whether the complete image awaits added files. Only the summit knows that until they are sealed."""
 
 
 Stage = Literal[

@@ -98,6 +98,10 @@ class IngestCore:
         open_object = self._open_objects.objects.get(key)
         return open_object.find_leading_submission() if open_object else None
 
+    def has_pending_additions(self, key: ObjectKey) -> bool:
+        open_object = self._open_objects.objects.get(key)
+        return open_object is not None and open_object.has_pending_additions()
+
     def find_extended_manifests(self) -> SequenceSet:
         """Return the manifests of the complete images for which a camera has declared further files."""
         extended = (item for item in self._open_objects.objects.values() if item.has_pending_additions())
