@@ -219,6 +219,25 @@ def test_merged_summaries_are_not_saved_while_an_added_file_is_missing(has_aband
         assert (merged.saved, merged.partial, merged.missing_file_count) == (False, True, 1)
 
 
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_file_of_a_second_superset_is_missing_while_the_first_is_open(is_abandoned):
+    cluster = create_cluster()
+    submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    ingest = cluster.ledgers[SUMMIT].machine.ingest
+    upload_once(cluster, create_subset(submission, NAMES[:2]))
+    wait_until_saved(cluster, submission)
+    upload_once(cluster, create_subset(submission, NAMES[:3]), stalled=NAMES[2:])
+    if is_abandoned:
+        ingest.abandon_files(submission.key, Abandonment(), cluster.scheduler.now)
+    superset = upload_once(cluster, create_subset(submission, NAMES), stalled=NAMES[2:])
+    cluster.scheduler.advance_clock(5.0)
+    status = get_status(cluster, submission)
+    assert (status.summary.saved, status.missing_files) == (False, NAMES[3 if is_abandoned else 2 :])
+    upload_once(cluster, superset)
+    wait_until_saved(cluster, submission)
+    assert len(list_files(*list_manifests(cluster, submission))) == len(NAMES)
+
+
 def test_resubmitted_copy_with_other_file_names_yields_no_second_alerts():
     cluster = RecordingCluster(Scope.SYSTEM)
     submission = cluster.submit_object()

@@ -57,9 +57,15 @@ class OpenObject:
     """Since when a manifest has been due."""
 
     def list_extending_submissions(self) -> list[Submission]:
-        """Return the submissions that have every sealed file, those with the most files first."""
+        """Return the submissions that have every sealed file, those with the most files first.
+
+        For a sealed object, a tie goes to the most declared files, because an addition repeats earlier ones.
+        """
         candidates = (item for item in self.submissions.values() if item.extends(self.contents))
-        return sorted(candidates, key=lambda submission: -len(submission.files))
+        is_sealed = self.contents.is_sealed
+        return sorted(
+            candidates, key=lambda item: (-len(item.files), -len(item.assignments) if is_sealed else 0)
+        )
 
     def find_leading_submission(self) -> Submission | None:
         return next(iter(self.list_extending_submissions()), None)
