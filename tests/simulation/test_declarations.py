@@ -238,6 +238,35 @@ def test_file_of_a_second_superset_is_missing_while_the_first_is_open(is_abandon
     assert len(list_files(*list_manifests(cluster, submission))) == len(NAMES)
 
 
+@pytest.mark.parametrize("is_stalled", [False, True])
+def test_merged_summaries_are_not_saved_while_only_an_emptied_summit_has_an_addition(is_stalled):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    upload_once(cluster, create_subset(submission, NAMES[:3]))
+    cluster.wait_until(lambda: submission.key.object_id in cluster.checker.published, "the batch")
+    cluster.cut_links("summit-base", "public-internet")
+    for process in cluster.list_site_processes("summit"):
+        process.replace_disk(None)
+        process.start_process()
+    cluster.scheduler.advance_clock(25.0)
+    addition = create_subset(submission, NAMES[3:], adds_files=True)
+    upload_once(cluster, addition, stalled=NAMES[3:] * is_stalled)
+    cluster.scheduler.advance_clock(5.0)
+
+    def list_merged_summaries():
+        main_summary = get_status(cluster, submission, MAIN).summary
+        return [
+            merge_summaries({"main": main_summary, "summit": summary}, ["summit", "main"], ())
+            for summary in (get_status(cluster, submission).summary, get_listed_summary(cluster, submission))
+        ]
+
+    assert [(item.saved, item.total_bytes) for item in list_merged_summaries()] == [(False, 3000)] * 2
+    upload_once(cluster, addition)
+    cluster.cut_links()
+    cluster.scheduler.advance_clock(15.0)
+    assert [(item.saved, item.total_bytes) for item in list_merged_summaries()] == [(True, 4000)] * 2
+
+
 def test_resubmitted_copy_with_other_file_names_yields_no_second_alerts():
     cluster = RecordingCluster(Scope.SYSTEM)
     submission = cluster.submit_object()

@@ -49,8 +49,12 @@ def merge_summaries(
 
     # Both proposers can declare a commit, and subscribers can have the batch from the earlier time.
     batches = [summary.batch for summary in summaries.values() if summary.batch]
+    latest = max(summaries.values(), key=_rank_summary)
+    # A summit that has lost an image's first files can have fewer bytes than a site that lacks the additions.
+    saved = latest.saved and all(item.saved for item in summaries.values() if item.has_pending_additions)
     return msgspec.structs.replace(
-        max(summaries.values(), key=_rank_summary),
+        latest,
+        saved=saved,
         copies={site: get_copy_state(site) for site in sites},
         retired=any(summary.retired for summary in summaries.values()),
         batch=min(batches, key=lambda batch: batch.commit_time or math.inf, default=None),

@@ -355,7 +355,10 @@ def _summarize_contents(
     total_bytes = sum(entry.file.size for entry in contents.entries.values())
     summary = _summarize_object(core, key, exposure, sequences, total_bytes)
     summary.partial, summary.missing_file_count = bool(missing_names or abandoned_names), len(missing_names)
-    summary.has_pending_additions = core.ingest is not None and core.ingest.has_pending_additions(key)
+    if core.ingest:
+        provenance = contents.provenance or (submission.provenance if submission else None)
+        lacks_first_files = provenance is not None and provenance.adds_files and not contents.has_batch
+        summary.has_pending_additions = lacks_first_files or core.ingest.has_pending_additions(key)
     return summary
 
 

@@ -170,7 +170,7 @@ class ObjectSummary(msgspec.Struct):
     retired: bool = False
     """Whether the object is a retired reference."""
     has_pending_additions: bool = False
-    """Whether the complete image awaits added files. Only the summit knows that until they are sealed."""
+    """Whether the summit knows of added files that it has not yet joined with the image's other files."""
 
 
 Stage = Literal[

@@ -182,7 +182,8 @@ class ContentsIndex:
         contents, sets = self.get_contents(key), self._context.sets
         sequences = self._context.catalog.list_sequences(key)
         needs_manifest_merge = len(sequences) > 1 or bool(contents.absent_names) or not contents.is_sealed
-        if key.kind is ObjectKind.IMAGE and contents.provenance and contents.provenance.is_resubmission:
+        provenance = contents.provenance if key.kind is ObjectKind.IMAGE else None
+        if provenance and (provenance.is_resubmission or provenance.adds_files):
             needs_manifest_merge = True  # Another site may have an earlier manifest of the image.
         for sequence in sequences:
             sets.examined = sets.examined.with_membership(sequence, True)
