@@ -388,3 +388,41 @@ async def test_watcher_uploads_every_unsaved_image_to_an_emptied_summit(start_ob
             assert [result.status for result in batch.results] == [DetectorStatus.OK] * len(paths)
     finally:
         await tasks.close()
+
+
+@pytest.mark.parametrize("is_late_file_first", [False, True])
+async def test_watcher_uploads_late_files_to_an_emptied_summit_behind_an_unsaved_image(
+    start_observatory, tmp_path, monkeypatch, is_late_file_first
+):
+    submission_ids = ["0", "2", "1"] if is_late_file_first else ["0", "1", "2"]
+    monkeypatch.setattr(
+        planner, "secrets", mock.Mock(token_hex=mock.Mock(side_effect=[*submission_ids, "3"]))
+    )
+    observatory = await start_observatory()
+    await observatory.set_links(["summit-base"], "down")
+    sky, camera_directory = SyntheticSky(PROFILES["tiny"], 1), tmp_path / "camera"
+    older_paths, paths = (sky.write_exposure(tmp_path / str(index), index).paths for index in range(2))
+    camera_directory.mkdir()
+
+    async def has_every_file():
+        return len(observatory.list_copies("summit", "image")) == len(paths)
+
+    held_statuses, tasks = asyncio.Queue(), TaskSet()
+    camera = watcher.DirectoryWatcher(observatory.ingest, camera_directory, planner.WatchOptions(settle_s=0))
+    tasks.start_task(camera.submit_images(held_statuses.put_nowait))
+    try:
+        for image_id, part in (("older", older_paths), ("image", paths[:-1]), ("image", paths[-1:])):
+            (staging_directory := tmp_path / "staging").mkdir(exist_ok=True)
+            for path in part:
+                shutil.copy(path, staging_directory)
+            if (directory := camera_directory / image_id).exists():
+                (staging_directory / part[0].name).rename(directory / part[0].name)
+            else:
+                staging_directory.rename(directory)
+            await asyncio.wait_for(held_statuses.get(), TIMEOUT_S)
+        async with observatory.stop_nodes("summit") as directories:
+            for data_directory in directories:
+                shutil.rmtree(data_directory)
+        await wait_until(has_every_file)
+    finally:
+        await tasks.close()

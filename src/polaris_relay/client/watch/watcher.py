@@ -186,13 +186,14 @@ class DirectoryWatcher:
                     await asyncio.sleep(_LOSS_CHECK_INTERVAL_S)
 
     async def _upload_lost_files(self, image: PendingImage) -> None:
+        """Wait for no milestone, because it can depend on another submission that is checked later."""
         lost_names = {file.name for file in image.files}
         with contextlib.suppress(NotFoundError):  # The summit has lost the whole image.
             status = await self._client.get_object_status(image.declaration.object_key, timeout_s=math.inf)
-            lost_names.intersection_update(status.unheld_files or ())
+            lost_names.intersection_update([*(status.unheld_files or ()), *status.missing_files])
         if lost_names and await asyncio.to_thread(self._list_unchanged_files, image) == image.files:
             with link_files({file.name: Path(os.fsdecode(file.path)) for file in image.files}) as paths:
-                await self._submit_files(image.declaration, paths, Milestone.HELD)
+                await self._upload_files(image.declaration, paths)
 
     async def _is_waiting_for_other_files(self, image: PendingImage) -> bool:
         """Whether the summit holds the files of a partial image. A declaration would only reopen it there."""
@@ -250,9 +251,13 @@ class DirectoryWatcher:
         client, resubmit = self._client, self._options.resubmit
         if len(paths) == (declaration.file_count or len(declaration.files)) and not declaration.adds_files:
             return await client.submit_object(declaration, paths, milestone, resubmit, math.inf)
+        await self._upload_files(declaration, paths)
+        return await client.get_object_status(declaration.object_key, timeout_s=math.inf)
+
+    async def _upload_files(self, declaration: Declaration, paths: list[Path]) -> None:
+        client, resubmit = self._client, self._options.resubmit
         declared = await client.declare_object(declaration, resubmit=resubmit, timeout_s=math.inf)
         await client.upload_files(declared, paths, timeout_s=math.inf)
-        return await client.get_object_status(declaration.object_key, timeout_s=math.inf)
 
     async def _remove_changed_files(
         self, image: PendingImage, unchanged: list[PendingFile]
