@@ -144,7 +144,7 @@ No run lost a file, missed the deadline, or had wrong, absent or repeated alerts
 3. **The scrubber found bit rot after the drain timeout.** It needed 173 and 226 s for two files. Its interval began at each reply, so slow replies lowered its rate, and it also waits for a relay that has just died.
    26d9504 starts the interval at the request. We did not measure the share of each cause.
 4. **A batch named its missing detectors by placeholders.** A watcher submitted 24 of 36 files during a partition, the loss of the summit's catalogs and a restart of the cluster. The batch listed
-   12 missing files as `unnamed/25` to `unnamed/36`, although the reference has their names. All 12 got their alerts once, in a supplementary image. **This is not fixed.**
+   12 missing files as `unnamed/25` to `unnamed/36`, although the reference has their names. All 12 got their alerts once, in a supplementary image. d79087e ("Do not deny a reference while the summit is catching up") fixes it.
 
 ### What the judge excuses
 
@@ -175,3 +175,68 @@ The latency is the longest of the images that had a path throughout, and include
 
 The 15 scripts that reproduce faults of release 0.4.0 with a verdict pass on 0d7d944 and e0f184a. Ten further scenarios of restarts and site losses end with one version of each batch and all copies.
 The script that needs a watcher of release 0.3.0 was not run.
+
+## The audit after the last fixes
+
+Another tester, who wrote none of the code up to 9a88eee, chose the seeds 9641 to 9643 before any of them ran. The options were those of the previous section. Two runs at a time shared
+30 cores with tests and a separate cluster, at load averages of up to 102. Every run that started is listed, and none was repeated.
+
+| Seed | Images | Commit | Result | Wait (s) |
+| --- | --- | --- | --- | --- |
+| 8531 | 500 | 9a88eee | **Fails** Recovery: violation 5. Alerts passes. | 51 |
+| 9641 | 500 | 9a88eee | **Fails** Recovery: violation 5 | 27 |
+| 9642 | 500 | f27a1a0 | **Fails** Recovery: violation 5 | 23 |
+| 9643 | 500 | f27a1a0 | Passes | 37 |
+| 904 | 200 | 353d1c8 | Passes | 23 |
+| 921 | 200 | 353d1c8 | Passes | 27 |
+| 922 | 200 | 353d1c8 | Passes | 35 |
+| 923 | 200 | 353d1c8 | Passes | 75 |
+
+In 923 one image exceeded 60 s, which the share of 99% allows. Its nodes' logs were deleted with the passed run, so the cause is unknown.
+
+### Violation 5: bit rot was repaired after the drain timeout
+
+The only message of each run was "not drained 150 s after the last readout", at 659 s. The comparison of all copies and batches that follows passed, and `verify` reported nothing.
+
+| Seed | Last corrupt item | Injected (s) | Quarantined (s) | What delayed the scrubber |
+| --- | --- | --- | --- | --- |
+| 8531 | A reference file at `base` | 501 | 657 | A ledger lost its disk at 541 s, and a host died at 557 s. |
+| 9641 | A batch of an inactive ledger of `archive` | 508 | 673 | Its disk was rolled back at 554 s. |
+| 9642 | A reference file at `archive` | 478 | 656 | A host with a ledger died at 545 s. |
+
+By the scrubber's constants, a pass over the files takes about 90 s, and it waits 30 s until the site gives up a dead relay. A ledger that becomes active continues its own pass, not its predecessor's.
+A pass over an inactive ledger's batches takes 140 s. The last faults come up to 90 s after the last readout, because each disk loss waits for the recovery from the one before.
+So 150 s do not always contain a pass. The audit does not record what it was waiting for at the timeout, so a second cause is not excluded.
+
+**This is not fixed.** Higher limits of objects and files a second would probably pass, but with real frames `scrub_mb_per_s` sets the pace of files, so we did not tune them for the audit.
+Scrubbing the live relays while one is absent would gain 30 s, and was not tried. The timeout was not changed, and these seeds have not run with the default of 300 s.
+
+### Cases outside the audit
+
+A separate driver used the `polaris` command, two raw event streams and the data directories, on a `tiny` cluster with three ledgers and three relays a site and network namespaces.
+It hashed the disks at saved replies and notices, and compared each image's alerts with those of the same files in an undisturbed image.
+
+| Case | Result on 9a88eee | Later |
+| --- | --- | --- |
+| 100 images during 15 cuts of 0.2 to 3 s, at random times, of the ocean or of `summit-base` | Passes, within 6.2 s | |
+| 100 images during 39 restarts of relays by SIGTERM | Passes, within 5.3 s. Each relay exited within 1.3 s, without a traceback. | |
+| Files are added to a saved image while the summit is isolated | Passes | Passes on f27a1a0 |
+| A client is killed after it has declared a further file of a saved image | **Fails**: finding 1 | Passes on f27a1a0 |
+| That file is abandoned, and the same happens with another | **Fails**: finding 2 | Passes on f27a1a0 |
+| A watcher has seven images, four with late files, and the isolated summit loses all disks | **Fails**: findings 3 and 5 | **Fails** on f27a1a0 with finding 4. Passes on 353d1c8. |
+
+The later runs of the last case began with a complete image, and also waited for the repeated upload of late files. No case lost a file, or had absent or repeated alerts.
+
+1. **`report` counted an image as saved while an added file was missing.** Only the summit knew of the file, and its summary lost to that of any other site. 3ff7100 fixes it.
+2. **The summit itself said saved while a file of a second addition was missing.** The older, abandoned addition decided the status. d84986c fixes it.
+3. **`status` said saved while only an emptied, isolated summit had the added files,** because `base` had more bytes of the image. f27a1a0 fixes it.
+4. **The watcher did not upload late files again** to an emptied summit until all older images were saved. 353d1c8 fixes it.
+5. **A watcher's first image sets the expected number of files alone.** Its first two images each had four of six files, so the second was saved without naming the other two. They got their alerts
+   in a supplementary image. A test requires this for dead detectors, so only `docs/watching.md` changed, which had said that it takes three images.
+
+The four fixes have tests that failed before them, and no second reader.
+
+### Review of the changes since f3c0589
+
+We found no fault in the relay's shutdown order, the commit notice or the transport. The changes to `dashboard/test_demo.py` and `dashboard/browser.py` remove no assertion: the script only
+waits for the page, and a load is repeated for one more error, only after a network change and within the same five attempts.
