@@ -56,3 +56,4 @@ an instruction. The drivers are written twice, so they can diverge.
 | b134e79 | 100,000 commit | No violation |
 | b134e79 | 10,000 whole-system | 4 missed P4, from two faults of the product and one of the simulated camera |
 | b31a3bd | 10,000 whole-system, and 10,000 commit | No violation |
+| 98c6a0d | 10,000 whole-system, and 100,000 commit | No violation |
