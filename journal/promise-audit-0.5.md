@@ -185,12 +185,12 @@ Another tester, who wrote none of the code up to 9a88eee, chose the seeds 9641 t
 | --- | --- | --- | --- | --- |
 | 8531 | 500 | 9a88eee | **Fails** Recovery: violation 5. Alerts passes. | 51 |
 | 9641 | 500 | 9a88eee | **Fails** Recovery: violation 5 | 27 |
-| 9642 | 500 | f27a1a0 | **Fails** Recovery: violation 5 | 23 |
-| 9643 | 500 | f27a1a0 | Passes | 37 |
-| 904 | 200 | 353d1c8 | Passes | 23 |
-| 921 | 200 | 353d1c8 | Passes | 27 |
-| 922 | 200 | 353d1c8 | Passes | 35 |
-| 923 | 200 | 353d1c8 | Passes | 75 |
+| 9642 | 500 | 41f8185 | **Fails** Recovery: violation 5 | 23 |
+| 9643 | 500 | 41f8185 | Passes | 37 |
+| 904 | 200 | c8fdb42 | Passes | 23 |
+| 921 | 200 | c8fdb42 | Passes | 27 |
+| 922 | 200 | c8fdb42 | Passes | 35 |
+| 923 | 200 | c8fdb42 | Passes | 75 |
 
 In 923 one image exceeded 60 s, which the share of 99% allows. Its nodes' logs were deleted with the passed run, so the cause is unknown.
 
@@ -220,17 +220,17 @@ It hashed the disks at saved replies and notices, and compared each image's aler
 | --- | --- | --- |
 | 100 images during 15 cuts of 0.2 to 3 s, at random times, of the ocean or of `summit-base` | Passes, within 6.2 s | |
 | 100 images during 39 restarts of relays by SIGTERM | Passes, within 5.3 s. Each relay exited within 1.3 s, without a traceback. | |
-| Files are added to a saved image while the summit is isolated | Passes | Passes on f27a1a0 |
-| A client is killed after it has declared a further file of a saved image | **Fails**: finding 1 | Passes on f27a1a0 |
-| That file is abandoned, and the same happens with another | **Fails**: finding 2 | Passes on f27a1a0 |
-| A watcher has seven images, four with late files, and the isolated summit loses all disks | **Fails**: findings 3 and 5 | **Fails** on f27a1a0 with finding 4. Passes on 353d1c8. |
+| Files are added to a saved image while the summit is isolated | Passes | Passes on 41f8185 |
+| A client is killed after it has declared a further file of a saved image | **Fails**: finding 1 | Passes on 41f8185 |
+| That file is abandoned, and the same happens with another | **Fails**: finding 2 | Passes on 41f8185 |
+| A watcher has seven images, four with late files, and the isolated summit loses all disks | **Fails**: findings 3 and 5 | **Fails** on 41f8185 with finding 4. Passes on c8fdb42. |
 
 The later runs of the last case began with a complete image, and also waited for the repeated upload of late files. No case lost a file, or had absent or repeated alerts.
 
-1. **`report` counted an image as saved while an added file was missing.** Only the summit knew of the file, and its summary lost to that of any other site. 3ff7100 fixes it.
-2. **The summit itself said saved while a file of a second addition was missing.** The older, abandoned addition decided the status. d84986c fixes it.
-3. **`status` said saved while only an emptied, isolated summit had the added files,** because `base` had more bytes of the image. f27a1a0 fixes it.
-4. **The watcher did not upload late files again** to an emptied summit until all older images were saved. 353d1c8 fixes it.
+1. **`report` counted an image as saved while an added file was missing.** Only the summit knew of the file, and its summary lost to that of any other site. 09f00cd fixes it.
+2. **The summit itself said saved while a file of a second addition was missing.** The older, abandoned addition decided the status. ec1f3c5 fixes it.
+3. **`status` said saved while only an emptied, isolated summit had the added files,** because `base` had more bytes of the image. 41f8185 fixes it.
+4. **The watcher did not upload late files again** to an emptied summit until all older images were saved. c8fdb42 fixes it.
 5. **A watcher's first image sets the expected number of files alone.** Its first two images each had four of six files, so the second was saved without naming the other two. They got their alerts
    in a supplementary image. A test requires this for dead detectors, so only `docs/watching.md` changed, which had said that it takes three images.
 
