@@ -422,6 +422,25 @@ def seal_rivals_at_two_replicas(cluster):
     return submission, rival
 
 
+@pytest.mark.parametrize("is_image", [True, False], ids=["science files", "archived files"])
+def test_submission_that_two_replicas_seal_is_no_rival_of_itself(is_image):
+    cluster = create_cluster(3)
+    cluster.network.filters += [MessageFilter((ManifestDelivery, SubmissionUpdate))]
+    submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    declaration = cluster.camera._prepare_declaration(submission)
+    files = [replace(file, is_image=is_image) for file in declaration.files]
+    submission.declaration = replace(declaration, files=files)
+    with mock.patch.object(ManifestOffers, "find_unknown_manifests", return_value=EMPTY_SEQUENCES):
+        for ledger in REPLICAS[:2]:
+            upload_once(cluster, submission, ledger=ledger)
+            wait_for_manifest(cluster, submission, ledger)
+    cluster.network.filters.clear()
+    cluster.wait_until(lambda: len(list_manifests(cluster, submission)) == 2, "both manifests")
+    contents = cluster.ledgers[SUMMIT].machine.contents.get_contents(submission.key)
+    assert (contents.rivals, contents.is_complete) == ([], True)
+    wait_until_saved(cluster, submission)
+
+
 def declare_again(cluster, submission, ledger):
     declaration = cluster.camera._prepare_declaration(submission)
     return cluster.ledgers[ledger].machine.ingest.declare_object(declaration, cluster.scheduler.now)

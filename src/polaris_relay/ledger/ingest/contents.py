@@ -81,6 +81,13 @@ def _is_continuation(manifest: _CameraManifest, earlier: _CameraManifest) -> boo
     return is_declared and provenance.continues(earlier.provenance)
 
 
+def _is_duplicate(manifest: _CameraManifest, other: _CameraManifest) -> bool:
+    """Return whether both list the same files, and no missing file can tell their exposures apart."""
+    if {entry.file for entry in manifest.entries} != {entry.file for entry in other.entries}:
+        return False
+    return manifest.provenance == other.provenance or not (manifest.missing_files or other.missing_files)
+
+
 def _is_same_exposure(manifest: Manifest, manifests: list[Manifest], entries: dict[str, FileEntry]) -> bool:
     """Return whether `manifest` belongs with `manifests`, whose files are `entries`."""
     if find_conflict(entries, (entry.file for entry in manifest.entries)):
@@ -93,7 +100,8 @@ def _is_same_exposure(manifest: Manifest, manifests: list[Manifest], entries: di
     if any((entry.detector, entry.header_names) in detectors for entry in manifest.entries):
         return False  # An exposure has each detector once.
     return any(
-        _is_continuation(manifest, other)
+        _is_duplicate(manifest, other)
+        or _is_continuation(manifest, other)
         or (isinstance(other, ImageManifest) and _is_continuation(other, manifest))
         for other in manifests
         if isinstance(other, _CameraManifest)
