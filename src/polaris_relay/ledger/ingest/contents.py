@@ -82,10 +82,9 @@ def _is_continuation(manifest: _CameraManifest, earlier: _CameraManifest) -> boo
 
 
 def _is_duplicate(manifest: _CameraManifest, other: _CameraManifest) -> bool:
-    """Return whether both list the same files, and no missing file can tell their exposures apart."""
-    if {entry.file for entry in manifest.entries} != {entry.file for entry in other.entries}:
-        return False
-    return manifest.provenance == other.provenance or not (manifest.missing_files or other.missing_files)
+    """Return whether two ledgers sealed one submission. Two exposures can have equal sidecars."""
+    files, other_files = ({entry.file for entry in item.entries} for item in (manifest, other))
+    return files == other_files and manifest.provenance == other.provenance
 
 
 def _is_same_exposure(manifest: Manifest, manifests: list[Manifest], entries: dict[str, FileEntry]) -> bool:
