@@ -56,9 +56,9 @@ def _describe_format(*choices: str) -> _Json:
 
 
 def _describe_get(
-    operation_id: str, summary: str, content: _Json, *parameters: _Json, **fields: object
+    operation_id: str, summary: str, content: _Json, *parameters: _Json, status: str = "200", **fields: object
 ) -> _Json:
-    responses = {"200": {"description": summary, "content": content}, "default": _ERROR_RESPONSE}
+    responses = {status: {"description": summary, "content": content}, "default": _ERROR_RESPONSE}
     operation = {"operationId": operation_id, "summary": summary, "parameters": parameters}
     return {"get": operation | {"responses": responses, **fields}}
 
@@ -133,6 +133,7 @@ _PATHS = {
             _describe_json(_refer_to_type(stream.Announcement)),
             _describe_format("avro"),
             *_STREAM_PARAMETERS,
+            status="101",
         )
         for name, (path, standby_path) in zip(
             ("Batches", "Packets"), stream.STANDBY_PATHS.items(), strict=True
@@ -198,9 +199,12 @@ _PATHS = {
     ),
     alert_search.CONE_SEARCH_PATH: _describe_get(
         "searchCone",
-        "IVOA Simple Cone Search 1.03.",
+        "IVOA Simple Cone Search 1.03. An invalid parameter yields a VOTable with the error, and status 200.",
         {"text/xml": {}},
-        *(_describe_parameter("query", name, "ICRS degrees.", type="number") for name in ("RA", "DEC", "SR")),
+        *(
+            _describe_parameter("query", name, "ICRS degrees.", type="number") | {"required": True}
+            for name in ("RA", "DEC", "SR")
+        ),
         _describe_parameter("query", "MAXREC", "Only the newest alerts.", type="integer"),
     ),
     stream.CUTOUT_PATH: _describe_get(
