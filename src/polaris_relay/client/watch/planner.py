@@ -14,7 +14,7 @@ import os
 import re
 import secrets
 import time
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Container, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -86,8 +86,12 @@ class ImagePlanner:
         journal: WatchJournal,
         describe_files: Callable[..., Declaration],
         list_reference_files: Callable[[Declaration], dict[str, str]],
+        conflicts: Container[tuple[str, bytes]] = (),
     ) -> None:
-        """`describe_files` is `create_declaration`, with the operator's options bound."""
+        """`describe_files` is `create_declaration`, with the operator's options bound.
+
+        `conflicts` has the image ID and the fingerprint of each file that the summit has refused so far.
+        """
         try:
             self._id_pattern = re.compile(options.image_id_pattern)
         except re.error as error:
@@ -102,6 +106,7 @@ class ImagePlanner:
         self._retry_times: dict[bytes, float] = {}
         self._recent_file_counts = collections.deque[int](maxlen=_RECENT_EXPOSURE_COUNT)
         self._unrecorded_files: list[WatchedFile] | None = None
+        self._conflicts = conflicts
 
     def plan_images(
         self, pending: Collection[PendingImage], held_ids: Collection[str], now: float
@@ -280,6 +285,8 @@ class ImagePlanner:
 
         `missing_files` has the image ID and the name of each file that the summit is waiting for.
         """
+        if any((image.image_id, file.fingerprint) in self._conflicts for file in exposure.files):
+            return False
         if not image.records:
             return all((image.image_id, file.path.name) in missing_files for file in exposure.files)
         earlier = {

@@ -91,6 +91,7 @@ class DirectoryWatcher:
             item.submission_id: item for item in self._journal.list_pending_images(self._directory)
         }
         self._held_ids: set[str] = set()
+        self._conflicts: set[tuple[str, bytes]] = set()
         self._unsaved_images: asyncio.Queue[PendingImage] = asyncio.Queue()
         self._confirming_id: str | None = None
         """The submission that `_confirm_saved_images` is waiting for."""
@@ -118,7 +119,13 @@ class DirectoryWatcher:
 
         config, journal = self._client.config, self._journal
         planner = ImagePlanner(
-            config, self._directory, self._options, journal, self._describe_files, list_reference_files
+            config,
+            self._directory,
+            self._options,
+            journal,
+            self._describe_files,
+            list_reference_files,
+            self._conflicts,
         )
         upload_queue = list(self._pending.values())
         uploads: set[asyncio.Task[None]] = set()
@@ -238,6 +245,7 @@ class DirectoryWatcher:
                 return await self._submit_files(image.declaration, paths, milestone)
             except ConflictError as error:
                 logger.warning("%s; trying the next image ID", error, extra={"image_id": image.image_id})
+                self._conflicts.update((image.image_id, file.fingerprint) for file in unchanged)
                 # Without the journal, files that were submitted before must not be processed again.
                 key = image.declaration.object_key
                 status = await self._client.get_object_status(key, timeout_s=math.inf)
