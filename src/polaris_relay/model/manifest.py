@@ -41,13 +41,21 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True):
     """The camera has stated that the files belong to the existing image."""
     is_resubmission: bool = False
     """The client lacks the camera's journal, and its operator has stated that the image is the same."""
+    sidecar_names: tuple[str, ...] = ()
+    """The files that are only archived. Two exposures can have equal ones."""
+    declared_count: int = 0
+    """The number of declared files, with or without a fingerprint."""
 
     def continues(self, earlier: "Provenance | None") -> bool:
         """Return whether the files belong to the exposure of `earlier`, which is None before release 0.5."""
         if earlier is None or self.adds_files:
             return True
-        if shared_names := self.fingerprints.keys() & earlier.fingerprints.keys():
-            return all(self.fingerprints[name] == earlier.fingerprints[name] for name in shared_names)
+        shared_names = self.fingerprints.keys() & earlier.fingerprints.keys()
+        if any(self.fingerprints[name] != earlier.fingerprints[name] for name in shared_names):
+            return False
+        # An equal science file identifies the exposure. An equal sidecar identifies only itself.
+        if shared_names.difference(self.sidecar_names) or 0 < len(shared_names) == self.declared_count:
+            return True
         return self.is_resubmission or (self.camera_id is not None and self.camera_id == earlier.camera_id)
 
 

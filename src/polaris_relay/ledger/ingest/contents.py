@@ -98,10 +98,14 @@ def _is_same_exposure(manifest: Manifest, manifests: list[Manifest], entries: di
     detectors = {(entry.detector, entry.header_names) for entry in entries.values() if entry.detector}
     if any((entry.detector, entry.header_names) in detectors for entry in manifest.entries):
         return False  # An exposure has each detector once.
+
+    def completes_subset(other: _CameraManifest) -> bool:
+        # A subset without a science file fits several exposures, so only the first of them joins it.
+        is_distinctive = not detectors or any(entry.detector for entry in other.entries)
+        return isinstance(other, ImageManifest) and is_distinctive and _is_continuation(other, manifest)
+
     return any(
-        _is_duplicate(manifest, other)
-        or _is_continuation(manifest, other)
-        or (isinstance(other, ImageManifest) and _is_continuation(other, manifest))
+        _is_duplicate(manifest, other) or _is_continuation(manifest, other) or completes_subset(other)
         for other in manifests
         if isinstance(other, _CameraManifest)
     )

@@ -62,7 +62,14 @@ def get_provenance(declaration: Declaration, *, is_subset: bool) -> Provenance:
     """`is_subset` means that the declaration may lack some of the object's files."""
     fingerprints = {file.name: file.fingerprint for file in declaration.files if file.fingerprint}
     is_resubmission = is_subset and declaration.token is None
-    return Provenance(declaration.camera_id, fingerprints, declaration.adds_files, is_resubmission)
+    return Provenance(
+        declaration.camera_id,
+        fingerprints,
+        declaration.adds_files,
+        is_resubmission,
+        sidecar_names=tuple(file.name for file in declaration.files if not file.is_image),
+        declared_count=len(declaration.files),
+    )
 
 
 def compute_declaration_digest(declaration: Declaration) -> bytes:
