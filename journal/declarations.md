@@ -50,6 +50,23 @@ These conflicts stay. An equal sidecar proves nothing, so a science file must ha
 before release 0.5. A further file with a stored file's detector is a copy or another exposure, and would duplicate alerts. A
 reference never grows. An image that is unsealed or contested has no settled files to compare, so the command must be repeated later.
 
+## Equal sidecars
+
+On two saturated cores, two summit ledgers sealed one submission that had no science file. Only a common science file joined two
+manifests, so the second counted as another camera's until the batch. Repairing that exposed a whole kind of fault: a camera writes the
+same `camera.json` for every exposure, and several rules took an equal one as evidence.
+
+| Rule | Outcome |
+| --- | --- |
+| Manifests with the same files join if neither lacks a file (2b88c92) | Wrong. Two exposures that each got the sidecar late were joined through it, and the rival's next detector was published. |
+| They join only if their provenance is equal too (74e79bf) | Kept. A resubmission of an image without science files remains a rival until the batch, which is the safe side. |
+| A subset joins if all common fingerprints are equal (since 42356b2) | Wrong, without any fault. The watcher declares absent detectors without fingerprints, so another exposure's detector joined if it came with the sidecar. Its ten alerts were published. |
+| Sidecars get no fingerprints | Not built. A differing sidecar would no longer refuse a rival, and a late sidecar could not come from another host. |
+| One equal fingerprint must be a science file's, unless every submitted file has an equal one (fe9646e) | Kept. |
+
+The last rule left one path, which needs two losses of the summit's disks: a manifest with only the sidecar joined the image, and a rival that
+lacked the sidecar joined that manifest. Such a manifest now links only the first exposure. `tests/simulation/test_rival_sidecar.py` has each case.
+
 ## Detector names
 
 No function of one header can tell whether `DETECTOR` or `CCDNAME` names the detector, and a new fixed order would have renamed the
