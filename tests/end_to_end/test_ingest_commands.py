@@ -59,18 +59,28 @@ def test_watcher_survives_its_own_and_the_summits_restart_and_keeps_a_late_file(
     assert read_files(tmp_path / "late") == {"late.json": b"{}"}
 
 
-def test_watcher_uses_another_id_for_a_late_file_that_the_summit_refuses(cluster, tmp_path):
+def test_watcher_archives_a_late_file_whose_name_is_taken_and_joins_the_others(cluster, tmp_path):
     (camera_directory := tmp_path / "camera").mkdir()
     staged_directory = cluster.write_exposure(31)
-    late_path = shutil.move(staged_directory / "D002.fits.fz", tmp_path)
+    files = read_files(staged_directory)
+    late_paths = [shutil.move(staged_directory / name, tmp_path) for name in ("D002.fits.fz", "D003.fits.fz")]
     shutil.move(staged_directory, camera_directory / "taken")
     with cluster.start_command("ingest", "--watch", camera_directory, "--settle", "0", "--json") as watcher:
         assert json.loads(watcher.stdout.readline())["image_id"] == "taken"
         other_path = cluster.write_exposure(32) / "D002.fits.fz"
         options = ("--image-id", "taken", "--journal-directory", tmp_path / "journal")
         cluster.read_output("ingest", camera_directory / "taken", other_path, *options)
-        shutil.move(late_path, camera_directory / "taken")
-        assert cluster.wait_for_archive("taken_D002")["alerts"]
+        for late_path in late_paths:
+            shutil.move(late_path, camera_directory / "taken")
+        assert {json.loads(watcher.stdout.readline())["image_id"] for _ in late_paths} == {
+            "taken",
+            "taken_D002",
+        }
+        assert cluster.wait_for_archive("taken_D002")["alerts"] == []
+    for image_id in ("taken", "taken_D002"):
+        cluster.read_output("fetch", image_id, "--site", "summit", "--output", tmp_path / image_id)
+    assert read_files(tmp_path / "taken") == files | {other_path.name: other_path.read_bytes()}
+    assert read_files(tmp_path / "taken_D002") == {other_path.name: files[other_path.name]}
 
 
 def test_watcher_publishes_each_exposure_once_and_archives_each_version(cluster, tmp_path):

@@ -86,11 +86,11 @@ class ImagePlanner:
         journal: WatchJournal,
         describe_files: Callable[..., Declaration],
         list_reference_files: Callable[[Declaration], dict[str, str]],
-        conflicts: Container[tuple[str, bytes]] = (),
+        refused_files: Container[bytes] = (),
     ) -> None:
         """`describe_files` is `create_declaration`, with the operator's options bound.
 
-        `conflicts` has the image ID and the fingerprint of each file that the summit has refused so far.
+        `refused_files` grows by the fingerprint of each late file whose name has other bytes in its image.
         """
         try:
             self._id_pattern = re.compile(options.image_id_pattern)
@@ -106,7 +106,7 @@ class ImagePlanner:
         self._retry_times: dict[bytes, float] = {}
         self._recent_file_counts = collections.deque[int](maxlen=_RECENT_EXPOSURE_COUNT)
         self._unrecorded_files: list[WatchedFile] | None = None
-        self._conflicts = conflicts
+        self._refused_files = refused_files
 
     def plan_images(
         self, pending: Collection[PendingImage], held_ids: Collection[str], now: float
@@ -133,7 +133,8 @@ class ImagePlanner:
             source = find_source(file.path.relative_to(self._directory), self._id_pattern)
             # The ID and name of a truncated file stay free for a writer that resumes.
             suffix = _TRUNCATED_SUFFIX if file.state is FileState.TRUNCATED else ""
-            sources.setdefault((source + suffix, is_version), {})[file] = inspections[file]
+            key = source + suffix, is_version or file.fingerprint in self._refused_files
+            sources.setdefault(key, {})[file] = inspections[file]
         images: list[PendingImage] = []
         for (source, is_version), members in sources.items():
             try:
@@ -285,8 +286,6 @@ class ImagePlanner:
 
         `missing_files` has the image ID and the name of each file that the summit is waiting for.
         """
-        if any((image.image_id, file.fingerprint) in self._conflicts for file in exposure.files):
-            return False
         if not image.records:
             return all((image.image_id, file.path.name) in missing_files for file in exposure.files)
         earlier = {

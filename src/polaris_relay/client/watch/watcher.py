@@ -47,7 +47,7 @@ _SCAN_INTERVAL_S = 0.1
 _MAX_CONCURRENT_IMAGES = 4
 _MIN_RETRY_DELAY_S = 0.5
 _LOSS_CHECK_INTERVAL_S = 0.2
-_IMAGE_ERRORS = (AuthenticationError, InvalidInputError, NotFoundError, OSError)
+_IMAGE_ERRORS = (AuthenticationError, ConflictError, InvalidInputError, NotFoundError, OSError)
 """An AuthenticationError ends when the camera's host gets its new bundle."""
 
 SavedCallback = Callable[[PendingImage, list[PendingFile]], None]
@@ -91,7 +91,7 @@ class DirectoryWatcher:
             item.submission_id: item for item in self._journal.list_pending_images(self._directory)
         }
         self._held_ids: set[str] = set()
-        self._conflicts: set[tuple[str, bytes]] = set()
+        self._refused_files: set[bytes] = set()
         self._unsaved_images: asyncio.Queue[PendingImage] = asyncio.Queue()
         self._confirming_id: str | None = None
         """The submission that `_confirm_saved_images` is waiting for."""
@@ -125,7 +125,7 @@ class DirectoryWatcher:
             journal,
             self._describe_files,
             list_reference_files,
-            self._conflicts,
+            self._refused_files,
         )
         upload_queue = list(self._pending.values())
         uploads: set[asyncio.Task[None]] = set()
@@ -188,7 +188,7 @@ class DirectoryWatcher:
             for submission_id in sorted(self._held_ids):
                 if submission_id != self._confirming_id and (image := self._pending.get(submission_id)):
                     # The confirmation of the image handles and reports these errors.
-                    with contextlib.suppress(ConflictError, *_IMAGE_ERRORS):
+                    with contextlib.suppress(*_IMAGE_ERRORS):
                         await self._upload_lost_files(image)
                     await asyncio.sleep(_LOSS_CHECK_INTERVAL_S)
 
@@ -244,13 +244,19 @@ class DirectoryWatcher:
             try:
                 return await self._submit_files(image.declaration, paths, milestone)
             except ConflictError as error:
-                logger.warning("%s; trying the next image ID", error, extra={"image_id": image.image_id})
-                self._conflicts.update((image.image_id, file.fingerprint) for file in unchanged)
                 # Without the journal, files that were submitted before must not be processed again.
                 key = image.declaration.object_key
                 status = await self._client.get_object_status(key, timeout_s=math.inf)
                 local_files = await asyncio.to_thread(lambda: {compute_file_key(key, path) for path in paths})
-        await self._keep_files(image, {file.name for file in local_files & _list_sealed_files(status)})
+                sealed_files = _list_sealed_files(status)
+                if image.declaration.adds_files:
+                    # These would join the image again. Their detectors have alerts, so they are versions.
+                    names = {file.name for file in sealed_files - local_files}
+                    if not (refused := {file.fingerprint for file in unchanged if file.name in names}):
+                        raise
+                    self._refused_files |= refused
+                logger.warning("%s; trying the next image ID", error, extra={"image_id": image.image_id})
+        await self._keep_files(image, {file.name for file in local_files & sealed_files})
         return status if image.files else None
 
     async def _submit_files(

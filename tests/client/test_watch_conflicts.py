@@ -1,0 +1,64 @@
+"""What the watcher does with the files of a submission that a mock summit refuses."""
+
+import asyncio
+import shutil
+from unittest.mock import AsyncMock, MagicMock
+
+import pytest
+from astropy.io import fits
+
+from polaris_relay.client.declaration import create_declaration
+from polaris_relay.client.watch.planner import WatchOptions
+from polaris_relay.client.watch.watcher import DirectoryWatcher
+from polaris_relay.model.api import Milestone
+from polaris_relay.model.errors import ConflictError
+from polaris_relay.runtime.local_files import compute_file_key
+from tests.client.test_watch_planner import Watch
+
+
+@pytest.fixture
+def watch(tmp_path, monkeypatch):
+    """The summit has the files A and B of the image E, and the watcher's journal is empty."""
+    watch = Watch(tmp_path, monkeypatch)
+    watch.pending = []
+    watch.start()
+    for name in "AB":
+        shutil.copy(watch.write(f"E/{name}.fits", 1, DETECTOR=name), tmp_path)
+    yield watch
+    watch.journal.close()
+
+
+def refuse_submission(watch, image):
+    client = AsyncMock(journal=MagicMock(path=watch.directory.with_name("journal.sqlite")))
+    client.submit_object.side_effect = client.declare_object.side_effect = ConflictError("refused")
+    paths = [watch.directory.with_name(name) for name in ("A.fits", "B.fits")]
+    entries = [MagicMock(file=compute_file_key(image.declaration.object_key, path)) for path in paths]
+    client.get_object_status.return_value = MagicMock(manifests=[MagicMock(entries=entries)])
+    watcher = DirectoryWatcher(client, watch.directory, WatchOptions(), create_declaration)
+    watch.planner._refused_files = watcher._refused_files
+    try:
+        asyncio.run(watcher._submit_image(image, Milestone.HELD))
+    finally:
+        watcher._journal.close()
+    watch.held_ids.add(image.submission_id)
+
+
+def test_new_file_joins_the_image_and_an_edited_file_is_only_archived(watch):
+    fits.setval(watch.directory / "E" / "B.fits", "OBSERVER", value="edited")
+    watch.write("E/C.fits", 1, DETECTOR="C")
+    assert watch.plan_changes() == {"E": ["A.fits", "B.fits", "C.fits"]}
+    refuse_submission(watch, watch.pending[-1])
+    assert watch.plan_after(2) == {"E": ["B.fits", "C.fits"]}
+    refuse_submission(watch, watch.pending[-1])
+    assert watch.plan_after(2) == {"E": ["C.fits"], "E_B": ["B.fits"]}
+    assert watch.archive_only_ids == {"E_B"}
+
+
+def test_late_file_that_is_refused_for_another_cause_stays_pending(watch):
+    watch.write("E/C.fits", 1, DETECTOR="C")
+    watch.plan_changes()
+    refuse_submission(watch, watch.pending[-1])
+    assert watch.plan_after(2) == {"E": ["C.fits"]}
+    with pytest.raises(ConflictError):
+        refuse_submission(watch, watch.pending[-1])
+    assert [file.name for file in watch.pending[-1].files] == ["C.fits"]
