@@ -66,6 +66,14 @@ same `camera.json` for every exposure, and several rules took an equal one as ev
 
 The last rule left one path, which needs two losses of the summit's disks: a manifest with only the sidecar joined the image, and a rival that
 lacked the sidecar joined that manifest. Such a manifest now links only the first exposure. `tests/simulation/test_rival_sidecar.py` has each case.
+Placeholders count as submitted files without a fingerprint, because a rival that declared only the sidecar and a `file_count` could fill them.
+
+The rule has a price. If only a sidecar was sealed, no science file had a fingerprint, and the summit then loses its disks while isolated,
+a whole submission from another journal is a rival. Joining it was rejected, because it would sort before the first camera's late files, and displace them.
+
+The same tests found that the watcher offered a refused late file to its image at every scan. The first fix (ddf6ea7) processed each file of any refused
+submission as a new image. After the loss of the journal, that split an exposure and would have published an edited file's alerts twice. Now only
+a late file whose name has other bytes leaves the image, as a version without alerts. Any other refusal is logged and retried with backoff.
 
 ## Detector names
 

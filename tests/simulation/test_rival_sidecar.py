@@ -1,4 +1,4 @@
-"""An equal sidecar never joins the science files of two exposures. All times are virtual."""
+"""An equal sidecar is no evidence that two exposures are one. All times are virtual."""
 
 import pytest
 
@@ -23,7 +23,7 @@ def create_exposures():
     return cluster, winner, rival
 
 
-def submit_files(cluster, submission, names, camera_id, *, adds_files=False, absent=(), stalled=()):
+def submit_files(cluster, submission, names, camera_id, *, absent=(), stalled=(), **fields):
     """Declare the files `absent` without a fingerprint, as the watcher does."""
     files = [
         DeclaredFile(name, is_image=name != SIDECAR_NAME, fingerprint=submission.files[name].digest)
@@ -31,7 +31,7 @@ def submit_files(cluster, submission, names, camera_id, *, adds_files=False, abs
     ] + [DeclaredFile(name) for name in absent]
     exposure = Exposure(cluster.ledgers[SUMMIT].get_wall_time())
     submission.declaration = Declaration(
-        submission.key, exposure, files, camera_id=camera_id, is_single_host=True, adds_files=adds_files
+        submission.key, exposure, files, camera_id=camera_id, is_single_host=True, **fields
     )
     upload_once(cluster, submission, stalled=[*absent, *stalled])
     cluster.scheduler.advance_clock(10.0)
@@ -103,6 +103,20 @@ def test_rival_at_an_emptied_summit_supplies_no_missing_file(is_sidecar_alone):
     submit_files(cluster, rival, [*NAMES[2:], SIDECAR_NAME], "second", stalled=stalled)
     restore_links(cluster)
     assert_unmixed(cluster, winner)
+
+
+def test_rival_cannot_fill_the_placeholders_beside_an_equal_sidecar():
+    cluster, winner, rival = create_exposures()
+    names = [*NAMES[:2], SIDECAR_NAME]
+    submit_files(cluster, winner, names, "first", absent=NAMES[2:], stalled=[SIDECAR_NAME])
+    wait_for_batch(cluster, winner)
+    empty_isolated_summit(cluster)
+    for names in ([SIDECAR_NAME], [SIDECAR_NAME, *NAMES[2:]]):
+        submit_files(cluster, rival, names, "second", file_count=3)
+    restore_links(cluster)
+    status = get_status(cluster, winner, MAIN)
+    assert list_files(*status.manifests) == [winner.files[name] for name in NAMES[:2]]
+    assert (status.rival_files, status.supplement_ids) == (NAMES[2:], [])
 
 
 @pytest.mark.parametrize("late_names", [[SIDECAR_NAME], [NAMES[0], NAMES[2], SIDECAR_NAME]])

@@ -44,7 +44,7 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True):
     sidecar_names: tuple[str, ...] = ()
     """The files that are only archived. Two exposures can have equal ones."""
     declared_count: int = 0
-    """The number of declared files, with or without a fingerprint."""
+    """The number of declared files, including placeholders and files without a fingerprint."""
 
     def continues(self, earlier: "Provenance | None") -> bool:
         """Return whether the files belong to the exposure of `earlier`, which is None before release 0.5."""

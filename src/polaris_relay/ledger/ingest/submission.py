@@ -67,8 +67,8 @@ def get_provenance(declaration: Declaration, *, is_subset: bool) -> Provenance:
         fingerprints,
         declaration.adds_files,
         is_resubmission,
-        sidecar_names=tuple(file.name for file in declaration.files if not file.is_image),
-        declared_count=len(declaration.files),
+        sidecar_names=tuple(sorted(file.name for file in declaration.files if not file.is_image)),
+        declared_count=max(len(declaration.files), declaration.file_count or 0),
     )
 
 
