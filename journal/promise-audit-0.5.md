@@ -208,7 +208,8 @@ By the scrubber's constants, a pass over the files takes about 90 s, and it wait
 A pass over an inactive ledger's batches takes 140 s. The last faults come up to 90 s after the last readout, because each disk loss waits for the recovery from the one before.
 So 150 s do not always contain a pass. The audit does not record what it was waiting for at the timeout, so a second cause is not excluded.
 
-**This is not fixed.** Higher limits of objects and files a second would probably pass, but with real frames `scrub_mb_per_s` sets the pace of files, so we did not tune them for the audit.
+We first left the limits of objects and files a second unchanged, because with real frames `scrub_mb_per_s` sets the pace of files. 98c6a0d then raised them 2.5 times,
+and 8531 and 9641 [passed Recovery](#the-audit-after-the-faster-scrubber) with it. 9642 has no verdict on that code.
 Scrubbing the live relays while one is absent would gain 30 s, and was not tried. The timeout was not changed, and these seeds have not run with the default of 300 s.
 
 ### Cases outside the audit
@@ -240,3 +241,36 @@ The four fixes have tests that failed before them, and no second reader.
 
 We found no fault in the relay's shutdown order, the commit notice or the transport. The changes to `dashboard/test_demo.py` and `dashboard/browser.py` remove no assertion: the script only
 waits for the page, and a load is repeated for one more error, only after a network change and within the same five attempts.
+
+## The audit after the faster scrubber
+
+A tester who wrote none of the code queued the seeds 8531, 9641, 9642, 10751 to 10753, 904 and 921 to 923, two at a time on 32 cores. The options were those of the previous section, and the audit's
+code is unchanged since 9a88eee. The queue was stopped at violation 6, so 10752, 10753, 904 and 921 to 923 did not start. Recovery is the time from the last readout until the cluster had drained, with a limit of 150 s.
+
+| Seed | Images | Commit | Result | Wait (s) | Recovery (s) |
+| --- | --- | --- | --- | --- | --- |
+| 8531, 9641 | 500 | 2b88c92 | Stopped after about 100 s, no verdict | | |
+| 8531, 9641 | 500 | 2b7d2ad | Stopped after about 195 s, no verdict | | |
+| 8531 | 500 | 70bd669 | Passes | 32 | 76 |
+| 9641 | 500 | 70bd669 | **Fails** Alerts (1 detector): violation 6 | 24 | 69 |
+| 9642 | 500 | 70bd669 | Stopped after about 40 s, no verdict | | |
+| 10751 | 500 | 70bd669 | Stopped after about 25 s, no verdict | | |
+
+The runs on 2b88c92 and 2b7d2ad were stopped because reviews found that an equal sidecar could join two exposures (fixed in 74e79bf and fe9646e), and that the watcher looped on a refused late file (fixed in ddf6ea7).
+The audit's workload draws neither case. It has no sidecars, its second camera uses only the Python client, and a watcher's late file never conflicts with a stored one. A pass is therefore no evidence for these fixes.
+
+### Violation 6: alerts were computed from a corrupt reference
+
+At 34.9 s the audit flipped a bit of `reference-0/D003.fits.fz` at a relay of `main`, while `main` was processing `image-0025`. The batch was committed with status `ok` for that detector, and every subscriber received it.
+The relay quarantined the file 0.3 s after the image was processed.
+
+`_open_verified` in `pipeline/inputs.py` hashes a shared mapping of the file, and the pipeline decodes that mapping later. Nothing detects a change between the two. We replayed the fault's bit (offset 53372, bit 3) around `run_job`.
+
+| Time of the bit flip | Reply | Equals the published alerts |
+| --- | --- | --- |
+| None | 10 alerts | No |
+| Before the digest check | `corrupt_file` | |
+| After the digest check | 10 alerts, status `ok` | Yes, apart from the site's flux bias |
+
+The error was small here: the same ten sources, with positions off by under 0.0001 pixels and fluxes by under 0.003%. We did not measure the effect of other bits. A science file that is read from disk takes the same path.
+The mapping predates this release. **This is not fixed on 70bd669.**
