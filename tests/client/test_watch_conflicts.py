@@ -31,7 +31,7 @@ def watch(tmp_path, monkeypatch):
 def refuse_submission(watch, image):
     client = AsyncMock(journal=MagicMock(path=watch.directory.with_name("journal.sqlite")))
     client.submit_object.side_effect = client.declare_object.side_effect = ConflictError("refused")
-    paths = [watch.directory.with_name(name) for name in ("A.fits", "B.fits")]
+    paths = [*watch.directory.parent.glob("*.fits"), *watch.directory.glob("E/*.json")]
     entries = [MagicMock(file=compute_file_key(image.declaration.object_key, path)) for path in paths]
     client.get_object_status.return_value = MagicMock(manifests=[MagicMock(entries=entries)])
     watcher = DirectoryWatcher(client, watch.directory, WatchOptions(), create_declaration)
@@ -52,6 +52,17 @@ def test_new_file_joins_the_image_and_an_edited_file_is_only_archived(watch):
     refuse_submission(watch, watch.pending[-1])
     assert watch.plan_after(2) == {"E": ["C.fits"], "E_B": ["B.fits"]}
     assert watch.archive_only_ids == {"E_B"}
+
+
+def test_new_exposure_with_an_old_id_and_an_equal_sidecar_is_processed(watch):
+    for name in "AB":
+        watch.write(f"E/{name}.fits", 40, DETECTOR=name)
+    (watch.directory / "E" / "camera.json").write_text("{}")
+    assert watch.plan_changes() == {"E": ["A.fits", "B.fits", "camera.json"]}
+    refuse_submission(watch, watch.pending[-1])
+    watch.pending = watch.journal.list_pending_images(watch.directory)
+    assert watch.plan_after(2) == {"E+2": ["A.fits", "B.fits"]}
+    assert not watch.archive_only_ids
 
 
 def test_late_file_that_is_refused_for_another_cause_stays_pending(watch):

@@ -45,6 +45,8 @@ class PendingImage(msgspec.Struct):
     submission_id: str
     declaration: Declaration
     files: list[PendingFile]
+    taken_names: frozenset[str] = frozenset()
+    """Declared names under which the image has other bytes."""
 
     @property
     def image_id(self) -> str:
@@ -52,8 +54,9 @@ class PendingImage(msgspec.Struct):
 
     @property
     def missing_names(self) -> set[str]:
-        """The declared files that this submission does not bring."""
-        return {file.name for file in self.declaration.files} - {file.name for file in self.files}
+        """The declared files that this submission does not bring, and that can still join the image."""
+        declared_names = {file.name for file in self.declaration.files}
+        return declared_names - {file.name for file in self.files} - self.taken_names
 
 
 class FitsRecord(msgspec.Struct, frozen=True):

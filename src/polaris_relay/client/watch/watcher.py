@@ -249,13 +249,17 @@ class DirectoryWatcher:
                 status = await self._client.get_object_status(key, timeout_s=math.inf)
                 local_files = await asyncio.to_thread(lambda: {compute_file_key(key, path) for path in paths})
                 sealed_files = _list_sealed_files(status)
+                names = {file.name for file in sealed_files - local_files}
+                conflicting = [file for file in unchanged if file.name in names]
+                outcome = "trying the next image ID"
                 if image.declaration.adds_files:
-                    # These would join the image again. Their detectors have alerts, so they are versions.
-                    names = {file.name for file in sealed_files - local_files}
-                    if not (refused := {file.fingerprint for file in unchanged if file.name in names}):
+                    if not conflicting:
                         raise
-                    self._refused_files |= refused
-                logger.warning("%s; trying the next image ID", error, extra={"image_id": image.image_id})
+                    # They would join the image again. Their detectors have alerts, so they are versions.
+                    self._refused_files.update(file.fingerprint for file in conflicting)
+                    outcome = f"archiving {[file.name for file in conflicting]} separately, without alerts"
+                logger.warning("%s; %s", error, outcome, extra={"image_id": image.image_id})
+        image.taken_names |= {file.name for file in conflicting}
         await self._keep_files(image, {file.name for file in local_files & sealed_files})
         return status if image.files else None
 
@@ -297,9 +301,7 @@ class DirectoryWatcher:
     async def _keep_files(self, image: PendingImage, names: set[str]) -> None:
         """Remove the files of `image` that are not in `names`, so that they count as new again."""
         if removed_files := [file for file in image.files if file.name not in names]:
-            kept = PendingImage(
-                image.submission_id, image.declaration, [file for file in image.files if file.name in names]
-            )
+            kept = msgspec.structs.replace(image, files=[file for file in image.files if file.name in names])
             await asyncio.to_thread(self._journal.update_image, kept, removed_files, is_saved=False)
             image.files = kept.files
 
