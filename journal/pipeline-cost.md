@@ -142,3 +142,13 @@ completeness is 99.7% and purity 100%. The ratios below come from two processes 
 | CPU time for 60 MB frames, as a ratio to release 0.3.0 | 1.09, 1.07, 1.11 | 735 files, ~ffab2b1 |
 | The same for 6 GB frames | 0.97, 0.93, 0.98 | 30 files, ~ffab2b1 |
 | Peak resident memory of a worker with 6 GB frames | 525 MiB (release 0.3.0: 397) | The same |
+
+## Verifying the inputs twice
+
+The [audit](promise-audit-0.5.md) flipped a bit of a reference after a worker had hashed its mapping and before it decoded it. The batch had slightly wrong
+fluxes and the status `ok`. Reading a private copy would be exact, but every worker would then hold both files whole, and a mosaic has gigabytes. The worker now
+hashes its mappings again when the job ends, also after an error. A repair replaces the file and leaves the mapped one damaged, so the second hash still fails.
+At the 4.4 GB/s above, this adds about 7 ms for each stored file of 32 MB. That is computed, not timed. A science file that is read from the relay's memory is not hashed.
+
+A gateway's watch lists are also hashed once and stay mapped, for as long as a stream uses them. Bit rot reaches such a stream if the kernel drops a page and reads it again.
+That is not fixed: a hash for each batch would cost the fan-out too much, and private copies would let the disk quotas exceed the memory.

@@ -40,6 +40,11 @@ def _name_file_in_errors(file: FileKey) -> Iterator[None]:
         raise InvalidInputError(f"{file.object_key.kind} file {file.name}: {error}") from error
 
 
+def _verify_digest(file: FileKey, data: bytes | mmap.mmap) -> None:
+    if blake3(memoryview(data)).digest() != file.digest:
+        raise CorruptInputError(file)
+
+
 def _open_verified(
     file: FileKey, path: Path, keywords: KeywordMap, stack: ExitStack, copy_path: str | None = None
 ) -> FitsFile:
@@ -52,8 +57,10 @@ def _open_verified(
         if error.errno in (errno.ENOMEM, errno.EMFILE, errno.ENFILE):
             raise RetryableError(f"cannot open {file}: {error}") from error
         raise CorruptInputError(file) from error
-    if copy_path is None and blake3(memoryview(data)).digest() != file.digest:
-        raise CorruptInputError(file)
+    if copy_path is None:
+        _verify_digest(file, data)
+        # The mapping follows the stored file, so bit rot during the job must discard its result or error.
+        stack.callback(_verify_digest, file, data)
     with _name_file_in_errors(file):
         return FitsFile(path, stream, data, keywords)
 
@@ -175,7 +182,10 @@ def open_file_pair(
     keywords: KeywordMap = COMMON_KEYWORDS,
     science_copy_path: str | None = None,
 ) -> Iterator[FilePair]:
-    """Raises CorruptInputError for an absent or altered file, and InvalidInputError for unusable content."""
+    """Raises InvalidInputError for unusable content, and CorruptInputError for an absent or altered file.
+
+    The digests are verified on entry and again on exit.
+    """
     with ExitStack() as stack:
         science = _open_verified(task.science, science_path, keywords, stack, science_copy_path)
         yield FilePair(task, science, _open_verified(task.reference, reference_path, keywords, stack))
