@@ -14,7 +14,7 @@ from polaris_relay.model.batch import Batch, CommittedBatch, DetectorResult, Det
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, ImageManifest
 from polaris_relay.model.records import encode_record
-from polaris_relay.testbed.audit.alerts import create_batch_records
+from polaris_relay.testbed.audit.alerts import are_alerts_equal, create_batch_records
 from polaris_relay.testbed.audit.checks import CHECKS
 from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.audit.corruption import flip_bit
@@ -270,6 +270,17 @@ async def test_delivered_alerts_are_compared_with_the_pipeline(alerts, expected_
         batch.digest, None, "old", ["main"], expected_correct, expected_wrong, {"B": MISSING}
     )
     assert records == {IMAGE_ID: expected}
+
+
+@pytest.mark.parametrize(("second_flux", "is_swap_accepted"), [(199.99998, True), (199.99, False)])
+def test_alerts_may_swap_only_if_their_ratios_differ_by_rounding(second_flux, is_swap_accepted):
+    first, second, third = (5.0, 2.0, 3.0, 100.0), (9.0, 1.0, 6.0, second_flux), (1.0, 7.0, 3.0, 50.0)
+    expected = [first, second, third]
+
+    assert are_alerts_equal(expected, expected)
+    assert are_alerts_equal([second, first, third], expected) == is_swap_accepted
+    assert not are_alerts_equal([first, first, third], expected)
+    assert not are_alerts_equal([second[:2] + first[2:], first[:2] + second[2:], third], expected)
 
 
 def test_inspector_compares_bytes_and_excuses_only_a_copy_that_a_later_fault_destroyed(tmp_path):

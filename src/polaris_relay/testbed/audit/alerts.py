@@ -14,13 +14,24 @@ from polaris_relay.testbed.audit.subscribers import AlertRow, ReceivedBatch
 from polaris_relay.testbed.audit.workload import get_detector
 
 _MAX_SITE_FLUX_BIAS = 0.0101
+_SNR_ROUNDING_TOLERANCE = 1e-6
 
 
 def are_alerts_equal(actual_rows: list[AlertRow], expected_rows: list[AlertRow]) -> bool:
-    """The flux may have the bias of the site's pipeline. The other values are equal in single precision."""
+    """The flux may have the bias of the site's pipeline. The other values are equal in single precision.
+
+    The pipeline sorts by signal-to-noise ratio, so the bias can swap rows whose ratios differ by rounding.
+    """
+    if len(actual_rows) != len(expected_rows):
+        return False
     actual, expected = (np.array(rows, np.float32).reshape(-1, 4) for rows in (actual_rows, expected_rows))
-    return np.array_equal(actual[:, :3], expected[:, :3]) and np.allclose(
-        actual[:, 3], expected[:, 3], rtol=_MAX_SITE_FLUX_BIAS
+    matched = np.empty_like(expected)
+    matched[np.lexsort(actual.T[::-1])] = expected[np.lexsort(expected.T[::-1])]
+    matched_snr, expected_snr = (np.abs(rows[:, 3]) / rows[:, 2] for rows in (matched, expected))
+    return (
+        np.array_equal(actual[:, :3], matched[:, :3])
+        and np.allclose(actual[:, 3], matched[:, 3], rtol=_MAX_SITE_FLUX_BIAS)
+        and np.allclose(matched_snr, expected_snr, rtol=_SNR_ROUNDING_TOLERANCE)
     )
 
 
