@@ -170,6 +170,7 @@ class _AuditRun:
         self._cameras = Cameras(product, workload, self._claims, *observers)
         self._subscribers = Subscribers(cluster, product, self._record, self._clock)
         self._injector = FaultInjector(cluster, hosts, operator, *observers, self._report_progress)
+        self._pending_condition = "the end of every fault and every ingest"
 
     async def record_run(self, options: AuditOptions) -> AuditRecord:
         self._injector.allows_loss_after_death = options.allows_loss_after_death
@@ -191,7 +192,10 @@ class _AuditRun:
                         observers.append(tasks.create_task(self._subscribers.replay_batches(site)))
                     await self._wait_until_drained()
             except TimeoutError:
-                self._run.problems.append(f"not drained {options.drain_timeout_s:g} s after the last readout")
+                self._run.problems.append(
+                    f"not drained {options.drain_timeout_s:g} s after the last readout: "
+                    f"waiting for {self._pending_condition}"
+                )
             else:
                 await self._run_phases(options)
             self._report_progress("Comparing every copy and every batch with the camera's files")
@@ -263,23 +267,31 @@ class _AuditRun:
             await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def _wait_for_batches(self) -> None:
-        while self._run.images.keys() - self._subscribers.batches.keys():
+        while image_ids := self._run.images.keys() - self._subscribers.batches.keys():
+            self._pending_condition = f"the batch of {min(image_ids)}"
             await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def _wait_until_drained(self) -> None:
         batches = self._subscribers.batches
         await self._wait_for_batches()
+        self._pending_condition = "the alerts of every detector"
         await self._reprocess_failures()
         while await asyncio.to_thread(self._lacks_alerts):
             await asyncio.sleep(_DISK_POLL_INTERVAL_S)
+        self._pending_condition = "the delivery to every subscriber"
         while any(len(subscriber.deliveries) < len(batches) for subscriber in self._run.subscribers):
             await asyncio.sleep(_POLL_INTERVAL_S)
         self._report_progress("Every subscriber has every batch")
+        list_identical_sites = self._inspector.list_identical_sites
         for key in self._workload.originals:
-            while await asyncio.to_thread(self._inspector.list_identical_sites, key) != self._run.sites:
+            self._pending_condition = f"the first comparison of {key}"
+            while (sites := await asyncio.to_thread(list_identical_sites, key)) != self._run.sites:
+                self._pending_condition = f"the copies of {key}, which is identical only at {sites}"
                 await asyncio.sleep(_DISK_POLL_INTERVAL_S)
         for site in self._run.sites:
-            while batches.keys() - await asyncio.to_thread(self._inspector.read_batches, site):
+            self._pending_condition = f"the first comparison of the batches of {site}"
+            while image_ids := batches.keys() - await asyncio.to_thread(self._inspector.read_batches, site):
+                self._pending_condition = f"the batch of {min(image_ids)} at every ledger of {site}"
                 await asyncio.sleep(_DISK_POLL_INTERVAL_S)
 
     async def _reprocess_failures(self) -> None:
