@@ -273,4 +273,26 @@ The relay quarantined the file 0.3 s after the image was processed.
 | After the digest check | 10 alerts, status `ok` | Yes, apart from the site's flux bias |
 
 The error was small here: the same ten sources, with positions off by under 0.0001 pixels and fluxes by under 0.003%. We did not measure the effect of other bits. A science file that is read from disk takes the same path.
-The mapping predates this release. **This is not fixed on 70bd669.**
+The mapping predates this release. 3f51a6e fixes it: a job verifies its inputs again when it ends (`tests/pipeline/test_bit_rot.py`).
+
+## The audit after the last product fix
+
+The same tester ran these seeds on 3f51a6e, with the same options. The logs and records were lost with the machine, so the table has only what we had noted.
+
+| Seeds | Images | Result |
+| --- | --- | --- |
+| 904, 921, 922, 923 | 200 | Pass |
+| 9641, 10753 | 500 | Pass |
+| 10751 | 500 | **Fails** Alerts (1 detector) and P1 (1 reply). The worst wait was 20.9 s. |
+| 10752 | 500 | **Fails** Recovery. The worst wait was 23.2 s. |
+| 8531, 9642 | 500 | Stopped, no verdict |
+
+**10751, Alerts.** Two detections of one detector had tied signal-to-noise ratios, and were published in another order than in the audit's own pipeline run. The published bytes equalled a new run of the
+pipeline with the flux bias of `base`, so the bias had changed the rounding, and the check was wrong. Sorting both lists would have accepted any order. a981415 instead pairs the rows by position, and accepts a swap only
+between ratios that agree within one part in a million.
+
+**10751, P1.** Two cameras shared an ID, and the winner was saved and committed. The summit was then cut off and lost all its disks, the losing camera uploaded again, and the summit reported the image as held.
+It did hold every file that this camera had declared, but the audit expects the winner's bytes. The summit cannot know of the winner in that state, and must take pixels. We changed neither the product nor the check.
+
+**10752, Recovery.** The last fault was the death of an archive host at 583 s, the faults ended at 591 s, and the timeout came at about 659 s. The later comparison of every copy passed.
+The audit did not record what it had waited for, which d21d1ae adds.
