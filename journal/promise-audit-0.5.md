@@ -273,26 +273,73 @@ The relay quarantined the file 0.3 s after the image was processed.
 | After the digest check | 10 alerts, status `ok` | Yes, apart from the site's flux bias |
 
 The error was small here: the same ten sources, with positions off by under 0.0001 pixels and fluxes by under 0.003%. We did not measure the effect of other bits. A science file that is read from disk takes the same path.
-The mapping predates this release. 3f51a6e fixes it: a job verifies its inputs again when it ends (`tests/pipeline/test_bit_rot.py`).
+The mapping predates this release. **3f51a6e fixes it** by hashing the files again when the job ends.
+The four cases of `tests/pipeline/test_bit_rot.py` fail before that commit and pass on it, and the replay of the bit flip after the digest check now returns `corrupt_file`.
 
-## The audit after the last product fix
+## The audit after the second digest check
 
-The same tester ran these seeds on 3f51a6e, with the same options. The logs and records were lost with the machine, so the table has only what we had noted.
+A tester who wrote none of the code ran the whole queue of the previous section on 3f51a6e, two at a time on 32 cores. The options and the audit's code were unchanged. Each seed ran once.
+The review's `tiny` cluster shared the machine for four minutes of 9641 and 10751, at the lowest priority.
 
-| Seeds | Images | Result |
+| Seed | Images | Commit | Result | Wait (s) | Recovery (s) |
+| --- | --- | --- | --- | --- | --- |
+| 904 | 200 | 3f51a6e | Passes | 22 | 52 |
+| 921 | 200 | 3f51a6e | Passes | 16 | 75 |
+| 922 | 200 | 3f51a6e | Passes | 30 | 82 |
+| 923 | 200 | 3f51a6e | Passes | 16 | 63 |
+| 8531 | 500 | 3f51a6e | No verdict |  |  |
+| 9641 | 500 | 3f51a6e | Passes | 24 | 102 |
+| 9642 | 500 | 3f51a6e | No verdict |  |  |
+| 10751 | 500 | 3f51a6e | **Fails** P1 (1 held reply) and Alerts (1 detector): violations 7 and 8 | 21 | 95 |
+| 10752 | 500 | 3f51a6e | **Fails** Recovery: violation 5 | 23 | Over 150 |
+| 10753 | 500 | 3f51a6e | Passes | 17 | 76 |
+
+No run lost a file or had a false saved reply. A seed does not fix the timing, so the pass of 9641 does not show that its bit flip fell inside a job again.
+
+### Violation 5 again, in seed 10752
+
+The audit flipped a bit of `image-0479/D005.fits.fz` at a relay of `archive` at 497 s. The relay quarantined the file at 662 s, 3 s after the timeout. In between, that relay was down from 506 to 523 s,
+a second host's disks were rolled back at 575 s, and the third host died at 583 s. The scrubber waits for an absent relay, and a ledger that becomes active continues its own pass.
+The logs do not show the scrubber's progress, so we do not know the share of each delay. The comparison of all copies and `verify` passed. The faster scrubber has therefore not removed this failure.
+
+### Violation 7: an emptied, isolated summit reported a rival's files as held
+
+| Time (s) | Event of `image-0147` in seed 10751 |
+| --- | --- |
+| 157.7 | The first camera's image is saved at `summit` and `base`. The second camera gets a retryable error, because two summit ledgers are down and no batch has decided. |
+| 159.8 | `base` commits the batch. |
+| 159.9 | The summit loses all its disks. |
+| 161.3 | The link from `summit` to `base` is cut, until 189.9 s. |
+| 166.1 | The second camera declares the image again, and the summit seals its files. |
+| 167.4 | The summit answers a status request with held. It has none of the winner's files. |
+
+The second camera was never told saved, and ended with a conflict. Every site ended with the winner's files and one batch, and the summit has the rival's 36 files in `alternates/`.
+`docs/ingest.md` describes this behavior, which does not excuse it. The summit could not know of the winner, and must take pixels, so the reply can be avoided only by weakening
+what an isolated summit reports after a loss. **Neither the product nor the check has changed.**
+
+### Violation 8: the Alerts check depends on the order of tied alerts
+
+In seed 10751, `D031` of `image-0336` has the expected ten alerts, with the last two swapped. Alerts are sorted by significance. In the separate run of `builtin-1`, both have 9.6307964, and the position decides.
+`base` multiplies the fluxes by its bias before they are rounded to single precision, which gives 9.7032938 and 9.7032928. `are_alerts_equal` compares the rows in order.
+
+A replay of the camera's files with the pipeline of `base` equals the published detections byte for byte, and the rows pass the check once both lists are sorted by position.
+The fault is in the check, which **has not changed**, so the run stays a failure. Computing the expected rows with the processing site's pipeline would be stricter than the present check, and would need no tolerance.
+
+### Review of 88e4509 and 3f51a6e
+
+The new tests of both commits fail on 2490796 and pass on 3f51a6e. We found no fault in the second digest check. The gateway's watch lists [still have that gap](pipeline-cost.md#verifying-the-inputs-twice).
+
+For 88e4509, a command submitted six files and a sidecar to a `tiny` cluster. The FITS headers were then changed, and a watcher with an empty journal found the directory, with the sidecar unchanged.
+Each case ran once, with the summit cut off so that the first image stayed unsaved.
+
+| FITS files that the watcher finds | Watcher of 2490796 | Watcher of 3f51a6e |
 | --- | --- | --- |
-| 904, 921, 922, 923 | 200 | Pass |
-| 9641, 10753 | 500 | Pass |
-| 10751 | 500 | **Fails** Alerts (1 detector) and P1 (1 reply). The worst wait was 20.9 s. |
-| 10752 | 500 | **Fails** Recovery. The worst wait was 23.2 s. |
-| 8531, 9642 | 500 | Stopped, no verdict |
+| Another `DATE-OBS`, the same names | `ID+2` without alerts | `ID+2` with alerts |
+| Another `DATE-OBS`, other names | **They join the old image** | **They join the old image** |
+| The same exposure, with every header edited | `ID+2` without alerts | `ID+2`, which **repeats the 60 alerts** |
 
-**10751, Alerts.** Two detections of one detector had tied signal-to-noise ratios, and were published in another order than in the audit's own pipeline run. The published bytes equalled a new run of the
-pipeline with the flux bias of `base`, so the bias had changed the rounding, and the check was wrong. Sorting both lists would have accepted any order. a981415 instead pairs the rows by position, and accepts a swap only
-between ratios that agree within one part in a million.
-
-**10751, P1.** Two cameras shared an ID, and the winner was saved and committed. The summit was then cut off and lost all its disks, the losing camera uploaded again, and the summit reported the image as held.
-It did hold every file that this camera had declared, but the audit expects the winner's bytes. The summit cannot know of the winner in that state, and must take pixels. We changed neither the product nor the check.
-
-**10752, Recovery.** The last fault was the death of an archive host at 583 s, the faults ended at 591 s, and the timeout came at about 659 s. The later comparison of every copy passed.
-The audit did not record what it had waited for, which d21d1ae adds.
+1. **A second exposure with other file names joins the old image. This is not fixed.** The image then has 13 files, and `ID+supp1` publishes the second exposure's alerts with the first one's readout time.
+   The refused submission keeps its equal sidecar and stays pending. `taken_names` has only the names that conflict, so the others count as missing, and `_can_join` submits them with `adds_files`.
+   With the link up, the refused submission was saved first, and the files became an image of their own.
+2. **Without its journal, the watcher processes an exposure again if all its headers were edited.** With the link up, both commits do so, with or without a sidecar.
+   88e4509 extends that to an unsaved image with an equal sidecar, which the watcher does not tell from the first case.
