@@ -54,14 +54,16 @@ def test_new_file_joins_the_image_and_an_edited_file_is_only_archived(watch):
     assert watch.archive_only_ids == {"E_B"}
 
 
-def test_new_exposure_with_an_old_id_and_an_equal_sidecar_is_processed(watch):
-    for name in "AB":
-        watch.write(f"E/{name}.fits", 40, DETECTOR=name)
+@pytest.mark.parametrize("names", [["A.fits", "B.fits"], ["A2.fits", "B2.fits"]])
+def test_new_exposure_with_an_old_id_and_an_equal_sidecar_is_processed(watch, names):
+    for detector, name in zip("AB", names, strict=True):
+        (watch.directory / "E" / f"{detector}.fits").unlink()
+        watch.write(f"E/{name}", 40, DETECTOR=detector)
     (watch.directory / "E" / "camera.json").write_text("{}")
-    assert watch.plan_changes() == {"E": ["A.fits", "B.fits", "camera.json"]}
+    assert watch.plan_changes() == {"E": [*names, "camera.json"]}
     refuse_submission(watch, watch.pending[-1])
     watch.pending = watch.journal.list_pending_images(watch.directory)
-    assert watch.plan_after(2) == {"E+2": ["A.fits", "B.fits"]}
+    assert watch.plan_after(2) == {"E+2": names}
     assert not watch.archive_only_ids
 
 

@@ -45,8 +45,8 @@ class PendingImage(msgspec.Struct):
     submission_id: str
     declaration: Declaration
     files: list[PendingFile]
-    taken_names: frozenset[str] = frozenset()
-    """Declared names under which the image has other bytes."""
+    refused_names: frozenset[str] = frozenset()
+    """The names in a refused declaration, except those that the summit's image lacks."""
 
     @property
     def image_id(self) -> str:
@@ -56,7 +56,7 @@ class PendingImage(msgspec.Struct):
     def missing_names(self) -> set[str]:
         """The declared files that this submission does not bring, and that can still join the image."""
         declared_names = {file.name for file in self.declaration.files}
-        return declared_names - {file.name for file in self.files} - self.taken_names
+        return declared_names - {file.name for file in self.files} - self.refused_names
 
 
 class FitsRecord(msgspec.Struct, frozen=True):

@@ -259,7 +259,8 @@ class DirectoryWatcher:
                     self._refused_files.update(file.fingerprint for file in conflicting)
                     outcome = f"archiving {[file.name for file in conflicting]} separately, without alerts"
                 logger.warning("%s; %s", error, outcome, extra={"image_id": image.image_id})
-        image.taken_names |= {file.name for file in conflicting}
+        declared_names = frozenset(file.name for file in image.declaration.files)
+        image.refused_names = declared_names.difference(status.missing_files, status.abandoned_files)
         await self._keep_files(image, {file.name for file in local_files & sealed_files})
         return status if image.files else None
 
