@@ -323,7 +323,7 @@ In seed 10751, `D031` of `image-0336` has the expected ten alerts, with the last
 `base` multiplies the fluxes by its bias before they are rounded to single precision, which gives 9.7032938 and 9.7032928. `are_alerts_equal` compares the rows in order.
 
 A replay of the camera's files with the pipeline of `base` equals the published detections byte for byte, and the rows pass the check once both lists are sorted by position.
-The fault is in the check, which **has not changed**, so the run stays a failure. Computing the expected rows with the processing site's pipeline would be stricter than the present check, and would need no tolerance.
+The fault is in the check, and the run stays a failure. Computing the expected rows with the processing site's pipeline would be stricter than the present check, and would need no tolerance.
 
 ### Review of 88e4509 and 3f51a6e
 
@@ -338,8 +338,43 @@ Each case ran once, with the summit cut off so that the first image stayed unsav
 | Another `DATE-OBS`, other names | **They join the old image** | **They join the old image** |
 | The same exposure, with every header edited | `ID+2` without alerts | `ID+2`, which **repeats the 60 alerts** |
 
-1. **A second exposure with other file names joins the old image. This is not fixed.** The image then has 13 files, and `ID+supp1` publishes the second exposure's alerts with the first one's readout time.
+1. **A second exposure with other file names joins the old image.** 6b5ee66 fixes it: after a refusal, only the summit's report says which names are missing. The image then has 13 files, and `ID+supp1` publishes the second exposure's alerts with the first one's readout time.
    The refused submission keeps its equal sidecar and stays pending. `taken_names` has only the names that conflict, so the others count as missing, and `_can_join` submits them with `adds_files`.
    With the link up, the refused submission was saved first, and the files became an image of their own.
 2. **Without its journal, the watcher processes an exposure again if all its headers were edited.** With the link up, both commits do so, with or without a sidecar.
    88e4509 extends that to an unsaved image with an equal sidecar, which the watcher does not tell from the first case.
+
+## The audit with the corrected Alerts check
+
+a981415 pairs alerts by position, and accepts a swap only between signal-to-noise ratios that agree within one part in a million. Sorting both lists would have accepted any order.
+A tester who did not write it compared the two checks. Both rejected 33,000 mutated inputs. Of 3,000 correct inputs with a tie, the old one rejected 358 and the new one none.
+d21d1ae makes the drain timeout name what it waited for. Its product code equals that of 3f51a6e.
+
+The same tester ran the two seeds that had no verdict, and the two failed ones for diagnosis, once each with the same options. **The failures on 3f51a6e stand**, because nothing that caused violations 5 and 7 has changed.
+
+| Seed | Images | Commit | Result | Wait (s) | Recovery (s) |
+| --- | --- | --- | --- | --- | --- |
+| 8531 | 500 | d21d1ae | Passes | 25 | 76 |
+| 9642 | 500 | d21d1ae | Passes | 17 | 94 |
+| 10751 | 500 | d21d1ae | Passes | 24 | 98 |
+| 10752 | 500 | d21d1ae | Passes | 24 | 92 |
+
+### The delays of violation 5
+
+In one run each, a file that was corrupted just before the death of an archive host was found after 80 s, and without the death after 20 s. The failed run of 10752 had 76 s left. The code of `Scrubber.handle_tick` accounts for the 80 s:
+
+| Seconds | Cause |
+| --- | --- |
+| 30 | No relay is scrubbed until the site gives up the absent one. With default settings, that takes 600 s. |
+| 10 | Each ledger has its own set of unscrubbed objects, so the new active ledger waits for a new pass. |
+| About 40 | That pass starts at the oldest object. |
+
+### Two wrong answers in the state of violation 7
+
+Both were reproduced on real nodes with one ledger a site, and **neither is fixed**. Camera A's image is saved and committed, the summit loses all its disks, and camera B submits other bytes under the same ID.
+
+1. **With a `summit-main` link, both cameras are told saved,** if the summit reaches only `main`, and `main` has not heard of A. B's files reach all four sites, but get no alerts, and `fetch` returns A's.
+   With the default links, B was never told saved.
+2. **A retry of A gets a conflict** while the isolated summit holds B's files. It succeeds after the link returns.
+
+A cure for the first is to withhold saved until the image's partner has seen the manifest. Its cost is that no image would be saved over the bypass while its partner is unreachable.
