@@ -343,6 +343,9 @@ Each case ran once, with the summit cut off so that the first image stayed unsav
    With the link up, the refused submission was saved first, and the files became an image of their own.
 2. **Without its journal, the watcher processes an exposure again if all its headers were edited.** With the link up, both commits do so, with or without a sidecar.
    88e4509 extends that to an unsaved image with an equal sidecar, which the watcher does not tell from the first case.
+   The review of 6b5ee66 found the same for identical files under other names.
+
+That review confirmed the fix of the first case on a `tiny` cluster. It also found that a dead detector's refused file was now skipped as a copy, so the refused names now decide only what may join an image.
 
 ## The audit with the corrected Alerts check
 

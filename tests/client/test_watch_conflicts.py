@@ -28,12 +28,12 @@ def watch(tmp_path, monkeypatch):
     watch.journal.close()
 
 
-def refuse_submission(watch, image):
+def refuse_submission(watch, image, **status_fields):
     client = AsyncMock(journal=MagicMock(path=watch.directory.with_name("journal.sqlite")))
     client.submit_object.side_effect = client.declare_object.side_effect = ConflictError("refused")
     paths = [*watch.directory.parent.glob("*.fits"), *watch.directory.glob("E/*.json")]
     entries = [MagicMock(file=compute_file_key(image.declaration.object_key, path)) for path in paths]
-    client.get_object_status.return_value = MagicMock(manifests=[MagicMock(entries=entries)])
+    client.get_object_status.return_value = MagicMock(manifests=[MagicMock(entries=entries)], **status_fields)
     watcher = DirectoryWatcher(client, watch.directory, WatchOptions(), create_declaration)
     watch.planner._refused_files = watcher._refused_files
     try:
@@ -65,6 +65,27 @@ def test_new_exposure_with_an_old_id_and_an_equal_sidecar_is_processed(watch, na
     watch.pending = watch.journal.list_pending_images(watch.directory)
     assert watch.plan_after(2) == {"E+2": names}
     assert not watch.archive_only_ids
+
+
+@pytest.mark.parametrize("status_field", ["missing_files", "abandoned_files"])
+def test_refused_file_that_the_image_lacks_joins_it(watch, status_field):
+    for path in list(watch.directory.glob("E/*.fits")):
+        path.unlink()
+    watch.write("E/C.fits", 1, DETECTOR="C")
+    (watch.directory / "E" / "camera.json").write_text("{}")
+    assert watch.plan_changes() == {"E": ["C.fits", "camera.json"]}
+    refuse_submission(watch, watch.pending[-1], **{status_field: ["C.fits"]})
+    assert watch.plan_after(2) == {"E": ["C.fits"]}
+
+
+def test_refused_file_of_a_dead_detector_is_not_skipped_as_a_copy(watch):
+    watch.start(["A.fits", "B.fits", "C.fits"])
+    path = watch.write("E/B.fits", 1)
+    shutil.copy(path, watch.directory.parent)
+    shutil.copy(path, path.with_name("C.fits"))
+    assert watch.plan_changes() == {"E": ["A.fits", "B.fits", "C.fits"]}
+    refuse_submission(watch, watch.pending[-1])
+    assert watch.plan_after(2) == {"E": ["C.fits"]}
 
 
 def test_late_file_that_is_refused_for_another_cause_stays_pending(watch):

@@ -54,9 +54,8 @@ class PendingImage(msgspec.Struct):
 
     @property
     def missing_names(self) -> set[str]:
-        """The declared files that this submission does not bring, and that can still join the image."""
-        declared_names = {file.name for file in self.declaration.files}
-        return declared_names - {file.name for file in self.files} - self.refused_names
+        """The declared files that this submission does not bring."""
+        return {file.name for file in self.declaration.files} - {file.name for file in self.files}
 
 
 class FitsRecord(msgspec.Struct, frozen=True):

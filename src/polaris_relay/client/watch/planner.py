@@ -126,7 +126,7 @@ class ImagePlanner:
             (image.image_id, name)
             for image in pending
             if image.submission_id in held_ids
-            for name in image.missing_names
+            for name in image.missing_names - image.refused_names
         }
         sources: dict[tuple[str, bool], dict[WatchedFile, _Inspection]] = {}
         for file, is_version in self._select_files(inspections, pending, unheld_ids):
