@@ -244,21 +244,28 @@ class DirectoryWatcher:
             try:
                 return await self._submit_files(image.declaration, paths, milestone)
             except ConflictError as error:
-                # Without the journal, files that were submitted before must not be processed again.
-                key = image.declaration.object_key
-                status = await self._client.get_object_status(key, timeout_s=math.inf)
-                local_files = await asyncio.to_thread(lambda: {compute_file_key(key, path) for path in paths})
-                sealed_files = _list_sealed_files(status)
-                names = {file.name for file in sealed_files - local_files}
-                conflicting = [file for file in unchanged if file.name in names]
-                outcome = "trying the next image ID"
-                if image.declaration.adds_files:
-                    if not conflicting:
-                        raise
-                    # They would join the image again. Their detectors have alerts, so they are versions.
-                    self._refused_files.update(file.fingerprint for file in conflicting)
-                    outcome = f"archiving {[file.name for file in conflicting]} separately, without alerts"
-                logger.warning("%s; %s", error, outcome, extra={"image_id": image.image_id})
+                return await self._remove_refused_files(image, unchanged, paths, error)
+
+    async def _remove_refused_files(
+        self, image: PendingImage, files: list[PendingFile], paths: list[Path], error: ConflictError
+    ) -> ObjectStatus | None:
+        """Keep only the `files` that the summit has, so that a lost journal does not repeat their alerts.
+
+        Returns None if no file remains. Raises `error` for late files of which none has a conflicting name.
+        """
+        key = image.declaration.object_key
+        status = await self._client.get_object_status(key, timeout_s=math.inf)
+        local_files = await asyncio.to_thread(lambda: {compute_file_key(key, path) for path in paths})
+        sealed_files = _list_sealed_files(status)
+        outcome = "trying the next image ID"
+        if image.declaration.adds_files:
+            names = {file.name for file in sealed_files - local_files}
+            if not (conflicting := [file for file in files if file.name in names]):
+                raise error
+            # They would join the image again. Their detectors have alerts, so they are versions.
+            self._refused_files.update(file.fingerprint for file in conflicting)
+            outcome = f"archiving {[file.name for file in conflicting]} separately, without alerts"
+        logger.warning("%s; %s", error, outcome, extra={"image_id": image.image_id})
         declared_names = frozenset(file.name for file in image.declaration.files)
         image.refused_names = declared_names.difference(status.missing_files, status.abandoned_files)
         await self._keep_files(image, {file.name for file in local_files & sealed_files})
