@@ -338,9 +338,9 @@ Each case ran once, with the summit cut off so that the first image stayed unsav
 | Another `DATE-OBS`, other names | **They join the old image** | **They join the old image** |
 | The same exposure, with every header edited | `ID+2` without alerts | `ID+2`, which **repeats the 60 alerts** |
 
-1. **A second exposure with other file names joins the old image.** 6b5ee66 fixes it: after a refusal, only the summit's report says which names are missing. The image then has 13 files, and `ID+supp1` publishes the second exposure's alerts with the first one's readout time.
+1. **A second exposure with other file names joins the old image.** The image then has 13 files, and `ID+supp1` publishes the second exposure's alerts with the first one's readout time.
    The refused submission keeps its equal sidecar and stays pending. `taken_names` has only the names that conflict, so the others count as missing, and `_can_join` submits them with `adds_files`.
-   With the link up, the refused submission was saved first, and the files became an image of their own.
+   With the link up, the refused submission was saved first, and the files became an image of their own. 6b5ee66 fixes it: after a refusal, only the summit's report says which names are missing.
 2. **Without its journal, the watcher processes an exposure again if all its headers were edited.** With the link up, both commits do so, with or without a sidecar.
    88e4509 extends that to an unsaved image with an equal sidecar, which the watcher does not tell from the first case.
    The review of 6b5ee66 found the same for identical files under other names.
