@@ -19,6 +19,9 @@ KEY = ObjectKey(ObjectKind.IMAGE, "image-1")
         ({"FILTER": "rp", "FILTER1": "rp", "FILTER2": "air"}, "rp"),
         ({"FILTER": "V ND", "FILTER1": "V", "FILTER2": "ND"}, "V ND"),
         ({"FILTER": 3, "FILTNAME": "i"}, "i"),
+        ({"FILTER1": 33, "FILTER2": 0, "FILTNAM1": "F555W"}, "F555W"),
+        ({"FILTER1": 3, "FILTER2": 1, "FILTNAM1": "i", "FILTNAM2": "open"}, "i"),
+        ({"FILTER": "i", "FILTER1": 3, "FILTER2": 1}, "i"),
         ({"HIERARCH ESO INS FILT1 NAME": "R_SPECIAL"}, "R_SPECIAL"),
         ({"BAND": "r", "FILTER": "r_57", "FILTER2": "empty"}, "r"),
         ({"FILTER": "Clear", "FILTER2": "Open"}, "Clear"),
@@ -112,3 +115,10 @@ def test_bzip2_file_is_an_image_with_a_header(tmp_path):
 def test_invalid_mapping_names_its_key(entries):
     with pytest.raises(ConfigError, match=f"keywords.{next(iter(entries))}:"):
         validate_keyword_map(KeywordMap(**entries))
+
+
+@pytest.mark.parametrize("keywords", [KeywordMap(), KeywordMap(band=("FILTER1", "FILTER2"))])
+@pytest.mark.parametrize("name", ["6563", 5007, 656.3, 3])
+def test_filter_whose_name_is_a_number_is_part_of_the_band(tmp_path, keywords, name):
+    path = write_fits(tmp_path / "a.fits", FILTER1=name, FILTER2="GG495")
+    assert create_declaration(KEY, [path], keywords=keywords).exposure.band == f"{name}+GG495"

@@ -197,3 +197,49 @@ def test_comment_that_leaves_no_ambiguity_gives_no_problem(cards):
     exposure_time = read_exposure_time(read_header(cards), READOUT.unix)
     assert_midpoint(exposure_time, MIDPOINT)
     assert exposure_time.problem is None
+
+
+@pytest.mark.parametrize("start", [START, Time("2024-12-20T23:58:00")], ids=str)
+def test_configured_time_of_day_replaces_that_of_the_date(start):
+    midpoint = start + 300 * units.s
+    header = read_header(DURATION | {"DATE-OBS": start.isot, "UTMIDDLE": midpoint.isot[11:]})
+    keywords = KeywordMap(time=("DATE-OBS", "UTMIDDLE"), time_marks=ExposurePhase.MIDDLE)
+    exposure_time = read_exposure_time(header, READOUT.unix, keywords)
+    assert_midpoint(exposure_time, midpoint)
+    assert exposure_time.problem is None
+
+
+@pytest.mark.parametrize(
+    "cards",
+    [
+        {"DATE-OBS": (START.tai.isot, "[TAI] shutter opens")},
+        {"DATE-OBS": "2024-12-20", "TIME-OBS": ("00:00:01", "local time"), "UT": "03:00:00"},
+        {"DATE-OBS": "2024-12-20", "TIME-OBS": ("03:10:00", "shutter closed"), "UT": "03:00:00"},
+        DATE | {"EXPTIME": (600_000, "[millisecond]")},
+        DATE | {"EXPTIME": (10, "[mins]")},
+        DATE | {"EXPTIME": (0.6, "[ks]")},
+    ],
+    ids=str,
+)
+def test_unit_or_unambiguous_card_gives_the_midpoint(cards):
+    exposure_time = read_exposure_time(read_header(DURATION | cards), READOUT.unix)
+    assert_midpoint(exposure_time, MIDPOINT)
+    assert exposure_time.problem is None
+
+
+@pytest.mark.parametrize(
+    ("cards", "expected_text"),
+    [
+        ({"DATE-OBS": "2024-12-20", "TIME-OBS": ("03:00:00", "local time")}, "TIME-OBS says 'local'"),
+        ({"DATE-OBS": "2024-12-20", "UT": ("03:00:00", "at the end")}, "keywords.time_marks"),
+        ({"DATE-OBS": (START.isot, "TAI of the start")}, "keywords.time_scale"),
+        ({"DATE-OBS": (START.isot, "[UTC]"), "TIMESYS": "TAI"}, "keywords.time_scale"),
+        (DATE | {"EXPTIME": (600_000, "integration (msecs)")}, "keywords.exposure_unit"),
+        (DATE | {"EXPTIME": (0.2, "integration in hrs")}, "keywords.exposure_unit"),
+        ({"DATE-OBS": [START.isot, END.isot]}, "DATE-OBS is repeated"),
+        (DATE | {"TIMESYS": ["UTC", "TAI"]}, "TIMESYS is repeated"),
+    ],
+    ids=str,
+)
+def test_contradiction_in_any_card_of_the_time_is_named(cards, expected_text):
+    assert expected_text in (read_exposure_time(read_header(DURATION | cards), READOUT.unix).problem or "")

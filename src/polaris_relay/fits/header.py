@@ -93,6 +93,22 @@ class Header:
             return self.parent.get_text(keyword) if self.parent else None
         return _split_card(self.cards[keyword])[0] or None
 
+    def describe_repetition(self, keyword: str) -> str | None:
+        """Return a problem if `keyword` is repeated with another text or number."""
+        texts = [text for card in self.list_cards(keyword) if (text := _split_card(card)[0])]
+        values = {text.upper() if (number := parse_number(text)) is None else number for text in texts}
+        return (
+            f"{keyword} is repeated with different values: {', '.join(texts):.80}"
+            if len(values) > 1
+            else None
+        )
+
+    def get_checked_text(self, keyword: str) -> str | None:
+        """Like `get_text`. Raises CardError if a repeated card gives another value."""
+        if problem := self.describe_repetition(keyword):
+            raise CardError(problem)
+        return self.get_text(keyword)
+
     def get_comment(self, keyword: str) -> str:
         cards = self.list_cards(keyword)
         return _split_card(cards[0])[1] if cards else ""
@@ -111,8 +127,8 @@ class Header:
         numbers = [parse_number(text) for text in texts]
         if None in numbers:
             raise CardError(f"{keyword}={texts[numbers.index(None)]!r:.60} is not a number")
-        if len(set(numbers)) > 1:
-            raise CardError(f"{keyword} is repeated with different values: {', '.join(texts):.80}")
+        if len(numbers) > 1 and (problem := self.describe_repetition(keyword)):
+            raise CardError(problem)
         return numbers[0] if numbers else None
 
     def describe_card(self, keyword: str) -> str:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from polaris_relay.fits.header import Header, normalize_keyword, parse_number
+from polaris_relay.fits.header import Header, normalize_keyword
 from polaris_relay.model.errors import ConfigError
 
 _MAX_LABEL_LENGTH = 200
@@ -24,6 +24,8 @@ _BAND_KEYWORDS = ("BAND", "FILTBAND")
 _WHEEL_KEYWORD_PATTERN = re.compile(
     r"FILTERS?|(FILTER|FILT|FILTNAM|FILTNME)[-_]?(0?[1-9]|[AB])|FILTNAME?|PUPIL|ESO INS FILT[1-9]? NAME"
 )
+_MAX_WHEEL_POSITION = 99
+_WHEEL_AFFIX_PATTERN = re.compile(r"FILT(ERS?)?|NA?ME?|POS|ID|[-_ ]|(?<![0-9])0")
 _EMPTY_SLOT_PATTERN = re.compile(
     r"\W*(clear|open|empty|none|blank|air|free|hole|no[ _-]?filter|not[ _-]?present|n/a|-+)"
     r"(([ _-]?[0-9]+){1,2}[LS]?|P| ?\(.*\))?\W*",
@@ -152,13 +154,31 @@ def find_field(header: Header, keywords: KeywordMap) -> HeaderLabel:
     return HeaderLabel(_find_first_value(header, _FIELD_KEYWORDS))
 
 
+def _get_wheel_label(keyword: str) -> str:
+    """Return what distinguishes the wheel of `keyword`, such as "2" for both FILTER2 and FILTNAM2."""
+    return _WHEEL_AFFIX_PATTERN.sub("", keyword)
+
+
+def _remove_wheel_positions(header: Header, wheels: Sequence[str]) -> list[str]:
+    """A number is a wheel's position if another card names that wheel's filter. Otherwise it is a name."""
+    present = list(filter(header.get_text, wheels))
+    named = {_get_wheel_label(keyword) for keyword in present if header.get_number(keyword) is None}
+    # Beside a card for the first wheel, one without a label summarizes all wheels.
+    has_summary = "" in named and not {"1", "A"}.isdisjoint(map(_get_wheel_label, present))
+    max_position = _MAX_WHEEL_POSITION if has_summary else 0
+    return [
+        keyword
+        for keyword in present
+        if (number := header.get_number(keyword)) is None
+        or not (_get_wheel_label(keyword) in named or (named and number <= max_position))
+    ]
+
+
 def _list_filters(header: Header, wheels: Sequence[str], band_names: Mapping[str, str]) -> list[str]:
     """Return the distinct filters in the light path. If every wheel is empty, return the first's value."""
-    names = filter(None, map(header.get_text, wheels))
+    names = filter(None, map(header.get_text, _remove_wheel_positions(header, wheels)))
     values = list(dict.fromkeys(band_names.get(name, name) for name in names))
     filters = [value for value in values if not _EMPTY_SLOT_PATTERN.fullmatch(value)] or values[:1]
-    # A number beside a filter's name is the position of a wheel.
-    filters = [value for value in filters if parse_number(value) is None] or filters
     # FILTER often summarizes the wheels' own cards.
     words = [set(_LABEL_SEPARATOR_PATTERN.split(value)) for value in filters]
     return filters[:1] if all(item <= words[0] for item in words) else filters

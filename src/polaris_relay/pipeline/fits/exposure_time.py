@@ -1,6 +1,7 @@
 """The middle of an exposure from its header (FITS standard 4.0, section 9). Nothing here uses the network."""
 
 import contextlib
+import datetime
 import functools
 import itertools
 import re
@@ -30,6 +31,7 @@ iers.conf.auto_max_age = None
 _SECONDS_PER_DAY = 86_400
 _UNIX_EPOCH_MJD = 40_587
 _JD_OF_MJD_ZERO = 2_400_000.5
+_DATE_OF_MJD_ZERO = datetime.date(1858, 11, 17)
 _MIN_MJD, _MAX_MJD = 3_000, 125_000
 """The years 1867 and 2201. A value outside them is a placeholder or has another origin."""
 _MAX_DURATION_S = 365 * _SECONDS_PER_DAY
@@ -44,12 +46,19 @@ _SCALE_SYNONYMS = {
     "IAT": "tai",
 }
 _UNIT_SECONDS = {
-    **dict.fromkeys(("us", "usec", "microseconds"), 1e-6),
-    **dict.fromkeys(("ms", "msec", "millisec", "milliseconds"), 1e-3),
-    **dict.fromkeys(("s", "sec", "secs", "second", "seconds"), 1.0),
-    **dict.fromkeys(("min", "minute", "minutes"), 60.0),
-    **dict.fromkeys(("h", "hour", "hours"), 3600.0),
-    **dict.fromkeys(("d", "day", "days"), float(_SECONDS_PER_DAY)),
+    name: seconds
+    for symbol, words, seconds in (
+        ("ns", ("nsec", "nanosec", "nanosecond"), 1e-9),
+        ("us", ("usec", "microsec", "microsecond"), 1e-6),
+        ("ms", ("msec", "millisec", "millisecond"), 1e-3),
+        ("cs", ("csec", "centisec", "centisecond"), 1e-2),
+        ("s", ("sec", "second"), 1.0),
+        ("ks", ("ksec", "kilosec", "kilosecond"), 1e3),
+        ("min", ("min", "minute"), 60.0),
+        ("h", ("hr", "hour"), 3600.0),
+        ("d", ("day",), float(_SECONDS_PER_DAY)),
+    )
+    for name in (symbol, *words, *(f"{word}s" for word in words))
 }
 _STANDARD_UNIT_PATTERN = re.compile(r"\[\s*(\w+)\s*\]")
 """At the start of a comment, this is the card's unit (section 4.3.2). Other text only makes it ambiguous."""
@@ -57,6 +66,8 @@ _UNIT_MENTION_PATTERN = re.compile(r"(?:\bin |[\[(] ?|\b(?!(?:[a-z]|us|min|secon
 _START_PATTERN = re.compile(r"\b(start|beg|open)", re.IGNORECASE)
 _OTHER_PHASE_PATTERN = re.compile(r"\b(mid(?!night)|cent(er|re|ral)\b|end\b|clos)", re.IGNORECASE)
 _OTHER_CLOCK_PATTERN = re.compile(r"\b(local\b|heliocentric|barycentric)", re.IGNORECASE)
+_SCALE_MENTION_PATTERN = re.compile(r"\b(UTC|TAI|TT|TDB|TCG|TCB)\b")
+"""A comment that mentions GPS usually names the source of a UTC time."""
 _DURATION_KEYWORDS = ("EXPTIME", "XPOSURE", "EXPOSURE", "EXP_TIME", "EXP-TIME", "TELAPSE")
 _LOCAL_POSITIONS = ("TOP", "GEO", "LOC")
 
@@ -69,6 +80,7 @@ class _TimeCards(NamedTuple):
     """Cards that complete a date without a time of day."""
     offset: str | None = None
     """The card that gives the instant relative to MJDREF."""
+    is_configured: bool = False
 
 
 _COMMON_CARDS = {
@@ -121,6 +133,11 @@ class _Instant:
     problem: str | None = None
     is_ambiguous: bool = False
     """Whether the card may give another phase of the exposure."""
+    clock_keyword: str | None = None
+    """The card that gave the time of day, if that is not `keyword`."""
+
+    def list_keywords(self) -> list[str]:
+        return list(filter(None, (self.keyword, self.clock_keyword)))
 
 
 @functools.lru_cache(maxsize=64)
@@ -139,14 +156,26 @@ def load_leap_seconds() -> None:
     _convert_to_tai(_UNIX_EPOCH_MJD, TimeScale.UTC)
 
 
-def _read_scale(header: Header, keywords: KeywordMap) -> TimeScale:
+def _read_scale(header: Header, keywords: KeywordMap) -> TimeScale | None:
+    """Return the time scale of the configuration or of TIMESYS, or None without both."""
     # A realization in parentheses, as in TT(TAI), differs from its scale by microseconds.
-    name = (header.get_text("TIMESYS") or "UTC").upper().partition("(")[0].strip()
+    name = (header.get_text("TIMESYS") or "").upper().partition("(")[0].strip()
+    if not name:
+        return keywords.time_scale
     try:
         return keywords.time_scale or TimeScale(_SCALE_SYNONYMS.get(name, name.lower()))
     except ValueError:
         card = header.describe_card("TIMESYS")
         raise CardError(f"{card} is not a known time scale and keywords.time_scale is not set") from None
+
+
+def _read_card_scale(header: Header, *keywords: str) -> TimeScale:
+    """Return the time scale that one of the cards `keywords` has as its unit, as in [TAI], else UTC."""
+    for keyword in keywords:
+        match = _STANDARD_UNIT_PATTERN.match(header.get_comment(keyword).upper())
+        if match and _SCALE_MENTION_PATTERN.fullmatch(match[1]):
+            return TimeScale(match[1].lower())
+    return TimeScale.UTC
 
 
 def _read_unit_seconds(header: Header, keyword: str) -> float:
@@ -199,36 +228,47 @@ def _parse_date(date: str, clock: str, keyword: str, scale: TimeScale) -> _Insta
     return _Instant(mjd_tai, keyword, problem=problem if is_contradictory else None)
 
 
-def _parse_instant(header: Header, keyword: str, clock_keyword: str | None, scale: TimeScale) -> _Instant:
-    """Read the card `keyword`, which holds a date, an MJD or a JD. Raises CardError."""
+def _parse_instant(
+    header: Header, keyword: str, clock_keyword: str | None, scale: TimeScale | None, is_clock_required: bool
+) -> _Instant:
+    """Read the card `keyword`, which holds a date, an MJD or a JD. Raises CardError.
+
+    With `is_clock_required`, the card `clock_keyword` also replaces a time of day that `keyword` has.
+    """
     text, used_keywords = header.get_text(keyword) or "", [keyword]
-    instant = None
-    with contextlib.suppress(ValueError):
+    clock = (clock_keyword and header.get_text(clock_keyword)) or ""
+    instant, own_scale, is_date = None, scale or _read_card_scale(header, keyword), False
+    try:
         if match := _DATE_PATTERN.fullmatch(text):
             date = "-".join(
                 match.group("year", "month", "day")
                 if match["year"]
                 else (f"19{match['old_year']}", match["old_month"], match["old_day"])
             )
+            instant = _parse_date(date, match["clock"] or "00:00", keyword, own_scale)
+            instant = replace(instant, has_time_of_day=bool(match["clock"]))
             # Some cameras pad a date with midnight, and give the time of day in another card.
-            has_clock_card = clock_keyword is not None and ":" in (header.get_text(clock_keyword) or "")
-            if match["clock"] and (match["clock"].strip("0:.Z") or not has_clock_card):
-                instant = _parse_date(date, match["clock"], keyword, scale)
-            elif clock_keyword:
-                used_keywords.append(clock_keyword)
-                instant = _parse_date(date, header.get_text(clock_keyword) or "", keyword, scale)
-            else:
-                instant = _Instant(_convert_to_tai(f"{date}T00:00:00", scale), keyword, has_time_of_day=False)
+            is_date = not match["clock"] or (not match["clock"].strip("0:.Z") and ":" in clock)
         elif (number := parse_number(text)) is not None:
             mjd = number - _JD_OF_MJD_ZERO if number > _JD_OF_MJD_ZERO else number
             if _MIN_MJD < mjd < _MAX_MJD:
-                instant = _Instant(_convert_to_tai(mjd, scale), keyword, not mjd.is_integer())
+                instant = _Instant(_convert_to_tai(mjd, own_scale), keyword, not mjd.is_integer())
+                date = (_DATE_OF_MJD_ZERO + datetime.timedelta(int(mjd))).isoformat()
+        if instant and clock_keyword and (is_date or is_clock_required):
+            used_keywords.append(clock_keyword)
+            combined = _parse_date(date, clock, keyword, scale or _read_card_scale(header, *used_keywords))
+            # Midnight may lie between the two cards' times of day.
+            days = round(instant.mjd_tai - combined.mjd_tai) if instant.has_time_of_day and not is_date else 0
+            instant = replace(combined, mjd_tai=combined.mjd_tai + days, clock_keyword=clock_keyword)
+    except ValueError:
+        instant = None
     if instant is None or not _MIN_MJD < instant.mjd_tai < _MAX_MJD:
         raise CardError(f"{' with '.join(map(header.describe_card, used_keywords))} is not a valid time")
     return instant
 
 
-def _read_relative_instant(header: Header, keyword: str, scale: TimeScale) -> _Instant | None:
+def _read_relative_instant(header: Header, keyword: str, scale: TimeScale | None) -> _Instant | None:
+    scale = scale or TimeScale.UTC
     origin = header.get_checked_number("MJDREF")
     if (origin_day := header.get_checked_number("MJDREFI")) is not None:
         origin = origin_day + (header.get_checked_number("MJDREFF") or 0)
@@ -243,16 +283,30 @@ def _read_relative_instant(header: Header, keyword: str, scale: TimeScale) -> _I
     return _Instant(_convert_to_tai(origin + days, scale), keyword)
 
 
-def _list_instants(header: Header, cards: _TimeCards, scale: TimeScale, errors: list[str]) -> list[_Instant]:
+def _names_later_phase(comment: str) -> bool:
+    return bool(_OTHER_PHASE_PATTERN.search(comment) and not _START_PATTERN.search(comment))
+
+
+def _list_instants(
+    header: Header, cards: _TimeCards, scale: TimeScale | None, errors: list[str]
+) -> list[_Instant]:
     """Return the valid instants in order of precedence. Append the other cards to `errors`."""
     present = header.cards.keys() | (header.parent.cards if header.parent else ())
     clocks = [keyword for keyword in cards.times_of_day if keyword in present and header.get_text(keyword)]
-    clock_keyword = min(clocks, key=lambda name: ":" not in (header.get_text(name) or ""), default=None)
+    clock_keyword = min(
+        clocks,
+        key=lambda name: (
+            ":" not in (header.get_text(name) or ""),
+            bool(_OTHER_CLOCK_PATTERN.search(header.get_comment(name))),
+            cards is _COMMON_CARDS[ExposurePhase.START] and _names_later_phase(header.get_comment(name)),
+        ),
+        default=None,
+    )
     instants = []
     for keyword in cards.instants:
         try:
             if keyword in present and header.get_text(keyword):
-                instants.append(_parse_instant(header, keyword, clock_keyword, scale))
+                instants.append(_parse_instant(header, keyword, clock_keyword, scale, cards.is_configured))
         except CardError as error:
             errors.append(str(error))
     try:
@@ -275,19 +329,33 @@ def _describe_contradiction(instants: Sequence[_Instant], duration_days: float) 
     return None
 
 
+def _describe_other_clock(header: Header, instant: _Instant, keywords: KeywordMap) -> str | None:
+    """Name a card of `instant` whose comment contradicts the time scale in which it is read."""
+    scale = _read_scale(header, keywords) or _read_card_scale(header, *instant.list_keywords())
+    for keyword in instant.list_keywords():
+        if match := _OTHER_CLOCK_PATTERN.search(comment := header.get_comment(keyword)):
+            return f"the comment of {keyword} says {match[0]!r}, but the time is read without a correction"
+        names = _SCALE_MENTION_PATTERN.findall(comment.upper())
+        if names and scale.name not in names and not keywords.time_scale:
+            return (
+                f"the comment of {keyword} says {names[0]!r}, but the time is read as {scale.name} "
+                "(set keywords.time_scale)"
+            )
+    return None
+
+
 def _list_caveats(
-    header: Header, instants: dict[ExposurePhase, list[_Instant]], duration_days: float
+    header: Header, keywords: KeywordMap, instants: dict[ExposurePhase, list[_Instant]], duration_days: float
 ) -> list[str | None]:
     """Return the reasons to doubt a time that is derived from `instants`."""
     caveats = [next(filter(None, (items[0].problem for items in instants.values())), None)]
     caveats += [_describe_contradiction(items, duration_days) for items in instants.values()]
     if (header.get_text("TIMESYS") or "").upper() == "UT1":
         caveats.append("TIMESYS='UT1' is read as UTC, which differs by up to 0.9 s")
-    caveats += [
-        f"the comment of {items[0].keyword} says {match[0]!r}, but the time is read without a correction"
-        for items in instants.values()
-        if (match := _OTHER_CLOCK_PATTERN.search(header.get_comment(items[0].keyword)))
-    ]
+    caveats.append(None if keywords.time_scale else header.describe_repetition("TIMESYS"))
+    for items in instants.values():
+        caveats.append(_describe_other_clock(header, items[0], keywords))
+        caveats += map(header.describe_repetition, items[0].list_keywords())
     for keyword in ("TREFPOS", "TIMEREF"):
         if not (header.get_text(keyword) or "TOP").upper().startswith(_LOCAL_POSITIONS):
             caveats.append(f"{header.describe_card(keyword)}: the time may include a light-travel correction")
@@ -296,13 +364,13 @@ def _list_caveats(
 
 def _mark_ambiguous_start(header: Header, instant: _Instant) -> _Instant:
     """Give `instant` a problem if its card may hold the middle or the end of the exposure instead."""
-    comment = header.get_comment(instant.keyword)
-    is_contradicted = _OTHER_PHASE_PATTERN.search(comment) and not _START_PATTERN.search(comment)
-    if not (is_contradicted or instant.keyword in ("MJD", "JD")):
+    comments = {keyword: header.get_comment(keyword) for keyword in instant.list_keywords()}
+    keyword = next((keyword for keyword in comments if _names_later_phase(comments[keyword])), None)
+    if not (keyword or instant.keyword in ("MJD", "JD")):
         return instant
     problem = (
-        f"{instant.keyword} is read as the start of the exposure, but "
-        f"{f'its comment is {comment!r}' if is_contradicted else 'no standard defines it'} "
+        f"{keyword or instant.keyword} is read as the start of the exposure, but "
+        f"{f'its comment is {comments[keyword]!r}' if keyword else 'no standard defines it'} "
         "(set keywords.time and keywords.time_marks)"
     )
     return replace(instant, problem=problem, is_ambiguous=True)
@@ -313,7 +381,11 @@ def _collect_instants(
 ) -> dict[ExposurePhase, list[_Instant]]:
     """Return the instants of each phase. An extension's own times supersede the primary header's."""
     mapped = list_keywords(keywords.time)
-    cards_by_phase = {keywords.time_marks: _TimeCards(mapped[:1], mapped[1:])} if mapped else _COMMON_CARDS
+    cards_by_phase = (
+        {keywords.time_marks: _TimeCards(mapped[:1], mapped[1:], is_configured=True)}
+        if mapped
+        else _COMMON_CARDS
+    )
     if absent := [keyword for keyword in mapped if not header.get_text(keyword)]:
         errors.append(describe_absent_keywords("time", absent))
     try:
@@ -393,7 +465,7 @@ def read_exposure_time(
         return _estimate_time(header, readout_time, duration_days, date, errors)
     phase_problem = _compare_phases(header, times, _read_elapsed_days(header, duration_days))
     problems = filter(
-        None, [duration_problem, phase_problem, *_list_caveats(header, instants, duration_days)]
+        None, [duration_problem, phase_problem, *_list_caveats(header, keywords, instants, duration_days)]
     )
     return ExposureTime(midpoint, TimeSource.HEADER, "; ".join(problems) or None)
 
