@@ -131,3 +131,16 @@ def test_night_runs_from_noon_to_noon():
     assert bounds == ["2027-01-07T12:00:00.000Z", "2027-01-08T12:00:00.000Z"]
     with pytest.raises(InvalidInputError, match="--night 'tonight'"):
         parse_time_range("tonight", None, None)
+
+
+@pytest.mark.parametrize(
+    "text", ["2027-01-08.12", "2027-01-08T03.5", "2027-01-08T03:15.5", "20270108011500Z", "2027-01-08+02:00"]
+)
+def test_time_that_the_standard_library_misreads_is_refused(text):
+    with pytest.raises(InvalidInputError, match="--since"):
+        parse_time(text, "--since")
+
+
+@pytest.mark.parametrize("text", ["20270108T030000Z", "2027-01-08T03", "2027-W01-5T05:00:00,000+0200"])
+def test_other_iso_8601_forms(text):
+    assert format_time(parse_time(text, "--since")) == "2027-01-08T03:00:00.000Z"

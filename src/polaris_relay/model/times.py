@@ -1,14 +1,21 @@
 """Conversion between Unix time and the ISO 8601 text that users type and read."""
 
+import re
 from datetime import UTC, datetime
 
 from polaris_relay.model.errors import InvalidInputError
+
+_TIME_PATTERN = re.compile(
+    r"\d{4}-?(\d\d-?\d\d|W\d\d(-?\d)?)([T _]\d\d(:?\d\d(:?\d\d([.,]\d+)?)?)? ?(Z|[+-]\d\d(:?\d\d){0,2})?)?"
+)
+"""`fromisoformat` takes any character as the separator, and any fraction as a fraction of a second."""
 
 
 def parse_time(text: str, parameter: str) -> float:
     """Return the Unix time of the ISO 8601 date or time `text`. Without an offset it is UTC."""
     try:
-        parsed = datetime.fromisoformat(text.strip().upper())
+        match = _TIME_PATTERN.fullmatch(text.strip().upper())
+        parsed = datetime.fromisoformat(match[0]) if match else None
     except ValueError:
         parsed = None
     if parsed is None or not 1970 <= parsed.year <= 4999:
