@@ -215,3 +215,10 @@ def test_right_ascensions_that_could_be_hours_are_shown_as_read(tmp_path, caplog
     (path := tmp_path / "list.csv").write_text(text)
     assert read_watchlist(path, radius_arcsec=1).document.startswith(b'["row 1",10.5,41.25,')
     assert ("00h42m00s +41d15m00s" in caplog.text and "ra_hour" in caplog.text) == is_ambiguous
+
+
+@pytest.mark.parametrize("frame", ["CEL", "EQU", "fk5"])
+def test_other_spellings_of_equatorial_coordinates(tmp_path, frame):
+    table = Table({"T": np.arange(192) < 100}, meta={"ORDERING": "NESTED", "COORDSYS": frame})
+    table.write(path := tmp_path / "footprint.fits")
+    assert list_cells(read_region(path), 2) == list(range(100))

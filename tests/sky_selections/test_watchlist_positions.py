@@ -195,7 +195,7 @@ def test_quoted_value_can_continue_on_a_line_that_looks_like_a_comment(tmp_path)
 
 
 def test_comment_that_could_be_a_row_is_named_in_a_warning(tmp_path, caplog):
-    (path := tmp_path / "list.csv").write_text("name,ra,dec\n# first, second, third\n#1,150,2\nb,151,3\n")
+    (path := tmp_path / "list.csv").write_text("name,ra,dec\n# first, second, third\n#a,150,2\nb,151,3\n")
     assert len(read_watchlist(path, radius_arcsec=1).document.splitlines()) == 1
     assert "ignoring 1 rows that begin with '#', first line 3" in caplog.text
     path.write_text('name,ra,dec\n"#1",150,2\n')
@@ -292,7 +292,7 @@ def test_chosen_repetition_of_a_column_keeps_its_unit(tmp_path):
     ids=["Python", "command"],
 )
 def test_warning_of_a_commented_row_reaches_standard_error(tmp_path, arguments):
-    (tmp_path / "list.txt").write_text("name ra dec radius_deg\n#1\t150\t2\t1\nb 151 3 1\n")
+    (tmp_path / "list.txt").write_text("name ra dec radius_deg\n#a\t150\t2\t1\nb 151 3 1\n")
     # The command exits at the absent region, before it connects.
     options = ["--url", "https://gateway.invalid", "--token", "unused"] if "subscribe" in arguments else []
     command = [sys.executable, *arguments, *options]

@@ -19,7 +19,7 @@ from polaris_relay.model.errors import InvalidInputError
 logger = logging.getLogger(__name__)
 
 DEFAULT_CREDIBLE_LEVEL = 0.9
-_EQUATORIAL_FRAMES = ("C", "Q", "ICRS", "CELESTIAL", "EQUATORIAL")
+_EQUATORIAL_FRAMES = ("C", "Q", "ICRS", "FK5", "CEL", "CELESTIAL", "EQU", "EQUATORIAL")
 _PROBABILITY_COLUMNS = ("PROB", "PROBABILITY")
 _TOTAL_PROBABILITY_TOLERANCE = 0.01
 

@@ -7,7 +7,9 @@ frames that its file declares without naming a column.
 
 import contextlib
 import csv
+import functools
 import io
+import itertools
 import logging
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -34,11 +36,15 @@ _DELIMITERS = ",;\t| "
 _MAX_HEADER_LINE = 2000
 _RULE = re.compile(r"[+|,;\s]*[-=][-=+|,;\s]*")
 _UNIT_ROW = re.compile(r"(?i)\b(deg|degrees?|rad|d+:m+:s+)\b")
+_NUMBER_START = re.compile(r"\s*[-+\N{MINUS SIGN}\N{EN DASH}]?\s*[.,]?\d")
+_NUMBERED_NAME = re.compile(r"#\d+")
+_PROSE_WORDS = {"and", "&", "are", "for", "from", "in", "is", "of", "the", "with"}
+_TAB_WIDTHS = (8, 4)
 _VIZIER_COLUMN = re.compile(r"#Column\t(.*?)\t.*?\t(.*)\t\[ucd=(.*)\]")
 
 
-class _UnclosedQuoteError(InvalidInputError):
-    """astropy would take the following rows for a part of the quoted value."""
+class _AmbiguousLayoutError(InvalidInputError):
+    """astropy must not try the text, because it would guess, and then misread or drop rows."""
 
 
 def read_tables(path: Path, is_header: HeaderTest) -> list[Table]:
@@ -126,8 +132,8 @@ def _read_text(text: str, is_header: HeaderTest) -> Table | None:
     lines, error = io.StringIO(text, newline=None).readlines(), None
     if header := _find_header(lines, is_header):
         try:
-            return _read_delimited(lines, *header)
-        except _UnclosedQuoteError:
+            return _read_delimited(lines, *header, is_header)
+        except _AmbiguousLayoutError:
             raise
         except (InvalidInputError, csv.Error) as caught:
             error = InvalidInputError(str(caught))
@@ -154,13 +160,19 @@ def _split_lines(lines: Iterable[str], delimiter: str, *, is_strict: bool = Fals
     return csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=is_strict)
 
 
-def _split_rows(lines: list[str], delimiter: str, first_line_number: int) -> Iterator[tuple[int, list[str]]]:
-    """Yield the line number and the values of each row that is no comment or rule, and is not empty."""
+def _split_rows(
+    lines: list[str], delimiter: str, first_line_number: int, is_comment: Callable[[int], bool]
+) -> Iterator[tuple[int, list[str]]]:
+    """Yield the line number and the values of each row that is no comment or rule, and is not empty.
+
+    `is_comment` is called with the index of each line that begins with "#" outside a quoted value.
+    """
     row_start = 0
     reader = _split_lines(
         (
-            # A line that continues a quoted value is never a comment.
-            "" if index == row_start and (line[:1] == "#" or _RULE.fullmatch(line)) else line
+            ""
+            if index == row_start and (is_comment(index) if line[:1] == "#" else _RULE.fullmatch(line))
+            else line
             for index, line in enumerate(lines)
         ),
         delimiter,
@@ -176,11 +188,26 @@ def _split_rows(lines: list[str], delimiter: str, first_line_number: int) -> Ite
         if reader.line_num - row_start <= 1:
             raise
         line_number = first_line_number + row_start
-        raise _UnclosedQuoteError(f"line {line_number} has an unclosed double quote") from None
+        raise _AmbiguousLayoutError(f"line {line_number} has an unclosed double quote") from None
+
+
+def _is_prose(line: str, delimiter: str) -> bool:
+    return delimiter == " " and not _PROSE_WORDS.isdisjoint(line.lower().split())
+
+
+def _has_position(line: str, names: Sequence[str], delimiter: str, is_header: HeaderTest) -> bool:
+    """Return whether `line`, without a leading "#", has numbers in the position columns among `names`."""
+    cells = _split_header(line[: csv.field_size_limit()], delimiter)
+    # Tabs that align the columns give empty cells, in the header or in the row.
+    layouts = zip(names, cells, strict=False), zip(filter(None, names), filter(None, cells), strict=False)
+    return any(is_header([name for name, cell in pairs if _NUMBER_START.match(cell)]) for pairs in layouts)
 
 
 def _find_header(lines: list[str], is_header: HeaderTest) -> tuple[int, str] | None:
-    """Return the header's index and delimiter. A comment is the header only if no other line is."""
+    """Return the index and delimiter of the header, which precedes every row.
+
+    A comment is the header only if no other line is.
+    """
     candidates = [
         (index, delimiter)
         for index, line in enumerate(lines[:_MAX_HEADER_LINE])
@@ -188,11 +215,20 @@ def _find_header(lines: list[str], is_header: HeaderTest) -> tuple[int, str] | N
         for delimiter in _DELIMITERS
         if delimiter in line and is_header(_split_header(line, delimiter))
     ]
+    indexes = sorted({index for index, _ in candidates})
+    next_indexes = dict(itertools.pairwise(indexes))
+    for index, delimiter in candidates:
+        names = _split_header(lines[index], delimiter)
+        following = (line for line in lines[index + 1 : next_indexes.get(index, 0)] if line[:1] != "#")
+        if any(_has_position(line, names, delimiter, is_header) for line in following):
+            candidates = [item for item in candidates if item[0] <= index]
+            break
     # A title or comment that mentions both coordinates precedes the header, and has spaces as delimiters.
     return min(
         candidates,
         key=lambda item: (
             (is_comment := lines[item[0]].startswith("#")),
+            _is_prose(lines[item[0]], item[1]),
             item[1] == " ",
             -item[0] if is_comment or item[1] == " " else item[0],
         ),
@@ -200,22 +236,76 @@ def _find_header(lines: list[str], is_header: HeaderTest) -> tuple[int, str] | N
     )
 
 
-def _warn_of_commented_rows(lines: list[str], delimiter: str, first_line_number: int) -> None:
-    """A comment with two numeric values may be a row with a name such as #1."""
+def _warn_of_commented_rows(comments: dict[int, str], delimiter: str) -> None:
+    """A comment with two numeric values may be a row with a name such as #a. The keys are line numbers."""
     separator = r"\s" if delimiter == " " else re.escape(delimiter)
     line_numbers = [
         line_number
-        for line_number, line in enumerate(lines, first_line_number)
-        if line[:1] == "#" and len(re.findall(rf"{separator}[ \"]*[-+\N{{MINUS SIGN}}]?\.?\d", line)) >= 2
+        for line_number, line in comments.items()
+        if len(re.findall(rf"{separator}[ \"]*[-+\N{{MINUS SIGN}}]?\.?\d", line)) >= 2
     ]
     if line_numbers:
         logger.warning(
-            "ignoring %d rows that begin with '#', first line %d: put a name such as #1 in double quotes",
+            "ignoring %d rows that begin with '#', first line %d: put a name such as #a in double quotes",
             *(len(line_numbers), line_numbers[0]),
         )
 
 
-def _read_delimited(lines: list[str], header_index: int, delimiter: str) -> Table:
+def _list_cell_offsets(line: str, tab_width: int) -> list[int]:
+    """Return the column at which an editor shows each value of the tab-delimited `line`."""
+    return [
+        len(line[: cell.start()].expandtabs(tab_width)) for cell in re.finditer(r"[^\t]*[^\s][^\t]*", line)
+    ]
+
+
+def _remove_alignment_tabs(lines: list[str], header_index: int) -> None:
+    """Leave one tab between the values of `lines`, if runs of tabs align them and mark no empty cells."""
+    header = lines[header_index].rstrip()
+    rows = {
+        index: line.rstrip("\n")
+        for index, line in enumerate(lines[header_index + 1 :], header_index + 1)
+        if "\t" in line.strip() and line[0] != "#" and not _RULE.fullmatch(line)
+    }
+    tab_count = lines[header_index].count("\t")
+    # A row of a delimited file may lack its last cells, unless the header itself looks aligned.
+    if not any(
+        line.count("\t") != tab_count if "\t\t" in header else line.rstrip().count("\t") > tab_count
+        for line in rows.values()
+    ):
+        return
+    header_offsets = {width: _list_cell_offsets(header, width) for width in _TAB_WIDTHS}
+    column_count = len(header_offsets[_TAB_WIDTHS[0]])
+    for index, line in {header_index: header, **rows}.items():
+        cells = list(filter(str.strip, line.split("\t")))
+        if len(cells) != column_count and not any(
+            _list_cell_offsets(line, width) == offsets[: len(cells)]
+            for width, offsets in header_offsets.items()
+        ):
+            raise _AmbiguousLayoutError(
+                f"line {index + 1} has {len(cells)} values, and the header has {column_count}: "
+                "put exactly one tab between two columns"
+            )
+        lines[index] = "\t".join(cells) + "\n"
+
+
+def _normalize_cells(cells: Iterable[str]) -> list[str]:
+    return [cell.strip('\N{BYTE ORDER MARK}#" ').lower() for cell in cells]
+
+
+def _check_second_header(cells: list[str], names: list[str], is_header: HeaderTest, line_number: int) -> None:
+    """Refuse the header `cells` of a concatenated list, unless its rows can be read with `names`."""
+    pairs = itertools.zip_longest(_normalize_cells(names), _normalize_cells(cells), fillvalue="")
+    is_equal = [first == second for first, second in pairs]
+    # The first cell of a comment may begin with a remark.
+    if not (all(is_equal[1:]) and is_header(list(itertools.compress(names, is_equal)))):
+        raise _AmbiguousLayoutError(
+            f"line {line_number} is a second header with other columns: give all rows the same columns"
+        )
+
+
+def _read_delimited(lines: list[str], header_index: int, delimiter: str, is_header: HeaderTest) -> Table:
+    if delimiter == "\t":
+        _remove_alignment_tabs(lines, header_index)
     names = _split_header(lines[header_index], delimiter)
     preamble, body = lines[:header_index], lines[header_index + 1 :]
     units: list[str] = []
@@ -225,15 +315,40 @@ def _read_delimited(lines: list[str], header_index: int, delimiter: str) -> Tabl
         units, body[0] = _split_header(body[0], delimiter), ""
     cells: list[str] = []  # One list for each row would cost more in garbage collection than in parsing.
     padding = [""] * len(names)
-    for line_number, row in _split_rows(body, delimiter, header_index + 2):
+    comments: dict[int, str] = {}
+    has_numeric_start = functools.cache(lambda: any(map(_NUMBER_START.match, body)))
+
+    def record_comment(index: int) -> bool:
+        """A first value such as #1 is a name, unless other rows begin with a number."""
+        line = body[index]
+        is_name = _NUMBERED_NAME.fullmatch(next(_split_lines([line], delimiter))[0].strip())
+        if is_name and _has_position(line, names, delimiter, is_header) and not has_numeric_start():
+            return False
+        comments[header_index + 2 + index] = line
+        return True
+
+    for line_number, row in _split_rows(body, delimiter, header_index + 2, record_comment):
+        if not any(map(_NUMBER_START.match, row)) and is_header(row):
+            _check_second_header(row, names, is_header, line_number)
+            continue
         if len(row) != len(names) and (delimiter == " " or any(row[len(names) :])):
             raise InvalidInputError(
                 f"line {line_number} has {len(row)} values, and the header has "
                 f"{len(names)}: put a value that contains {delimiter!r} in double quotes"
             )
         cells += row if len(row) == len(names) else (row + padding)[: len(names)]
-    _warn_of_commented_rows(body, delimiter, header_index + 2)
-    table = Table(meta={"comments": preamble})
+    _warn_of_commented_rows(comments, delimiter)
+    remarks = {
+        number: line
+        for number, line in comments.items()
+        if not _has_position(line, names, delimiter, is_header)
+    }
+    for line_number, line in remarks.items():
+        words, next_line = _split_header(line, delimiter), "".join(lines[line_number : line_number + 1])
+        is_candidate = len(words) == len(names) and not _is_prose(line, delimiter)
+        if is_candidate and _has_position(next_line, words, delimiter, is_header):
+            _check_second_header(words, names, is_header, line_number)
+    table = Table(meta={"comments": [*preamble, *remarks.values()]})
     annotations = {match[1]: match for match in map(_VIZIER_COLUMN.match, preamble) if match}
     columns = np.array(cells, object).reshape(-1, len(names)).T
     for number, (name, unit, values) in enumerate(zip(names, units + padding, columns, strict=False), 1):

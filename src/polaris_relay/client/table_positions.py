@@ -32,6 +32,10 @@ _UNITS = {
 """By pattern for the lowercase letters of its spelling, a unit or one of _SEXAGESIMAL_UNITS."""
 _SEXAGESIMAL_UNITS = {"hms": "hourangle", "dms": "deg"}
 UNIT_PATTERN = "|".join(_UNITS)
+_FALSE_UNIT = re.compile(
+    r"(?i)(?!.*(radius|ascension|alpha|delta|decl|(?<![a-z])(ra|dec?)(?!d$))).*(rad|[a-z]mas)"
+)
+"""A name whose end is a part of a word, or abbreviates "radius"."""
 FRAME_PATTERN = "j?2000(?:0)?|icrs|mean"
 EQUINOX_PATTERN = r"[bj]?1[89]\d\d0?"
 _PART_PREFIX = f"(ra|dec?)?({FRAME_PATTERN}|{EQUINOX_PATTERN})?"
@@ -50,12 +54,19 @@ _SEXAGESIMAL = re.compile(
 )
 _PUNCTUATION = str.maketrans("\N{MINUS SIGN}\N{EN DASH}\N{PRIME},", "--'.")
 _OLD_EQUINOX = re.compile(r"\b(?:B1[89]\d\d|1855|1875|1900|1950|1975)\b")
-_OTHER_FRAME = re.compile(r"(?i)\b(?:FK4|B1[89]\d\d|1950|equinox\W*J?(?!2000)\d{4})")
-"""In free text, a mention of a frame that is not J2000."""
+_OTHER_FRAME = re.compile(
+    r"(?i)\b(?:FK4|(?:equinox|FK5)\W*J?(?!2000)\d{4}|JNow\b|(?:equinox|equator) of date"
+    r"|(?:B1[89]\d\d|(?<!epoch.)(?<!epoch..)J19\d\d|(?<![.:])(?<!C )1950)(?![-+]?\d))"
+)
+"""In free text, a mention of a frame that is not J2000. An epoch or a name such as J1939+2134 is none."""
 _FRAME_COLUMNS = {
     "equinox|eq|equi": r"(?i)(J?2000(\.0*)?|ICRS|nan)?",
     "epoch": r"(?!B|1950(\.0*)?$|1900(\.0*)?$).*",
-    "frame|radesys|radecsys|coordsys|system": r"(?i)(?!.*(FK4|B1[89]|1950)).*",
+    "radesys|radecsys|coordsys": r"(?i)(ICR[SF]\d?|FK5|J?2000(\.0*)?|eq(u|uatorial)?"
+    r"|c(el|elestial)?|nan|[\W_])*",
+    # These names also stand for an exposure and for a photometric or stellar system.
+    "frame|system": r"(?i)(?!J(?!2000)\d{4}(\.\d*)?$|gal(actic)?$|ecl|(g?appt|CIRS|GCRS|TETE)$"
+    r"|.*(FK4|B1[89]|1950|FK5\D*(?!2000)\d{4}|apparent|JNow|of.date)).*",
 }
 """By pattern for a column's name, the values that leave its row in the ICRS."""
 _PART = re.compile(f"{_MINUTES.pattern}|{_SECONDS.pattern}|(ra|dec?)[dc][ms]|{_SIGN_WORD}")
@@ -86,6 +97,8 @@ def get_unit(table: Table, name: str) -> str | None:
         return str(column.unit)
     if stated := str(column.unit or (column.info.meta or {}).get(UNIT_KEY, "")).strip("-"):
         text = normalize_name(stated)
+    elif _FALSE_UNIT.fullmatch(name):
+        return None
     else:
         stem = re.sub(f"{FRAME_PATTERN}|{EQUINOX_PATTERN}", "", normalize_name(remove_repetition(name)))
         if not (match := re.fullmatch(f"(?:ra|dec?|.*?(?=.{{3}}))({UNIT_PATTERN})", stem)):

@@ -59,6 +59,8 @@ _MAIN_UCDS = {
     "name": ("meta.id;meta.main", "ID_MAIN"),
 }
 _SIGN_COLUMN = re.compile(r"(?i)dec?\d*-")
+_RADIUS_ABBREVIATION = re.compile(r"[\W_]*([Rr]ad|RAD)[\W_]*")
+"""This is the right ascension in degrees only beside a column such as decd, and without another candidate."""
 
 
 def encode_watchlist(source: Path | Table, radius_arcsec: float | None, columns: Mapping[str, str]) -> bytes:
@@ -115,12 +117,14 @@ def _read_table(path: Path, columns: Mapping[str, str]) -> Table:
 
 
 def _match_names(names: Sequence[str], role: str) -> list[str]:
-    names = [name for name in names if not _SIGN_COLUMN.fullmatch(name)]
+    abbreviations = [name for name in names if _RADIUS_ABBREVIATION.fullmatch(name)]
+    names = [name for name in names if not _SIGN_COLUMN.fullmatch(name) and name not in abbreviations]
     groups = (
         [name for name in names if re.fullmatch(pattern, normalize_name(name))]
         for pattern in _NAME_PATTERNS[role]
     )
-    return next(filter(None, groups), [])
+    has_unit_d = role == "ra" and not {"ded", "decd"}.isdisjoint(map(normalize_name, names))
+    return next(filter(None, groups), abbreviations if has_unit_d else [])
 
 
 def _has_position_names(names: Sequence[str], columns: Mapping[str, str]) -> bool:
